@@ -1,0 +1,71 @@
+package io.foreflow.cli;
+
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.settings.Durations;
+import io.foreflow.core.settings.Size;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code foreflow} command. Each subcommand lives with the code that it runs. */
+@Command(
+        name = "foreflow",
+        description = "Ends a night of Spark or Hadoop jobs sooner by predicting and placing shuffle transfers.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        scope = ScopeType.INHERIT,
+        synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+    private static final int BAD_INPUT = 2;
+
+    private static final List<Class<?>> COMMANDS = List.of(
+            // One command to a line.
+            CommandLine.HelpCommand.class);
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine(args).execute(args));
+    }
+
+    static CommandLine commandLine(String... args) {
+        CommandLine root = new CommandLine(new Main());
+        // Building a subcommand takes reflection, and a lab starts dozens of processes that each need only one.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> args.length > 0
+                        && command.getAnnotation(Command.class).name().equals(args[0]))
+                .filter(command -> command != CommandLine.HelpCommand.class)
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+        return root.registerConverter(Duration.class, converter(Durations::parse))
+                .registerConverter(Size.class, converter(Size::parse))
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((exception, command, parsed) -> {
+                    if (!(exception instanceof BadInputException)) {
+                        throw exception;
+                    }
+                    command.getErr().println("foreflow: " + exception.getMessage());
+                    return BAD_INPUT;
+                });
+    }
+
+    private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        };
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"foreflow " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}
