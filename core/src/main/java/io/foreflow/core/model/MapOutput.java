@@ -1,0 +1,22 @@
+package io.foreflow.core.model;
+
+/** One map attempt's output file on this host. There is one object for each file, so identity is equality. */
+public interface MapOutput {
+    Shuffle shuffle();
+
+    /** Tells this attempt from the shuffle's others. */
+    long attempt();
+
+    /** Which of this host's disks holds the data. */
+    int disk();
+
+    int partitions();
+
+    /** Where a partition starts; {@code offsetOf(partitions())} is the file's length. */
+    long offsetOf(int partition);
+
+    /** The size of partitions {@code [firstPartition, endPartition)}. */
+    default long sizeBytes(int firstPartition, int endPartition) {
+        return offsetOf(endPartition) - offsetOf(firstPartition);
+    }
+}

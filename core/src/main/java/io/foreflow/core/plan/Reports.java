@@ -1,0 +1,16 @@
+package io.foreflow.core.plan;
+
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Transfers;
+
+/** What an agent tells the controller. No call blocks or fails, whether or not a controller is there. */
+public interface Reports {
+    /** Batches are dense and numbered from 0 without gaps. Each is offered until it is acknowledged or has ended. */
+    void announce(Transfers transfers);
+
+    void ended(Endings endings);
+
+    /** Dropped if no leader is listening; {@link Guidance#resumed} asks for it again. */
+    void observed(Observation observation);
+}

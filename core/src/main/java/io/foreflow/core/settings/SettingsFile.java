@@ -1,0 +1,120 @@
+package io.foreflow.core.settings;
+
+import io.foreflow.core.BadInputException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Optional;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
+import org.snakeyaml.engine.v2.composer.Composer;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.parser.ParserImpl;
+import org.snakeyaml.engine.v2.scanner.StreamReader;
+
+/**
+ * A YAML file read into a record whose components carry {@link Setting}. A component may be a {@link Scalars scalar},
+ * a {@code Path} (relative to the file), another such record, or a {@code List}, {@code Optional} or string-keyed
+ * {@code Map} of those. An {@link IllegalArgumentException} from a record's constructor is blamed on its line.
+ */
+public final class SettingsFile<T extends Record> {
+    private final Binder binder;
+    private final Node root;
+    private final T value;
+
+    private SettingsFile(Path file, Node root, Class<T> type) {
+        this.binder = new Binder(file);
+        this.root = root;
+        this.value = type.cast(binder.bind(type, root, "the file"));
+    }
+
+    /** Throws {@link BadInputException}, naming the file, the line and the cause. */
+    public static <T extends Record> SettingsFile<T> read(Path file, Class<T> type) {
+        try (InputStream in = Files.newInputStream(file)) {
+            return read(file, in, type);
+        } catch (NoSuchFileException e) {
+            throw new BadInputException(file + ": no such file", e);
+        } catch (IOException e) {
+            throw new BadInputException(file + ": cannot be read: " + e, e);
+        }
+    }
+
+    /** Reads text that is not in a file. {@code {}} gives a record's defaults. */
+    public static <T extends Record> T parse(String yaml, Class<T> type) {
+        InputStream in = new ByteArrayInputStream(yaml.getBytes(StandardCharsets.UTF_8));
+        return read(Path.of("settings"), in, type).value();
+    }
+
+    private static <T extends Record> SettingsFile<T> read(Path file, InputStream in, Class<T> type) {
+        LoadSettings limits = LoadSettings.builder()
+                .setCodePointLimit(YamlLimits.CHARACTERS_MAX)
+                .setMaxAliasesForCollections(YamlLimits.ALIASES_MAX)
+                .build();
+        try {
+            Iterator<Node> documents = new Composer(
+                    limits,
+                    new YamlLimits(new ParserImpl(limits, new StreamReader(limits, new YamlUnicodeReader(in))), file));
+            if (!documents.hasNext()) {
+                throw new BadInputException(file + ":1: the file is empty");
+            }
+            SettingsFile<T> settings = new SettingsFile<>(file, documents.next(), type);
+            if (documents.hasNext()) {
+                throw settings.binder.error(documents.next(), "a second YAML document starts here; keep one to a file");
+            }
+            return settings;
+        } catch (MarkedYamlEngineException e) {
+            int line = e.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1);
+            throw new BadInputException(file + ":" + line + ": not valid YAML: " + e.getProblem(), e);
+        } catch (YamlEngineException e) {
+            boolean undecodable = e.getCause() instanceof CharacterCodingException;
+            throw new BadInputException(
+                    file + ": " + (undecodable ? "not UTF-8 text; save it as UTF-8" : e.getMessage()), e);
+        }
+    }
+
+    public T value() {
+        return value;
+    }
+
+    /**
+     * A complaint that takes more than one value to see, blamed on the line at a path of keys and list positions, such
+     * as {@code "jobs", 3, "after"}. Where the file stops short of the path, the last part found is blamed.
+     */
+    public BadInputException errorAt(String cause, Object... path) {
+        Node node = root;
+        for (Object step : path) {
+            Optional<Node> child = child(node, step);
+            if (child.isEmpty()) {
+                break;
+            }
+            node = child.get();
+        }
+        return binder.error(node, cause);
+    }
+
+    private static Optional<Node> child(Node node, Object step) {
+        if (node instanceof SequenceNode list && step instanceof Integer position) {
+            return list.getValue().stream().skip(position).findFirst();
+        }
+        if (node instanceof MappingNode mapping && step instanceof String key) {
+            return mapping.getValue().stream()
+                    .filter(entry -> entry.getKeyNode() instanceof ScalarNode name
+                            && name.getValue().equalsIgnoreCase(key))
+                    .map(NodeTuple::getValueNode)
+                    .findFirst();
+        }
+        return Optional.empty();
+    }
+}
