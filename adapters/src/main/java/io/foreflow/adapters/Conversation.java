@@ -1,0 +1,41 @@
+package io.foreflow.adapters;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Cuts both directions of a connection to a shuffle server into labelled pieces, without changing a byte. It takes
+ * ownership of the buffers it is given, and the listener takes ownership of the pieces. Whatever it cannot parse, it
+ * passes on.
+ */
+public interface Conversation extends AutoCloseable {
+    /** Hears each direction's pieces in order. */
+    interface Listener {
+        /** Client bytes that must not be held. */
+        void toServer(ByteBuf bytes);
+
+        void requested(Request request);
+
+        /** Server bytes that are not payload: headers, and control replies. */
+        void toClient(ByteBuf bytes);
+
+        /** The server has begun one of a request's blocks. Its payload follows. */
+        void blockStarted(Request request, int block);
+
+        /** Bytes of the block that was last started. */
+        void payload(ByteBuf bytes);
+
+        /** The server has sent the whole answer, or refused. */
+        void answered(Request request, boolean complete);
+
+        /** The rest cannot be parsed, as when it is encrypted. Held requests must be let go; none will be answered. */
+        void becameOpaque();
+    }
+
+    void fromClient(ByteBuf bytes);
+
+    void fromServer(ByteBuf bytes);
+
+    /** Releases buffered bytes. Calls the listener no more. */
+    @Override
+    void close();
+}

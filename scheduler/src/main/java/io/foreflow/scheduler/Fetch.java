@@ -1,0 +1,25 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.core.model.Block;
+
+/** One request for one block, as the serving host sees it. Callers extend it with state of their own. */
+public class Fetch {
+    public static final int UNKNOWN_HOST = -1;
+
+    private final Block block;
+    private final int destination;
+
+    public Fetch(Block block, int destination) {
+        this.block = block;
+        this.destination = destination;
+    }
+
+    public final Block block() {
+        return block;
+    }
+
+    /** The reducer's host, or {@link #UNKNOWN_HOST} if the topology does not list it. */
+    public final int destination() {
+        return destination;
+    }
+}

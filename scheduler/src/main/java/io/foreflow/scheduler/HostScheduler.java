@@ -1,0 +1,52 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.Steering;
+import io.foreflow.core.plan.Guidance;
+import io.foreflow.core.plan.Observer;
+
+/**
+ * Everything that one agent decides. One thread owns it; time and events come in, and decisions go out through {@link
+ * Actions} and {@link io.foreflow.core.plan.Reports}. The agent and the simulator both run it.
+ *
+ * <p>A fetch is {@link #requested}, then {@link #ready}, then released, then {@link #ended}. It may end at any point.
+ */
+public interface HostScheduler extends Observer, Guidance {
+    /** Carried out by the caller, which must not call back into the scheduler from within these methods. */
+    interface Actions {
+        /** Passes the request on to the shuffle server. Until steered, it has {@link Steering#DEFAULT}. */
+        void release(Fetch fetch);
+
+        /** Sets how the fetch's bytes travel from now on. Comes before or after the release. */
+        void steer(Fetch fetch, Steering steering);
+
+        /** Moves a running fetch to a new flow key, and so perhaps to another hashed path. */
+        void rehash(Fetch fetch);
+
+        /** Reads a range into the cache in one stream. The caller answers with {@link #readAheadEnded}. */
+        void readAhead(Block range);
+
+        /** Gives up whatever the cache still holds of a range that was read ahead. */
+        void drop(Block range);
+    }
+
+    /** The request has arrived, though others may be ahead of it on its connection. */
+    void requested(Fetch fetch, long nowNanos);
+
+    /** The server would start on it as soon as it is released. */
+    void ready(Fetch fetch, long nowNanos);
+
+    /** More payload has come from the server. Report at least every 100 ms, and before {@link #ended}. */
+    void progressed(Fetch fetch, long bytes, long nowNanos);
+
+    /** The last byte has come from the server, or the fetch was given up. */
+    void ended(Fetch fetch, boolean complete, long nowNanos);
+
+    void readAheadEnded(Block range, boolean complete, long nowNanos);
+
+    /**
+     * Acts on timers and sends batched reports. Call it after each batch of events, and again after the returned
+     * number of nanoseconds, which is {@link Long#MAX_VALUE} when only an event can change anything.
+     */
+    long advance(long nowNanos);
+}
