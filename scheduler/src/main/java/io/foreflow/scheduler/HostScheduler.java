@@ -4,6 +4,7 @@ import io.foreflow.core.model.Block;
 import io.foreflow.core.model.Steering;
 import io.foreflow.core.plan.Guidance;
 import io.foreflow.core.plan.Observer;
+import java.util.List;
 
 /**
  * Everything that one agent decides. One thread owns it; time and events come in, and decisions go out through {@link
@@ -49,4 +50,8 @@ public interface HostScheduler extends Observer, Guidance {
      * number of nanoseconds, which is {@link Long#MAX_VALUE} when only an event can change anything.
      */
     long advance(long nowNanos);
+
+    SchedulerCounts counts();
+
+    List<DiskStatus> disks();
 }

@@ -1,0 +1,49 @@
+package io.foreflow.scheduler;
+
+/**
+ * What a scheduler has counted since it started. Add up the hosts' with {@link #plus} for a run's report.
+ *
+ * @param largeBytes of large fetches that arrived
+ * @param predictedBytes of those, the bytes whose size and both ends were announced before they arrived
+ * @param announcedBytes of all announced transfers, predicted or not
+ * @param cancelledBytes of those, the bytes that were never fetched as announced
+ * @param predictedFetches how many fetches {@code predictedBytes} counts
+ * @param leadNanos from announcement to arrival, summed over those fetches
+ * @param moves path changes of running fetches
+ * @param holdMaxNanos the longest that the gate held a fetch
+ */
+public record SchedulerCounts(
+        long largeBytes,
+        long predictedBytes,
+        long announcedBytes,
+        long cancelledBytes,
+        long predictedFetches,
+        double leadNanos,
+        long moves,
+        long holdMaxNanos) {
+    public static final SchedulerCounts ZERO = new SchedulerCounts(0, 0, 0, 0, 0, 0, 0, 0);
+
+    public SchedulerCounts plus(SchedulerCounts other) {
+        return new SchedulerCounts(
+                largeBytes + other.largeBytes,
+                predictedBytes + other.predictedBytes,
+                announcedBytes + other.announcedBytes,
+                cancelledBytes + other.cancelledBytes,
+                predictedFetches + other.predictedFetches,
+                leadNanos + other.leadNanos,
+                moves + other.moves,
+                Math.max(holdMaxNanos, other.holdMaxNanos));
+    }
+
+    public double predictedShare() {
+        return largeBytes == 0 ? 0 : (double) predictedBytes / largeBytes;
+    }
+
+    public double predictedPrecision() {
+        return announcedBytes == 0 ? 0 : 1 - (double) cancelledBytes / announcedBytes;
+    }
+
+    public double leadMeanS() {
+        return predictedFetches == 0 ? 0 : leadNanos / predictedFetches / 1e9;
+    }
+}

@@ -1,0 +1,76 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.core.settings.Setting;
+import io.foreflow.core.settings.Size;
+import java.util.Optional;
+
+/** How one host schedules. The defaults are the product; {@link #local} and {@link #localAdaptive} are baselines. */
+public record SchedulerSettings(
+        @Setting(value = "The most shuffle data that this agent may hold.", byDefault = "1GB")
+        Size memory,
+
+        @Setting(value = "A fetch of this size or more is announced and placed.", byDefault = "1MB", min = 1)
+        Size largeFetch,
+
+        @Setting(value = "Concurrent reads of one disk. Learnt from measured throughput if absent.", min = 1)
+        Optional<Integer> streamsPerDisk,
+
+        @Setting(value = "Which large fetches the controller hears of.", byDefault = "predictions")
+        Announce announce,
+
+        @Setting(value = "What the host does while no controller guides it.", byDefault = "adaptive")
+        Alone alone,
+
+        @Setting(value = "Whether to read small blocks ahead of their fetches.", byDefault = "true")
+        boolean readAhead) {
+
+    /** Which large fetches the controller hears of. */
+    public enum Announce {
+        NOTHING,
+        /** Each when its request arrives, and nothing earlier. */
+        ARRIVALS,
+        PREDICTIONS
+    }
+
+    /** What the host does while no controller guides it. Routing is hashed either way. */
+    public enum Alone {
+        /** Serves each disk's fetches as they come. */
+        PLAIN,
+        /** Serves the smallest shuffle that it sees first, and rehashes slow fetches. */
+        ADAPTIVE
+    }
+
+    private static final Size LARGE_FETCH = new Size(1_000_000);
+
+    public static SchedulerSettings foreflow(Size memory) {
+        return new SchedulerSettings(memory, LARGE_FETCH, Optional.empty(), Announce.PREDICTIONS, Alone.ADAPTIVE, true);
+    }
+
+    /** A first-come gate that is told the disks' knee. */
+    public static SchedulerSettings local(Size memory, int knee) {
+        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false);
+    }
+
+    /** The best that a host can do with no controller, told the disks' knee. */
+    public static SchedulerSettings localAdaptive(Size memory, int knee) {
+        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.ADAPTIVE, false);
+    }
+
+    public SchedulerSettings withAnnounce(Announce other) {
+        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, other, alone, readAhead);
+    }
+
+    public SchedulerSettings withReadAhead(boolean other) {
+        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, announce, alone, other);
+    }
+
+    /** With every byte count divided by {@code scale}. */
+    public SchedulerSettings scaledDown(double scale) {
+        return new SchedulerSettings(
+                divide(memory, scale), divide(largeFetch, scale), streamsPerDisk, announce, alone, readAhead);
+    }
+
+    private static Size divide(Size size, double scale) {
+        return new Size(Math.max(1, (long) (size.bytes() / scale)));
+    }
+}
