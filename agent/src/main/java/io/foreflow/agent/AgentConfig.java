@@ -1,0 +1,37 @@
+package io.foreflow.agent;
+
+import io.foreflow.core.net.TlsFiles;
+import io.foreflow.core.settings.Address;
+import io.foreflow.core.settings.Setting;
+import io.foreflow.scheduler.SchedulerSettings;
+import io.foreflow.tunnel.GatewayConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** The file that {@code foreflow agent} starts from. */
+public record AgentConfig(
+        @Setting(value = "This host's number in the topology.", max = 65535)
+        int host,
+
+        @Setting("The topology file.") Path topology,
+
+        @Setting("Where connections come from and go to.") GatewayConfig gateway,
+
+        @Setting(value = "The disk gate, prediction and read-ahead.", byDefault = "{}")
+        SchedulerSettings scheduler,
+
+        @Setting(value = "Where the controllers take agents. With none, the agent works alone.", byDefault = "[]")
+        List<Address> controllers,
+
+        @Setting("A cache server that reads ahead in place of the page cache, as an emulated disk does.")
+        Optional<Address> cache,
+
+        @Setting("Certificates, for any address beyond loopback.")
+        Optional<TlsFiles> tls,
+
+        @Setting("A directory to record this node's history in.")
+        Optional<Path> history,
+
+        @Setting("Where to serve metrics, health and status.")
+        Optional<Address> status) {}
