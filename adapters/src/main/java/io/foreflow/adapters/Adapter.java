@@ -8,6 +8,15 @@ import java.nio.file.Path;
  * calls its {@link io.foreflow.core.plan.Observer} there.
  */
 public interface Adapter extends AutoCloseable {
+    /**
+     * What the adapter sees, and what it has missed since it opened.
+     *
+     * @param unresolvedBlocks blocks that were passed on unlabelled, because their files were not found
+     * @param opaqueConnections connections that could not be parsed, as when they are encrypted
+     * @param rescans directories that were listed again, because events were lost
+     */
+    record Sight(int outputs, long unresolvedBlocks, long opaqueConnections, long rescans) {}
+
     /** Starts watching files and logs, and reports the map outputs that are already there. */
     void watch();
 
@@ -19,6 +28,8 @@ public interface Adapter extends AutoCloseable {
 
     /** The data file of an output that this adapter reported. */
     Path fileOf(MapOutput output);
+
+    Sight sight();
 
     @Override
     void close();
