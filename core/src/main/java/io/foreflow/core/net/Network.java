@@ -20,7 +20,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.security.Principal;
 import java.util.Optional;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -111,15 +110,21 @@ public final class Network {
      * other end is a process on this machine, and is believed.
      */
     public static boolean isFrom(Channel channel, NodeId node) {
+        return channel.pipeline().get(SslHandler.class) == null
+                || certified(channel).equals(Optional.of(node));
+    }
+
+    /** The node that the other end's certificate names, if there is one. */
+    public static Optional<NodeId> certified(Channel channel) {
         SslHandler handler = channel.pipeline().get(SslHandler.class);
         if (handler == null) {
-            return true;
+            return Optional.empty();
         }
         try {
-            Principal peer = handler.engine().getSession().getPeerPrincipal();
-            return peer.getName().equals("CN=" + node);
+            return NodeId.parse(
+                    handler.engine().getSession().getPeerPrincipal().getName().replaceFirst("^CN=", ""));
         } catch (SSLPeerUnverifiedException e) {
-            return false;
+            return Optional.empty();
         }
     }
 

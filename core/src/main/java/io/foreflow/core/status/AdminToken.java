@@ -1,0 +1,38 @@
+package io.foreflow.core.status;
+
+import io.foreflow.core.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
+
+/** The secret that stands in for an operator's certificate on a node without TLS. Whoever can read its file may act. */
+final class AdminToken {
+    private AdminToken() {}
+
+    static String readOrCreate(Path file) {
+        try {
+            if (Files.notExists(file)) {
+                Files.createFile(
+                        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+                Files.writeString(file, UUID.randomUUID() + "\n");
+            }
+        } catch (IOException e) {
+            throw new BadInputException("cannot write the admin token: " + e, e);
+        }
+        return read(file);
+    }
+
+    static String read(Path file) {
+        try {
+            String token = Files.readString(file).strip();
+            if (token.isEmpty()) {
+                throw new BadInputException(file + " is empty; delete it, and the node writes a new admin token");
+            }
+            return token;
+        } catch (IOException e) {
+            throw new BadInputException("cannot read the admin token: " + e, e);
+        }
+    }
+}
