@@ -1,0 +1,70 @@
+package io.foreflow.report;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.Json;
+import io.foreflow.core.status.Page;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Writes {@code report.json} and {@code report.html}. */
+public final class ReportFiles {
+    private ReportFiles() {}
+
+    /** Call before a long run, so that a directory that cannot be written is refused at once. */
+    public static Path prepare(Path directory) {
+        try {
+            Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw new BadInputException("--out: cannot make the directory " + directory + ": " + e, e);
+        }
+        if (!Files.isWritable(directory)) {
+            throw new BadInputException("--out: " + directory + " is not writable");
+        }
+        return directory;
+    }
+
+    /** The policies of one workload, side by side. */
+    public static void writeRuns(Path directory, String title, List<RunReport> runs) {
+        List<ObjectNode> figures = runs.stream().map(ReportFiles::figures).toList();
+        List<RunReport.Loads> loads = runs.stream().map(RunReport::loads).toList();
+        write(directory, Map.of("runs", figures), Map.of("title", title, "runs", figures, "loads", loads));
+    }
+
+    /** A benchmark's figures: any record or map that Jackson can write. */
+    public static void writeFigures(Path directory, String title, Object figures) {
+        write(directory, figures, Map.of("title", title, "figures", figures));
+    }
+
+    private static void write(Path directory, Object json, Object pageData) {
+        try {
+            Json.MAPPER
+                    .writerWithDefaultPrettyPrinter()
+                    .writeValue(prepare(directory).resolve("report.json").toFile(), json);
+            Files.writeString(directory.resolve("report.html"), Page.render(ReportFiles.class, "report.js", pageData));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static ObjectNode figures(RunReport run) {
+        ObjectNode node = Json.MAPPER
+                .createObjectNode()
+                .put("policy", run.policy())
+                .put("makespan_s", run.makespanS())
+                .put("bound_s", run.boundS())
+                .put("job_mean_s", run.jobMeanS())
+                .put("job_p95_s", run.jobP95S())
+                .put("jobs_failed", run.jobsFailed());
+        for (Object part : List.of(run.delivery(), run.prediction(), run.placement(), run.counts())) {
+            node.setAll(Json.MAPPER.<ObjectNode>valueToTree(part));
+        }
+        return node.putPOJO("violations", run.violations())
+                .put("emulation_valid", run.emulationValid())
+                .putPOJO("jobs", run.jobs());
+    }
+}
