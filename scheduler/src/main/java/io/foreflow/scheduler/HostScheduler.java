@@ -40,6 +40,12 @@ public interface HostScheduler extends Observer, Guidance {
     /** More payload has come from the server. Report at least every 100 ms, and before {@link #ended}. */
     void progressed(Fetch fetch, long bytes, long nowNanos);
 
+    /**
+     * A released fetch has begun, or ceased, to go only as fast as the network or its reader takes it. It starts out
+     * not held back, and one that waits for the server or for its own rate cap is not. Smooth it over about 30 ms.
+     */
+    void heldBack(Fetch fetch, boolean held, long nowNanos);
+
     /** The last byte has come from the server, or the fetch was given up. */
     void ended(Fetch fetch, boolean complete, long nowNanos);
 

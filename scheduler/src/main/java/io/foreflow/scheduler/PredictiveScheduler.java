@@ -51,6 +51,9 @@ public final class PredictiveScheduler implements HostScheduler {
     public void progressed(Fetch fetch, long bytes, long nowNanos) {}
 
     @Override
+    public void heldBack(Fetch fetch, boolean held, long nowNanos) {}
+
+    @Override
     public void ended(Fetch fetch, boolean complete, long nowNanos) {}
 
     @Override
