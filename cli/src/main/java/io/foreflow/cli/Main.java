@@ -23,7 +23,7 @@ public final class Main {
 
     private static final List<Class<?>> COMMANDS = List.of(
             // One command to a line.
-            CommandLine.HelpCommand.class);
+            CertsCommand.class, CommandLine.HelpCommand.class);
 
     private Main() {}
 
