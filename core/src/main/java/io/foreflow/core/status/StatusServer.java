@@ -5,7 +5,6 @@ import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
@@ -32,7 +31,7 @@ public final class StatusServer implements AutoCloseable {
     private static final int IDLE_SECONDS = 60;
 
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
-    private final CompositeMeterRegistry metrics = new CompositeMeterRegistry();
+    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final EventLoopGroup loop = Network.eventLoops("status", 1);
 
     /** Gauges are read on the server's thread, so give them values that are safe to read there. */
@@ -67,13 +66,8 @@ public final class StatusServer implements AutoCloseable {
     /** Starts serving if there is an address, and blocks until it is bound. */
     public StatusServer listen(Optional<Address> address, Network network, Optional<Path> adminToken) {
         if (address.isPresent()) {
-            PrometheusMeterRegistry prometheus = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-            metrics.add(prometheus);
-            new JvmMemoryMetrics().bindTo(prometheus);
-            get(
-                    "/metrics",
-                    Runnable::run,
-                    query -> new Reply(Reply.OK, "text/plain; version=0.0.4", prometheus.scrape()));
+            new JvmMemoryMetrics().bindTo(metrics);
+            get("/metrics", Runnable::run, query -> new Reply(Reply.OK, "text/plain; version=0.0.4", metrics.scrape()));
             Optional<String> token = adminToken.map(AdminToken::readOrCreate);
             network.listen(loop, address.get(), channel -> channel.pipeline()
                     .addLast(

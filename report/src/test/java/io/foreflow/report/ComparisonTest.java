@@ -1,0 +1,102 @@
+package io.foreflow.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.core.Json;
+import io.foreflow.report.RunReport.Delivery;
+import io.foreflow.report.RunReport.JobSpan;
+import io.foreflow.report.RunReport.Loads;
+import io.foreflow.report.RunReport.Placement;
+import io.foreflow.report.RunReport.Prediction;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ComparisonTest {
+    private final ByteArrayOutputStream printed = new ByteArrayOutputStream();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void theFileHasEveryPromisedKey() throws IOException {
+        assertThat(publish(run("stock", "a", 30, 100), run("foreflow", "a", 12, 100)))
+                .isZero();
+
+        JsonNode run = Json.MAPPER
+                .readTree(directory.resolve("report.json").toFile())
+                .get("runs")
+                .get(1);
+        assertThat(run.fieldNames())
+                .toIterable()
+                .contains(
+                        "policy",
+                        "makespan_s",
+                        "bound_s",
+                        "job_mean_s",
+                        "job_p95_s",
+                        "jobs_failed",
+                        "maps_rerun",
+                        "bytes_expected",
+                        "bytes_verified",
+                        "fetch_wait_max_s",
+                        "predicted_share",
+                        "predicted_precision",
+                        "placed_share",
+                        "standing_plan_share",
+                        "fallback_max_ms",
+                        "rules_peak",
+                        "rule_overflows",
+                        "moves",
+                        "violations",
+                        "emulation_valid");
+        assertThat(run.get("makespan_s").asDouble()).isEqualTo(12);
+        assertThat(run.get("job_mean_s").asDouble()).isEqualTo(7);
+        assertThat(run.get("job_p95_s").asDouble()).isEqualTo(10);
+        assertThat(run.get("fallback_max_ms").isNull()).isTrue();
+        assertThat(printed.toString(UTF_8)).containsPattern("foreflow +12.0 s +2.50x");
+    }
+
+    @Test
+    void aMissingByteFailsTheRun() {
+        assertThat(publish(run("local", "a", 12, 99))).isOne();
+        assertThat(printed.toString(UTF_8)).contains("local: FAILED: verified 99 of 100 bytes");
+    }
+
+    @Test
+    void aJobNameCannotEndThePagesScript() throws IOException {
+        publish(run("local", "</script><b>", 12, 100));
+        assertThat(Files.readString(directory.resolve("report.html")))
+                .doesNotContain("<b>")
+                .contains("\\u003c/script>");
+    }
+
+    private int publish(RunReport... runs) {
+        return Comparison.publish(
+                "night", List.of(runs), Optional.of(directory), new PrintStream(printed, true, UTF_8));
+    }
+
+    private static RunReport run(String policy, String lastJob, double endS, long bytesVerified) {
+        List<JobSpan> jobs = List.of(new JobSpan("first", 0, 4, false), new JobSpan(lastJob, 2, endS, false));
+        return new RunReport(
+                policy,
+                10.0,
+                jobs,
+                new Delivery(100, bytesVerified, 0, 1),
+                Prediction.NONE,
+                Placement.NONE,
+                List.of(),
+                true,
+                Map.of(),
+                Loads.NONE);
+    }
+}
