@@ -1,0 +1,203 @@
+package io.foreflow.control;
+
+import io.foreflow.core.history.History;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.net.CloseOnError;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.ToController;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a {@link Receiver} sockets and a timer, on one event loop. */
+final class Connections implements Wire {
+    private static final long RETRY_MIN_MILLIS = 50;
+    private static final long RETRY_MAX_MILLIS = 800;
+    private static final SecureRandom SEEDS = new SecureRandom();
+
+    private final EventLoop loop;
+    private final Network network;
+    private final List<Address> addresses;
+    private final @Nullable Channel[] channels;
+    private final long[] retryMillis;
+    private final boolean[] unflushed;
+    private final Runnable flush = this::flush;
+    private boolean flushScheduled;
+    private volatile boolean closed;
+
+    Connections(EventLoop loop, Network network, List<Address> addresses) {
+        addresses.forEach(network::requireAllowed);
+        this.loop = loop;
+        this.network = network;
+        this.addresses = List.copyOf(addresses);
+        this.channels = new Channel[addresses.size()];
+        this.retryMillis = new long[addresses.size()];
+        this.unflushed = new boolean[addresses.size()];
+    }
+
+    Surroundings surroundings(History history) {
+        return new Surroundings(
+                addresses.size(), this, new SplittableRandom(SEEDS.nextLong()), history, Safeguards.STANDARD);
+    }
+
+    void start(Receiver receiver, MeterRegistry registry) {
+        Gauge.builder("foreflow.lease.held", receiver, held -> held.status().leased() ? 1 : 0)
+                .description("1 while a controller's guidance applies")
+                .register(registry);
+        Gauge.builder("foreflow.lease.term", receiver, held -> held.status().term())
+                .description("The term of the newest epoch accepted")
+                .register(registry);
+        FunctionCounter.builder(
+                        "foreflow.lease.lapses", receiver, held -> held.status().lapses())
+                .description("Falls back to default routing")
+                .register(registry);
+        FunctionCounter.builder("foreflow.epochs.refused", receiver, held -> held.status()
+                        .epochsRefused())
+                .description("Controller messages refused as stale")
+                .register(registry);
+        if (!addresses.isEmpty()) {
+            loop.execute(() -> {
+                for (int controller = 0; controller < addresses.size(); controller++) {
+                    connect(controller, receiver);
+                }
+                tick(receiver);
+            });
+        }
+    }
+
+    void close() {
+        closed = true;
+        if (!loop.isShuttingDown()) {
+            loop.execute(() -> {
+                for (int controller = 0; controller < channels.length; controller++) {
+                    reconnect(controller);
+                }
+            });
+        }
+    }
+
+    @Override
+    public void send(int controller, ToController message) {
+        Channel channel = channels[controller];
+        if (channel != null) {
+            FrameCodec.write(channel, message);
+            unflushed[controller] = true;
+            if (!flushScheduled) {
+                flushScheduled = true;
+                loop.execute(flush);
+            }
+        }
+    }
+
+    @Override
+    public void reconnect(int controller) {
+        Channel channel = channels[controller];
+        if (channel != null) {
+            // From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening.
+            channel.pipeline().firstContext().close();
+        }
+    }
+
+    private void flush() {
+        flushScheduled = false;
+        for (int controller = 0; controller < channels.length; controller++) {
+            Channel channel = channels[controller];
+            if (unflushed[controller] && channel != null) {
+                channel.flush();
+            }
+            unflushed[controller] = false;
+        }
+    }
+
+    private void tick(Receiver receiver) {
+        if (!closed) {
+            long delayNanos = Protocol.RENEWAL_NANOS;
+            try {
+                delayNanos = receiver.tick(System.nanoTime());
+            } finally {
+                loop.schedule(() -> tick(receiver), delayNanos, TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    private void connect(int controller, Receiver receiver) {
+        if (closed) {
+            return;
+        }
+        Channel channel = network.connect(loop, addresses.get(controller), made -> made.pipeline()
+                        .addLast(
+                                new FrameCodec(FromController.parser(), Protocol.FROM_CONTROLLER_MAX_BYTES),
+                                new Inbound(controller, receiver),
+                                CloseOnError.INSTANCE))
+                .channel();
+        channel.closeFuture().addListener(ended -> {
+            long waitMillis = Math.min(RETRY_MAX_MILLIS, Math.max(RETRY_MIN_MILLIS, 2 * retryMillis[controller]));
+            retryMillis[controller] = waitMillis;
+            if (!closed && !loop.isShuttingDown()) {
+                long jitteredMillis = ThreadLocalRandom.current().nextLong(waitMillis / 2, waitMillis);
+                loop.schedule(() -> connect(controller, receiver), jitteredMillis, TimeUnit.MILLISECONDS);
+            }
+        });
+    }
+
+    private final class Inbound extends SimpleChannelInboundHandler<FromController> {
+        private final int controller;
+        private final Receiver receiver;
+        private boolean trusted;
+
+        Inbound(int controller, Receiver receiver) {
+            this.controller = controller;
+            this.receiver = receiver;
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            channels[controller] = context.channel();
+            if (closed) {
+                context.close();
+            } else {
+                receiver.connected(controller, System.nanoTime());
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FromController message) {
+            if (!trusted) {
+                trust(context.channel(), message);
+            }
+            receiver.received(controller, message, System.nanoTime());
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            channels[controller] = null;
+            receiver.disconnected(controller, System.nanoTime());
+        }
+
+        private void trust(Channel channel, FromController first) {
+            NodeId expected = new NodeId(NodeId.Role.CONTROLLER, controller);
+            if (!Network.isFrom(channel, expected)) {
+                throw new SecurityException(addresses.get(controller) + " has no certificate for " + expected);
+            }
+            int version = first.getStanding().getVersion();
+            if (version != Protocol.VERSION) {
+                throw new IllegalStateException(
+                        expected + " speaks protocol version " + version + ", and this node " + Protocol.VERSION);
+            }
+            trusted = true;
+            retryMillis[controller] = 0;
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package io.foreflow.control;
+
+import io.foreflow.core.history.History;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a {@link Receiver} has of the world, apart from the time and the messages that it is handed.
+ *
+ * @param controllers how many replicas there are
+ * @param random must give other numbers after a restart, because it names incarnations and sessions
+ */
+public record Surroundings(
+        int controllers, Wire wire, RandomGenerator random, History history, Safeguards safeguards) {}
