@@ -27,5 +27,15 @@
       <artifactId>foreflow-tunnel</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-scenario</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-report</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

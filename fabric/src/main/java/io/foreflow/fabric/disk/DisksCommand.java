@@ -1,0 +1,22 @@
+package io.foreflow.fabric.disk;
+
+import io.foreflow.core.settings.SettingsFile;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "disks", hidden = true, description = "Runs one lab host's emulated disks.")
+public final class DisksCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The disks' settings.")
+    private Path file;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        EmulatedDisks disks =
+                EmulatedDisks.start(SettingsFile.read(file, DiskConfig.class).value());
+        Runtime.getRuntime().addShutdownHook(new Thread(disks::close));
+        Thread.currentThread().join();
+        return 0;
+    }
+}

@@ -1,0 +1,194 @@
+package io.foreflow.fabric.switches;
+
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.NodeId.Role;
+import io.foreflow.core.model.Steering;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Packet;
+import io.foreflow.fabric.admin.Conditions;
+import io.foreflow.fabric.admin.Reading.Kind;
+import io.foreflow.fabric.admin.Reading.Tally;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A rack's switch. It shapes its hosts' NICs in both directions, and picks the spine for what leaves the rack. */
+final class Leaf extends Switch {
+    private final int rack;
+    private final NodeId self;
+    private final long bufferBytes;
+    private final Int2ObjectMap<Nic> nics = new Int2ObjectLinkedOpenHashMap<>();
+    private final long[] largeBytesByBasis = new long[Steering.Basis.values().length];
+
+    Leaf(Topology topology, int rack, long bufferBytes, long nowNanos) {
+        super(topology);
+        this.rack = rack;
+        this.bufferBytes = bufferBytes;
+        self = new NodeId(Role.LEAF, rack);
+        for (int host = 0; isHost(host); host++) {
+            if (topology.rackOf(host) == rack) {
+                nics.put(host, new Nic(new NodeId(Role.AGENT, host), nowNanos));
+            }
+        }
+        nics.values().forEach(nic -> ports.add(nic.fromHost));
+        nics.values().forEach(nic -> ports.add(nic.toHost));
+        nics.values().forEach(nic -> wires.add(nic.wire));
+        for (int spine = 0; spine < topology.spines(); spine++) {
+            addTrunk(self, new NodeId(Role.SPINE, spine), bufferBytes, nowNanos);
+        }
+    }
+
+    @Override
+    Role downstreamRole() {
+        return Role.AGENT;
+    }
+
+    @Override
+    @Nullable
+    Wire wireTo(NodeId neighbour) {
+        if (neighbour.role() == Role.SPINE) {
+            return trunks.get(neighbour.index()).wire;
+        }
+        return nics.containsKey(neighbour.index()) ? nic(neighbour.index()).wire : null;
+    }
+
+    @Override
+    boolean receive(NodeId neighbour, ByteBuf packet, long nowNanos) {
+        int destination = Packet.destination(packet);
+        if (neighbour.role() == Role.AGENT) {
+            if (Packet.source(packet) != neighbour.index() || !isHost(destination)) {
+                return false;
+            }
+            nic(neighbour.index()).receive(packet, nowNanos);
+        } else if (Hello.is(packet)) {
+            trunks.get(neighbour.index()).heard(packet);
+        } else if (nics.containsKey(destination)) {
+            nic(destination).toHost.offer(packet, nowNanos);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** A link that the lab has killed is not waited for. */
+    @Override
+    boolean isReady() {
+        return trunks.stream().allMatch(trunk -> trunk.isUp() || trunk.isDead());
+    }
+
+    @Override
+    void beat(long nowNanos) {
+        for (Trunk trunk : trunks) {
+            BitSet heard = new BitSet();
+            heard.set(rack, trunk.hears());
+            trunk.sendHello(heard, nowNanos);
+            if (!trunk.isUp()) {
+                trunk.port.evacuate(packet -> sendHashed(packet, nowNanos), nowNanos);
+            }
+        }
+    }
+
+    @Override
+    void apply(Conditions conditions, long nowNanos) {
+        super.apply(conditions, nowNanos);
+        for (Nic nic : nics.values()) {
+            nic.cutFromHost = conditions.isCut(nic.host, self);
+            nic.wire.setCut(conditions.isCut(self, nic.host));
+        }
+    }
+
+    @Override
+    Tally tally() {
+        long placed = largeBytesByBasis[Steering.Basis.ASSIGNMENT.ordinal()];
+        long planned = largeBytesByBasis[Steering.Basis.STANDING_PLAN.ordinal()];
+        long hashed = largeBytesByBasis[Steering.Basis.DEFAULT.ordinal()];
+        return super.tally().plus(new Tally(placed + planned + hashed, placed, planned, 0, 0, 0, 0, 0));
+    }
+
+    private Nic nic(int host) {
+        return Objects.requireNonNull(nics.get(host));
+    }
+
+    private void route(ByteBuf packet, long nowNanos) {
+        int destinationRack = topology.rackOf(Packet.destination(packet));
+        if (destinationRack == rack) {
+            nic(Packet.destination(packet)).toHost.offer(packet, nowNanos);
+            return;
+        }
+        int spine = rules.lookUp(destinationRack, Packet.label(packet));
+        boolean ruled = spine != RuleTable.MISS && trunks.get(spine).reaches(destinationRack);
+        if (Packet.isLarge(packet)) {
+            Steering.Basis basis = ruled ? Packet.basis(packet) : Steering.Basis.DEFAULT;
+            largeBytesByBasis[basis.ordinal()] += packet.readableBytes() - Packet.HEADER_BYTES;
+        }
+        if (ruled) {
+            trunks.get(spine).port.offer(packet, nowNanos);
+        } else {
+            sendHashed(packet, nowNanos);
+        }
+    }
+
+    /** Rendezvous hashing, so that a spine that goes down or comes back moves only its own flows. */
+    private void sendHashed(ByteBuf packet, long nowNanos) {
+        int destinationRack = topology.rackOf(Packet.destination(packet));
+        long flowHash = HashCommon.murmurHash3(FlowKey.of(packet));
+        Trunk best = null;
+        long bestScore = Long.MIN_VALUE;
+        for (int spine = 0; spine < trunks.size(); spine++) {
+            long score = HashCommon.murmurHash3(flowHash + spine);
+            if (score >= bestScore && trunks.get(spine).reaches(destinationRack)) {
+                best = trunks.get(spine);
+                bestScore = score;
+            }
+        }
+        if (best == null) {
+            packet.release();
+        } else {
+            best.port.offer(packet, nowNanos);
+        }
+    }
+
+    /** A host's link. The queue of {@link #fromHost} stands for the host's own, so it pushes back and does not drop. */
+    private final class Nic implements Port.Sink {
+        final NodeId host;
+        final Wire wire = new Wire();
+        final Port fromHost;
+        final Port toHost;
+        boolean cutFromHost;
+
+        Nic(NodeId host, long nowNanos) {
+            this.host = host;
+            long rate = topology.nic().bytesPerSecond();
+            fromHost = new Port(Kind.NIC, Conditions.directionName(host, self), rate, Long.MAX_VALUE, this, nowNanos);
+            toHost = new Port(Kind.NIC, Conditions.directionName(self, host), rate, bufferBytes, wire, nowNanos);
+        }
+
+        void receive(ByteBuf packet, long nowNanos) {
+            if (cutFromHost) {
+                packet.release();
+                return;
+            }
+            fromHost.offer(packet, nowNanos);
+            if (fromHost.queuedBytes() > bufferBytes) {
+                wire.setReading(false);
+            }
+        }
+
+        @Override
+        public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public void accept(ByteBuf packet, long nowNanos) {
+            if (fromHost.queuedBytes() <= bufferBytes / 2) {
+                wire.setReading(true);
+            }
+            route(packet, nowNanos);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package io.foreflow.fabric.switches;
+
+import io.foreflow.control.SwitchClient;
+import io.foreflow.core.history.History;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.net.Packet;
+import io.foreflow.core.settings.Address;
+import io.foreflow.core.status.StatusServer;
+import io.foreflow.fabric.admin.Conditions;
+import io.foreflow.fabric.admin.LabLink;
+import io.foreflow.fabric.admin.Reading.Tally;
+import io.foreflow.fabric.admin.Reading.Usage;
+import io.foreflow.wire.Counters;
+import io.foreflow.wire.Rules;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A running switch: its sockets, its timers, and its lines to the controller and the lab. One event loop does it all. */
+public final class SwitchNode implements AutoCloseable {
+    private static final long TICK_MILLIS = 1;
+    private static final long REDIAL_MILLIS = 50;
+    private static final long COUNT_MILLIS = 250;
+
+    private final SwitchConfig config;
+    private final Network network;
+    private final EventLoopGroup loops = Network.eventLoops("switch", 1);
+    private final EventLoop loop = loops.next();
+    private final StatusServer status = new StatusServer();
+    private final History history;
+    private final Switch plane;
+    private final SwitchStatus view;
+    private final SwitchClient controller;
+    private final LabLink lab;
+    private boolean tickPending;
+
+    private SwitchNode(SwitchConfig config, Topology topology) {
+        this.config = config;
+        network = Network.of(config.tls());
+        history = History.open(config.history(), config.node().toString());
+        long bufferBytes = config.portBuffer().bytes();
+        plane = config.tier() == SwitchConfig.Tier.LEAF
+                ? new Leaf(topology, config.index(), bufferBytes, System.nanoTime())
+                : new Spine(topology, config.index(), bufferBytes, System.nanoTime());
+        view = new SwitchStatus(config.node(), plane, status.metrics());
+        controller = new SwitchClient(
+                loop, network, config.controllers(), config.node(), history, status.metrics(), this::install);
+        lab = new LabLink(config.lab(), config.node(), loop, new Hardware());
+    }
+
+    /** Blocks until it listens. A leaf's links to its spines come up soon after. */
+    public static SwitchNode start(SwitchConfig config, Topology topology) {
+        SwitchNode node = new SwitchNode(config, topology);
+        try {
+            node.open();
+            return node;
+        } catch (RuntimeException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    /** What {@code /health} says. Not for the switch's own thread. */
+    public boolean isReady() {
+        return loop.submit(plane::isReady).syncUninterruptibly().getNow();
+    }
+
+    @Override
+    public void close() {
+        lab.close();
+        status.close();
+        controller.close();
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void open() {
+        config.spines().forEach(network::requireAllowed);
+        network.listen(loops, config.listen(), channel -> attach(channel, null));
+        for (int spine = 0; spine < config.spines().size(); spine++) {
+            dial(new NodeId(NodeId.Role.SPINE, spine), config.spines().get(spine));
+        }
+        loop.scheduleWithFixedDelay(this::beat, 0, Hello.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        loop.scheduleWithFixedDelay(this::count, 0, COUNT_MILLIS, TimeUnit.MILLISECONDS);
+        status.health(loop, plane::isReady)
+                .json("/api/status", loop, () -> Map.of("switch", view.latest(), "control", controller.status()))
+                .listen(config.status(), network, Optional.empty());
+    }
+
+    private void attach(Channel channel, @Nullable NodeId dialled) {
+        new LinkHandler(plane, dialled, this::leasedNow, this::advance).addTo(channel);
+    }
+
+    private void dial(NodeId spine, Address address) {
+        ChannelFuture connecting = network.connect(loops, address, channel -> attach(channel, spine));
+        Channel channel = connecting.channel();
+        connecting.addListener(done -> {
+            if (done.isSuccess()) {
+                channel.writeAndFlush(Packet.writeGreeting(channel.alloc().buffer(), config.index()));
+            }
+        });
+        channel.closeFuture().addListener(closed -> {
+            if (!loop.isShuttingDown()) {
+                loop.schedule(() -> dial(spine, address), REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        });
+    }
+
+    /** The time to switch packets at. A switch that wakes from a pause loses its lapsed rules before it uses them. */
+    private long leasedNow() {
+        long nowNanos = System.nanoTime();
+        if (plane.rules.size() > 0 && !controller.isLeased(nowNanos)) {
+            install(Rules.getDefaultInstance());
+        }
+        return nowNanos;
+    }
+
+    private void advance() {
+        if (plane.advance(leasedNow()) && !tickPending) {
+            tickPending = true;
+            loop.schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void tick() {
+        tickPending = false;
+        advance();
+    }
+
+    private void beat() {
+        plane.beat(leasedNow());
+        advance();
+    }
+
+    private void count() {
+        Counters counters = plane.count(System.nanoTime());
+        view.update(counters);
+        loop.schedule(() -> controller.report(counters), config.statsDelay().toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void install(Rules rules) {
+        plane.rules.install(rules);
+        history.record("rules", "offered", rules.getRulesCount(), "held", plane.rules.size());
+    }
+
+    private final class Hardware implements LabLink.Hardware {
+        @Override
+        public void apply(Conditions conditions) {
+            plane.apply(conditions, leasedNow());
+            advance();
+        }
+
+        @Override
+        public List<Usage> takeUsages() {
+            advance();
+            return plane.ports.stream().map(Port::takeUsage).toList();
+        }
+
+        @Override
+        public Tally tally() {
+            return plane.tally();
+        }
+    }
+}
