@@ -3,6 +3,8 @@ package io.foreflow.cli;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Durations;
 import io.foreflow.core.settings.Size;
+import io.foreflow.fabric.disk.DisksCommand;
+import io.foreflow.fabric.switches.SwitchCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -23,7 +25,7 @@ public final class Main {
 
     private static final List<Class<?>> COMMANDS = List.of(
             // One command to a line.
-            CertsCommand.class, CommandLine.HelpCommand.class);
+            CertsCommand.class, SwitchCommand.class, DisksCommand.class, CommandLine.HelpCommand.class);
 
     private Main() {}
 
