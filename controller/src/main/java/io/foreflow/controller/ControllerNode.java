@@ -1,0 +1,85 @@
+package io.foreflow.controller;
+
+import io.foreflow.consensus.ReplicaConfig;
+import io.foreflow.consensus.ReplicatedLog;
+import io.foreflow.consensus.StateMachine;
+import io.foreflow.core.history.History;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.core.status.StatusServer;
+import io.foreflow.planner.ClusterPlanner;
+import io.micrometer.core.instrument.Gauge;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+
+/** One running controller: its replica of the log, its server and its status port. */
+public final class ControllerNode implements AutoCloseable {
+    /** Starts the replica. {@code onFailure} is told when it has stopped for good. */
+    @FunctionalInterface
+    public interface LogStarter {
+        ReplicatedLog start(ReplicaConfig config, Network network, StateMachine machine, Consumer<Throwable> onFailure);
+    }
+
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final StatusServer status = new StatusServer();
+    private final int id;
+    private final ControllerServer server;
+    private final ReplicatedLog log;
+
+    public ControllerNode(ControllerConfig config, LogStarter logs) {
+        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        Network network = Network.of(config.tls());
+        id = config.replica().id();
+        server = new ControllerServer(
+                topology,
+                () -> new ClusterPlanner(config.planner(), topology),
+                config.transfersMax(),
+                History.open(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
+                status.metrics());
+        // Before the replica starts, so that one whose port is taken never stands for election.
+        server.listen(network, config.listen());
+        log = logs.start(config.replica(), network, server.controller(), failure::complete);
+        server.plan(log, failure::complete);
+        registerGauges();
+        status.health(Runnable::run, () -> status().ready())
+                .json("/api/status", Runnable::run, this::status)
+                .listen(config.status(), network, Optional.empty());
+    }
+
+    public ControllerStatus status() {
+        return ControllerStatus.of(id, server.controller(), log);
+    }
+
+    /** Completes with whatever has stopped this replica for good, such as a full disk. */
+    public CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
+    @Override
+    public void close() {
+        status.close();
+        log.close();
+        server.close();
+    }
+
+    private void registerGauges() {
+        gauge("leader", "1 while this replica leads and is in office", now -> now.leads() ? 1 : 0);
+        gauge("ready", "1 while it leads or follows a leader", now -> now.ready() ? 1 : 0);
+        gauge("term", "The newest term that it knows", ControllerStatus::term);
+        gauge("agents.leased", "Agents that hold its lease", ControllerStatus::agentsLeased);
+        gauge("switches.leased", "Switches that hold its lease", ControllerStatus::switchesLeased);
+        gauge("transfers.live", "Transfers in its ledger", ControllerStatus::liveTransfers);
+        gauge("stored.bytes", "What its log and snapshot take on disk", ControllerStatus::storedBytes);
+        gauge("unapplied.entries", "Log entries not yet in its ledger", now -> now.lastIndex() - now.appliedIndex());
+    }
+
+    private void gauge(String name, String description, ToDoubleFunction<ControllerStatus> value) {
+        Gauge.builder("foreflow.controller." + name, () -> value.applyAsDouble(status()))
+                .description(description)
+                .register(status.metrics());
+    }
+}

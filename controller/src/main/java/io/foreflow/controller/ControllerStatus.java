@@ -1,0 +1,61 @@
+package io.foreflow.controller;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.foreflow.consensus.ReplicaStatus;
+import io.foreflow.consensus.ReplicatedLog;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a controller's {@code /api/status} says.
+ *
+ * @param role {@code leader}, {@code follower}, {@code candidate}, {@code recovering} or {@code failed}
+ * @param leader the replica that last led, as far as this one knows
+ * @param ready whether it leads and is in office, or follows a leader
+ * @param awaited the replicas that a recovering one waits for
+ */
+@JsonIgnoreProperties(ignoreUnknown = true)
+public record ControllerStatus(
+        int id,
+        String role,
+        long term,
+        @Nullable Integer leader,
+        boolean ready,
+        int agentsLeased,
+        int switchesLeased,
+        long liveTransfers,
+        long lastIndex,
+        long appliedIndex,
+        long snapshotIndex,
+        long storedBytes,
+        List<Integer> members,
+        List<Integer> awaited) {
+
+    static ControllerStatus of(int id, Controller controller, ReplicatedLog log) {
+        ReplicaStatus replica = log.status();
+        Controller.Leadership leadership = controller.leadership();
+        Integer leader = log.leaderHint().stream().boxed().findFirst().orElse(null);
+        return new ControllerStatus(
+                id,
+                replica.role().name().toLowerCase(Locale.ROOT),
+                replica.term(),
+                leader,
+                replica.role() == ReplicaStatus.Role.FOLLOWER
+                        ? leader != null
+                        : replica.role() == ReplicaStatus.Role.LEADER && leadership.inOffice(),
+                leadership.agentsLeased(),
+                leadership.switchesLeased(),
+                controller.ledger().size(),
+                replica.lastIndex(),
+                replica.appliedIndex(),
+                replica.snapshotIndex(),
+                replica.storedBytes(),
+                replica.members(),
+                replica.awaited());
+    }
+
+    public boolean leads() {
+        return ready && role.equals("leader");
+    }
+}

@@ -1,0 +1,112 @@
+package io.foreflow.controller;
+
+import io.foreflow.wire.FromController;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections that one thread serves. Decoding, encoding and lease renewals happen here, spread over the lanes, so
+ * the planning thread does none of it and a renewal never waits behind a placement.
+ */
+public final class Lane {
+    /** A message from the planning thread, still to be stamped. */
+    record Outgoing(Session session, FromController.Builder message) {}
+
+    private record Ask(Session session, long nonce, long round) {}
+
+    final Roster roster;
+    final Meters meters;
+
+    private final Executor thread;
+    private final Runnable wakePlanning;
+    private final Set<Peer> peers = new LinkedHashSet<>();
+    private final Queue<Ask> asks = new ArrayDeque<>();
+    private final List<Peer> unflushed = new ArrayList<>();
+    private @Nullable Term term;
+
+    Lane(Executor thread, Roster roster, Meters meters, Runnable wakePlanning) {
+        this.thread = thread;
+        this.roster = roster;
+        this.meters = meters;
+        this.wakePlanning = wakePlanning;
+    }
+
+    /** On this lane's thread. */
+    public Peer accept(Connection connection, long nowNanos) {
+        Peer peer = new Peer(this, connection, nowNanos);
+        peers.add(peer);
+        return peer;
+    }
+
+    // From other threads.
+
+    void lead(@Nullable Term next) {
+        run(() -> {
+            term = next;
+            asks.clear();
+            peers.forEach(Peer::termChanged);
+        });
+    }
+
+    /** Answers the nonces that had arrived when the round began. */
+    void confirm(Term confirmed, long round) {
+        run(() -> {
+            while (term == confirmed && !asks.isEmpty() && asks.element().round() <= round) {
+                Ask ask = asks.remove();
+                ask.session().peer.confirmed(ask.session(), ask.nonce());
+            }
+        });
+    }
+
+    void deliver(List<Outgoing> messages) {
+        run(() -> messages.forEach(out -> out.session().peer.send(out.session(), out.message())));
+    }
+
+    void sweep(long nowNanos) {
+        run(() -> List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos)));
+    }
+
+    // From this lane's peers.
+
+    @Nullable
+    Term term() {
+        return term;
+    }
+
+    void awaitQuorum(Session session, long nonce) {
+        asks.add(new Ask(session, nonce, session.term.nextRound()));
+    }
+
+    void submit(Request request) {
+        request.session().term.inbox.add(request);
+        wakePlanning.run();
+    }
+
+    void remove(Peer peer) {
+        peers.remove(peer);
+    }
+
+    void needsFlush(Peer peer) {
+        unflushed.add(peer);
+    }
+
+    void flush() {
+        for (int i = 0; i < unflushed.size(); i++) {
+            unflushed.get(i).flush();
+        }
+        unflushed.clear();
+    }
+
+    private void run(Runnable task) {
+        thread.execute(() -> {
+            task.run();
+            flush();
+        });
+    }
+}

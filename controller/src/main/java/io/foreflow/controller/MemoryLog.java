@@ -1,0 +1,43 @@
+package io.foreflow.controller;
+
+import io.foreflow.consensus.ReplicaStatus;
+import io.foreflow.consensus.ReplicatedLog;
+import io.foreflow.consensus.StateMachine;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** A log of one replica that stores nothing and always leads, for a rehearsal. */
+final class MemoryLog implements ReplicatedLog {
+    private final StateMachine machine;
+    private final Executor applying;
+
+    MemoryLog(StateMachine machine, Executor applying) {
+        this.machine = machine;
+        this.applying = applying;
+    }
+
+    @Override
+    public CompletableFuture<Void> append(long term, byte[] entry) {
+        return CompletableFuture.runAsync(() -> machine.apply(entry), applying);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership(long term) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public OptionalInt leaderHint() {
+        return OptionalInt.of(0);
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        return new ReplicaStatus(ReplicaStatus.Role.LEADER, 0, 0, 0, 0, 0, List.of(0), List.of());
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,230 @@
+package io.foreflow.controller;
+
+import io.foreflow.control.Protocol;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.wire.Answer;
+import io.foreflow.wire.Close;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Hello;
+import io.foreflow.wire.Report;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
+import io.foreflow.wire.Transfers;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The controller's end of one connection: who is on it, its session, and the stamp on all that goes out. */
+public final class Peer {
+    private static final int UNCONFIRMED_NONCES_MAX = 4;
+    private static final long SESSION_SILENCE_NANOS = 2 * Protocol.LEASE_NANOS;
+    private static final long CONNECTION_SILENCE_NANOS = 10 * Protocol.PROBE_NANOS;
+
+    final Lane lane;
+
+    private final Connection connection;
+    private @Nullable NodeId node;
+    private @Nullable Session session;
+    private long heardNanos;
+    private boolean unflushed;
+
+    Peer(Lane lane, Connection connection, long nowNanos) {
+        this.lane = lane;
+        this.connection = connection;
+        this.heardNanos = nowNanos;
+    }
+
+    /** On its lane's thread. If it throws, the caller closes the connection. */
+    public void received(ToController message, long nowNanos) throws BadMessageException {
+        try {
+            if (message.hasHello()) {
+                greeted(message.getHello());
+            } else if (node == null) {
+                throw new BadMessageException("the first message is not Hello");
+            } else {
+                route(node, message, nowNanos);
+            }
+            heardNanos = nowNanos;
+        } finally {
+            lane.flush();
+        }
+    }
+
+    public void disconnected() {
+        endSession();
+        lane.remove(this);
+    }
+
+    /** Whatever session there was is of an earlier term. The receiver ends it on hearing the new standing. */
+    void termChanged() {
+        session = null;
+        if (node != null) {
+            sendStanding();
+        }
+    }
+
+    void confirmed(Session asker, long nonce) {
+        asker.unconfirmedNonces--;
+        asker.confirmedNonce = nonce;
+        send(asker, FromController.newBuilder());
+    }
+
+    /** Stamps a message with a new epoch and the latest confirmed nonce, unless its session is over. */
+    void send(Session to, FromController.Builder message) {
+        if (to != session) {
+            return;
+        } else if (message.hasClose()) {
+            close(to.id);
+            return;
+        }
+        write(message.setSession(to.id)
+                .setIndex(to.sent++)
+                .setTerm(to.term.number)
+                .setSequence(to.term.nextSequence())
+                .setNonce(to.confirmedNonce));
+    }
+
+    void sweep(long nowNanos) {
+        if (session != null && nowNanos - session.lastNonceNanos > SESSION_SILENCE_NANOS) {
+            close(session.id);
+        }
+        if (nowNanos - heardNanos > CONNECTION_SILENCE_NANOS) {
+            connection.close();
+        }
+    }
+
+    void flush() {
+        unflushed = false;
+        connection.flush();
+    }
+
+    private void greeted(Hello hello) throws BadMessageException {
+        if (node == null) {
+            NodeId claimed = NodeId.parse(hello.getNode())
+                    .filter(named -> lane.roster.slotOf(named) >= 0)
+                    .orElseThrow(() -> new BadMessageException("it names no agent or switch of this topology"));
+            if (!connection.isFrom(claimed)) {
+                throw new BadMessageException("it speaks for " + claimed + " without that node's certificate");
+            }
+            if (hello.getVersion() != Protocol.VERSION) {
+                // So that the other side can name the cause too.
+                sendStanding();
+                throw new BadMessageException(claimed + " speaks protocol version " + hello.getVersion()
+                        + ", and this controller " + Protocol.VERSION);
+            }
+            node = claimed;
+        }
+        sendStanding();
+    }
+
+    private void route(NodeId from, ToController message, long nowNanos) throws BadMessageException {
+        Term term = lane.term();
+        boolean known = session != null && session.id == message.getSession();
+        if (!known && term != null && message.getIndex() == 0 && message.hasNonce()) {
+            endSession();
+            session = new Session(message.getSession(), from, lane.roster.slotOf(from), term, this);
+        }
+        Session current = session;
+        if (current == null || current.id != message.getSession() || message.getIndex() > current.received) {
+            if (!message.hasClose()) {
+                close(message.getSession());
+            }
+        } else if (message.getIndex() == current.received) {
+            current.received++;
+            handle(current, message, nowNanos);
+        }
+    }
+
+    private void handle(Session current, ToController message, long nowNanos) throws BadMessageException {
+        int bytes = message.hasObservation() || message.hasCounters() ? message.getSerializedSize() : 0;
+        switch (message.getBodyCase()) {
+            case NONCE -> {
+                current.lastNonceNanos = nowNanos;
+                if (current.unconfirmedNonces < UNCONFIRMED_NONCES_MAX) {
+                    current.unconfirmedNonces++;
+                    lane.awaitQuorum(current, message.getNonce());
+                }
+            }
+            case JOIN -> {
+                require(current.sent > 0 && !current.joined, message);
+                current.joined = true;
+                lane.submit(new Request.Joined(current, message.getJoin()));
+            }
+            case REPORT -> {
+                require(current.joined && current.isAgent(), message);
+                reported(current, message.getReport());
+            }
+            case OBSERVATION -> {
+                require(current.joined && current.isAgent(), message);
+                submitSoftState(new Request.Observed(current, message.getObservation(), bytes));
+            }
+            case COUNTERS -> {
+                require(current.joined && !current.isAgent(), message);
+                submitSoftState(new Request.Counted(current, message.getCounters(), bytes));
+            }
+            case CLOSE -> endSession();
+            default -> require(false, message);
+        }
+    }
+
+    private void reported(Session current, Report report) throws BadMessageException {
+        Admission admission = current.term.admission;
+        int bytes = report.getSerializedSize();
+        if (!admission.admitReport(bytes, report.getTransfersCount() > 0)) {
+            lane.meters.reportsRefused.increment();
+            send(current, FromController.newBuilder().setAnswer(Answer.REFUSED));
+            return;
+        }
+        try {
+            List<Transfers> batches = ReportReader.read(report, current.nextSequence, lane.roster.hosts());
+            batches.forEach(batch -> current.nextSequence = batch.getFirstSequence() + batch.getSizeBytesCount());
+            lane.submit(new Request.Reported(current, report.toByteString(), batches, report.getEndingsList()));
+        } catch (BadMessageException e) {
+            admission.release(bytes);
+            throw e;
+        }
+    }
+
+    private void submitSoftState(Request.Admitted request) {
+        if (request.session().term.admission.admitSoftState(request.bytes())) {
+            lane.submit(request);
+        } else {
+            close(request.session().id);
+        }
+    }
+
+    private void require(boolean allowed, ToController message) throws BadMessageException {
+        if (!allowed) {
+            throw new BadMessageException(node + " may not send " + message.getBodyCase() + " now");
+        }
+    }
+
+    private void close(long sessionId) {
+        if (session != null && session.id == sessionId) {
+            endSession();
+        }
+        write(FromController.newBuilder().setSession(sessionId).setClose(Close.getDefaultInstance()));
+    }
+
+    private void endSession() {
+        if (session != null && session.joined) {
+            lane.submit(new Request.Left(session));
+        }
+        session = null;
+    }
+
+    private void sendStanding() {
+        Term term = lane.term();
+        write(FromController.newBuilder()
+                .setStanding(Standing.newBuilder()
+                        .setVersion(Protocol.VERSION)
+                        .setLeadingTerm(term == null ? 0 : term.number)));
+    }
+
+    private void write(FromController.Builder message) {
+        connection.send(message.build());
+        if (!unflushed) {
+            unflushed = true;
+            lane.needsFlush(this);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.foreflow.controller;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.wire.Counters;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Join;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Transfers;
+import java.util.List;
+
+/** What a lane hands to the planning thread, decoded and checked. */
+sealed interface Request {
+    Session session();
+
+    /** A request that {@link Admission} has counted, and must be told the end of. */
+    sealed interface Admitted extends Request {
+        int bytes();
+    }
+
+    record Joined(Session session, Join join) implements Request {}
+
+    record Left(Session session) implements Request {}
+
+    record Reported(Session session, ByteString encoded, List<Transfers> batches, List<Endings> endings)
+            implements Admitted {
+        @Override
+        public int bytes() {
+            return encoded.size();
+        }
+    }
+
+    record Observed(Session session, Observation observation, int bytes) implements Admitted {}
+
+    record Counted(Session session, Counters counters, int bytes) implements Admitted {}
+}

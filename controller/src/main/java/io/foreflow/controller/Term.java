@@ -1,0 +1,37 @@
+package io.foreflow.controller;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** All that the lanes and the planning thread share while this replica leads one term. It is dropped with the term. */
+final class Term {
+    final long number;
+    final Admission admission;
+
+    /** From the lanes to the planning thread. {@link #admission} bounds it. */
+    final Queue<Request> inbox = new ConcurrentLinkedQueue<>();
+
+    private final AtomicLong sequence = new AtomicLong();
+    private final AtomicLong rounds = new AtomicLong();
+
+    Term(long number, Admission admission) {
+        this.number = number;
+        this.admission = admission;
+    }
+
+    /** Taken as a message is sent, so each receiver sees epochs rise, across its sessions and restarts too. */
+    long nextSequence() {
+        return sequence.incrementAndGet();
+    }
+
+    /** Call just before asking the quorum. */
+    long startRound() {
+        return rounds.incrementAndGet();
+    }
+
+    /** The first round whose quorum will be asked after this call. */
+    long nextRound() {
+        return rounds.get() + 1;
+    }
+}
