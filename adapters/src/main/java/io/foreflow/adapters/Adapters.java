@@ -1,5 +1,6 @@
 package io.foreflow.adapters;
 
+import io.foreflow.adapters.spark.SparkAdapter;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.plan.Observer;
@@ -26,7 +27,9 @@ public final class Adapters {
      * @param loop the single thread that owns the adapter and all of its conversations
      */
     public static Adapter open(FrameworkSettings settings, Executor loop, Observer observer) {
-        return java.util.Optional.<Adapter>empty().orElseThrow();
+        return switch (settings.name()) {
+            case SPARK -> new SparkAdapter(settings, loop, observer);
+        };
     }
 
     /** For a proxy that only {@linkplain Adapter#serve serves}. */

@@ -1,0 +1,99 @@
+package io.foreflow.adapters.files;
+
+import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.model.Shuffle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** A map output whose offsets stay in its index file, and come through an {@link OffsetCache}. */
+public abstract class IndexedOutput implements MapOutput {
+    private final Shuffle shuffle;
+    private final long attempt;
+    private final int disk;
+    private final int partitions;
+    private final long lengthBytes;
+    private final OffsetCache cache;
+    private final int owner;
+
+    /** Takes the whole index as it was just read: one offset more than there are partitions. */
+    protected IndexedOutput(Shuffle shuffle, long attempt, int disk, long[] offsets, OffsetCache cache) {
+        this.shuffle = shuffle;
+        this.attempt = attempt;
+        this.disk = disk;
+        this.partitions = offsets.length - 1;
+        this.lengthBytes = offsets[partitions];
+        this.cache = cache;
+        this.owner = cache.newOwner();
+        for (int first = 0; first < partitions; first += OffsetCache.PAGE_OFFSETS) {
+            cache.put(owner, first / OffsetCache.PAGE_OFFSETS, Arrays.copyOfRange(offsets, first, endOfPage(first)));
+        }
+    }
+
+    /** Reads where partitions {@code [firstPartition, endPartition)} start. One small read, on the event loop. */
+    protected abstract long[] readOffsets(int firstPartition, int endPartition) throws IOException;
+
+    public abstract Path dataFile();
+
+    @Override
+    public final Shuffle shuffle() {
+        return shuffle;
+    }
+
+    @Override
+    public final long attempt() {
+        return attempt;
+    }
+
+    @Override
+    public final int disk() {
+        return disk;
+    }
+
+    @Override
+    public final int partitions() {
+        return partitions;
+    }
+
+    @Override
+    public final long offsetOf(int partition) {
+        if (partition == partitions) {
+            return lengthBytes;
+        }
+        int page = Objects.checkIndex(partition, partitions) / OffsetCache.PAGE_OFFSETS;
+        long[] offsets = cache.get(owner, page);
+        if (offsets == null) {
+            offsets = load(page * OffsetCache.PAGE_OFFSETS);
+            cache.put(owner, page, offsets);
+        }
+        return offsets[partition % OffsetCache.PAGE_OFFSETS];
+    }
+
+    /** Never negative, even between a true offset and a guessed one. */
+    @Override
+    public final long sizeBytes(int firstPartition, int endPartition) {
+        return Math.max(0, offsetOf(endPartition) - offsetOf(firstPartition));
+    }
+
+    @Override
+    public String toString() {
+        return shuffle.name() + "/" + attempt;
+    }
+
+    private long[] load(int first) {
+        try {
+            return readOffsets(first, endOfPage(first));
+        } catch (IOException e) {
+            // The output has just been deleted, so no fetch can succeed. Even sizes will do until it is reported gone.
+            return IntStream.range(first, endOfPage(first))
+                    .mapToLong(partition -> lengthBytes / partitions * partition)
+                    .toArray();
+        }
+    }
+
+    private int endOfPage(int first) {
+        return Math.min(first + OffsetCache.PAGE_OFFSETS, partitions);
+    }
+}

@@ -1,0 +1,15 @@
+package io.foreflow.adapters.spark;
+
+import java.util.List;
+
+/** The calls to a shuffle server that say something about its disks. */
+sealed interface Call {
+    /** Partitions {@code [firstPartition, endPartition)} of one output. */
+    record Chunk(OutputId output, int firstPartition, int endPartition) {}
+
+    /** Opens a stream of chunks that one executor wrote, to be asked for by their place in this list. */
+    record Open(ExecutorId writer, List<Chunk> chunks) implements Call {}
+
+    /** Tells the external shuffle service where an executor keeps its files. */
+    record Register(ExecutorId executor, List<String> directories, int subdirectories) implements Call {}
+}

@@ -1,0 +1,54 @@
+package io.foreflow.adapters.spark;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Spark's index: where each partition starts, then the data's length, as big-endian longs. */
+final class IndexFile {
+    /** Spark's own limit for a sorted shuffle. */
+    private static final int PARTITIONS_MAX = 1 << 24;
+
+    private IndexFile() {}
+
+    /** Null if the file is gone or is no index. */
+    static long @Nullable [] read(Path file) {
+        try (FileChannel channel = FileChannel.open(file)) {
+            long size = channel.size();
+            long count = size / Long.BYTES;
+            if (size % Long.BYTES != 0 || count < 2 || count > PARTITIONS_MAX + 1) {
+                return null;
+            }
+            long[] offsets = read(channel, 0, (int) count);
+            for (int i = 1; i < count; i++) {
+                if (offsets[i] < offsets[i - 1]) {
+                    return null;
+                }
+            }
+            return offsets[0] == 0 ? offsets : null;
+        } catch (IOException e) {
+            return null;
+        }
+    }
+
+    static long[] read(Path file, int first, int end) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            return read(channel, first, end);
+        }
+    }
+
+    private static long[] read(FileChannel channel, int first, int end) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate((end - first) * Long.BYTES);
+        while (bytes.hasRemaining()) {
+            if (channel.read(bytes, (long) first * Long.BYTES + bytes.position()) < 0) {
+                throw new EOFException();
+            }
+        }
+        long[] offsets = new long[end - first];
+        bytes.flip().asLongBuffer().get(offsets);
+        return offsets;
+    }
+}

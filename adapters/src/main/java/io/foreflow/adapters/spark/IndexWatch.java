@@ -1,0 +1,45 @@
+package io.foreflow.adapters.spark;
+
+import io.foreflow.adapters.files.TreeWatcher;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+
+/** Reads the indexes in one of an executor's directories on the watcher's thread, for the catalog on the loop. */
+final class IndexWatch implements TreeWatcher.Listener {
+    private final Catalog catalog;
+    private final Store store;
+    private final Executor loop;
+
+    IndexWatch(Catalog catalog, Store store, Executor loop) {
+        this.catalog = catalog;
+        this.store = store;
+        this.loop = loop;
+    }
+
+    @Override
+    public boolean wants(Path relative) {
+        return relative.getNameCount() == 1 || (relative.getNameCount() == 2 && OutputId.ofIndex(relative) != null);
+    }
+
+    @Override
+    public void appeared(Path file, boolean old) {
+        OutputId id = OutputId.ofIndex(file);
+        long[] offsets = id == null ? null : IndexFile.read(file);
+        if (id != null && offsets != null) {
+            loop.execute(() -> catalog.add(store, id, offsets));
+        }
+    }
+
+    @Override
+    public void removed(Path file) {
+        OutputId id = OutputId.ofIndex(file);
+        if (id != null) {
+            loop.execute(() -> catalog.remove(store, id));
+        }
+    }
+
+    @Override
+    public void rootRemoved(Path root) {
+        loop.execute(() -> catalog.drop(store));
+    }
+}

@@ -1,0 +1,96 @@
+package io.foreflow.adapters.spark;
+
+import io.foreflow.adapters.Adapter;
+import io.foreflow.adapters.Conversation;
+import io.foreflow.adapters.Departure;
+import io.foreflow.adapters.FrameworkSettings;
+import io.foreflow.adapters.Recent;
+import io.foreflow.adapters.files.Handoff;
+import io.foreflow.adapters.files.IndexedOutput;
+import io.foreflow.adapters.files.LogTailer;
+import io.foreflow.adapters.files.TreeWatcher;
+import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.plan.Observer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/** Watches Apache Spark 3.5 and 4 through its index files, its executors' logs and its block transfer protocol. */
+public final class SparkAdapter implements Adapter {
+    private static final int APPLICATIONS_MAX = 256;
+
+    private final FrameworkSettings settings;
+    private final Observer observer;
+    private final Handoff fromIndexes;
+    private final Handoff fromLogs;
+    private final ShuffleNames shuffles = new ShuffleNames();
+    private final Catalog catalog;
+    private final Map<String, Reducers> applications = new Recent<>(APPLICATIONS_MAX);
+    private final SparkConversation.Misses misses = new SparkConversation.Misses();
+    private final List<TreeWatcher> watchers = new ArrayList<>();
+
+    public SparkAdapter(FrameworkSettings settings, Executor loop, Observer observer) {
+        this.settings = settings;
+        this.observer = observer;
+        this.fromIndexes = new Handoff(loop);
+        this.fromLogs = new Handoff(loop);
+        this.catalog = new Catalog(settings, shuffles, observer);
+    }
+
+    /** Logs have a thread to themselves, because a line is worth something for only a few milliseconds. */
+    @Override
+    public void watch() {
+        TreeWatcher indexes = new TreeWatcher("spark-indexes", false);
+        watchers.add(indexes);
+        catalog.watchWith((store, directory) -> indexes.watch(directory, new IndexWatch(catalog, store, fromIndexes)));
+
+        TreeWatcher logs = new TreeWatcher("spark-logs", true);
+        watchers.add(logs);
+        settings.logs().forEach(new LogTailer(logs, ExecutorLog.FILE_NAME, this::reader)::follow);
+    }
+
+    @Override
+    public Conversation serve(Conversation.Listener listener) {
+        return new SparkConversation(catalog, misses, listener);
+    }
+
+    @Override
+    public Departure depart() {
+        return new SparkDeparture(this::reducersOf);
+    }
+
+    @Override
+    public Path fileOf(MapOutput output) {
+        return ((IndexedOutput) output).dataFile();
+    }
+
+    @Override
+    public Sight sight() {
+        long rescans = watchers.stream().mapToLong(TreeWatcher::rescans).sum();
+        return new Sight(catalog.countOutputs(), misses.blocks, misses.connections, rescans);
+    }
+
+    @Override
+    public void close() {
+        fromIndexes.close();
+        fromLogs.close();
+        watchers.forEach(TreeWatcher::close);
+    }
+
+    private LogTailer.Reader reader(Path log) {
+        String application = LogTailer.applicationOf(log);
+        return new ExecutorLog(
+                log,
+                (executor, directories) -> fromLogs.execute(() -> catalog.logged(executor, directories)),
+                line -> fromLogs.execute(() -> reducersOf(application).logged(line, System.nanoTime())));
+    }
+
+    private Reducers reducersOf(String application) {
+        return applications.computeIfAbsent(
+                application,
+                name -> new Reducers((shuffle, first, end, nowNanos) ->
+                        observer.reducerSeen(shuffles.of(name, shuffle), first, end, nowNanos)));
+    }
+}

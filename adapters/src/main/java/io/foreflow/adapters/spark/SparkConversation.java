@@ -1,0 +1,290 @@
+package io.foreflow.adapters.spark;
+
+import io.foreflow.adapters.Conversation;
+import io.foreflow.adapters.Request;
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.MapOutput;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one connection to a block server. A reducer opens a stream with a call that lists its blocks, and then asks
+ * for each by number. Only the second step reads the disk, so only it becomes a {@link Request}.
+ */
+final class SparkConversation implements Conversation {
+    /** Blocks that one connection may have open. Streams beyond it pass unlabelled. */
+    private static final int OPEN_BLOCKS_MAX = 256 * 1024;
+
+    private static final int OPEN_CALLS_MAX = 4096;
+
+    /** What the host has. It is told only what the server has accepted, and so has authenticated. */
+    interface Blocks {
+        void registered(ExecutorId executor, List<String> directories, int subdirectories);
+
+        @Nullable
+        MapOutput find(ExecutorId executor, OutputId id);
+    }
+
+    /** What all of an adapter's conversations could not label. */
+    static final class Misses {
+        long blocks;
+        long connections;
+    }
+
+    private record Asked(int chunk, Request request) {}
+
+    private static final class OpenStream {
+        final List<Block> blocks;
+        final Deque<Asked> asked = new ArrayDeque<>(2);
+        int nextChunk;
+
+        OpenStream(List<Block> blocks) {
+            this.blocks = blocks;
+        }
+    }
+
+    private final Blocks host;
+    private final Misses misses;
+    private final Listener listener;
+    private final FrameReader client = new FrameReader(true, new FromClient());
+    private final FrameReader server = new FrameReader(false, new FromServer());
+    private final Long2ObjectMap<Call> calls = new Long2ObjectOpenHashMap<>(2);
+    private final Long2ObjectMap<OpenStream> streams = new Long2ObjectOpenHashMap<>(2);
+    private int openBlocks;
+    private @Nullable Request answering;
+    private boolean opaque;
+    private boolean closed;
+
+    SparkConversation(Blocks host, Misses misses, Listener listener) {
+        this.host = host;
+        this.misses = misses;
+        this.listener = listener;
+    }
+
+    @Override
+    public void fromClient(ByteBuf bytes) {
+        read(client, bytes);
+    }
+
+    @Override
+    public void fromServer(ByteBuf bytes) {
+        read(server, bytes);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        becomeOpaque();
+    }
+
+    private static void read(FrameReader reader, ByteBuf bytes) {
+        try {
+            reader.read(bytes);
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private void becomeOpaque() {
+        if (opaque) {
+            return;
+        }
+        opaque = true;
+        answering = null;
+        calls.clear();
+        streams.clear();
+        if (!closed) {
+            misses.connections++;
+            listener.becameOpaque();
+        }
+        client.giveUp();
+        server.giveUp();
+    }
+
+    private void toServer(ByteBuf bytes) {
+        if (!closed) {
+            listener.toServer(bytes.retain());
+        }
+    }
+
+    private void toClient(ByteBuf bytes) {
+        if (!closed) {
+            listener.toClient(bytes.retain());
+        }
+    }
+
+    private void called(long id, @Nullable Call call) {
+        if (call != null && calls.size() < OPEN_CALLS_MAX && openBlocks + blocksOf(call) <= OPEN_BLOCKS_MAX) {
+            calls.put(id, call);
+            openBlocks += blocksOf(call);
+        } else {
+            misses.blocks += blocksOf(call);
+        }
+    }
+
+    private @Nullable Call takeCall(long id) {
+        Call call = calls.remove(id);
+        openBlocks -= blocksOf(call);
+        return call;
+    }
+
+    private static int blocksOf(@Nullable Call call) {
+        return call instanceof Call.Open open ? open.chunks().size() : 0;
+    }
+
+    private void accepted(@Nullable Call call, ByteBuf answer) {
+        if (call instanceof Call.Register register) {
+            host.registered(register.executor(), register.directories(), register.subdirectories());
+        } else if (call instanceof Call.Open open) {
+            Messages.StreamHandle handle = Messages.streamHandle(answer);
+            List<Block> blocks = resolve(open);
+            // A stream is labelled whole or not at all: a chunk that overtook a held one would fail the fetch.
+            if (handle != null && handle.chunks() == blocks.size() && !blocks.isEmpty()) {
+                if (streams.putIfAbsent(handle.stream(), new OpenStream(blocks)) == null) {
+                    openBlocks += blocks.size();
+                }
+            } else {
+                misses.blocks += open.chunks().size();
+            }
+        }
+    }
+
+    private List<Block> resolve(Call.Open open) {
+        List<Block> blocks = new ArrayList<>(open.chunks().size());
+        for (Call.Chunk chunk : open.chunks()) {
+            MapOutput output = host.find(open.writer(), chunk.output());
+            if (output == null || chunk.endPartition() > output.partitions()) {
+                return List.of();
+            }
+            blocks.add(new Block(output, chunk.firstPartition(), chunk.endPartition()));
+        }
+        return blocks;
+    }
+
+    private void ask(long streamId, int chunk, ByteBuf frame) {
+        OpenStream stream = streams.get(streamId);
+        if (stream == null) {
+            toServer(frame);
+        } else if (chunk != stream.nextChunk || chunk == stream.blocks.size()) {
+            // Spark's client never does this, and only the server can say what it means.
+            becomeOpaque();
+            toServer(frame);
+        } else {
+            // Copied, so that a held request does not pin the large buffer that it was read into.
+            ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame));
+            Request request = new Request(copy, streamId, List.of(stream.blocks.get(stream.nextChunk++)));
+            stream.asked.add(new Asked(chunk, request));
+            listener.requested(request);
+        }
+    }
+
+    private @Nullable Request takeAsked(long streamId, int chunk) {
+        OpenStream stream = streams.get(streamId);
+        if (stream == null) {
+            return null;
+        }
+        for (Iterator<Asked> waiting = stream.asked.iterator(); waiting.hasNext(); ) {
+            Asked asked = waiting.next();
+            if (asked.chunk() == chunk) {
+                waiting.remove();
+                if (stream.asked.isEmpty() && stream.nextChunk == stream.blocks.size()) {
+                    streams.remove(streamId);
+                    openBlocks -= stream.blocks.size();
+                }
+                return asked.request();
+            }
+        }
+        return null;
+    }
+
+    private void finishAnswer(boolean complete) {
+        Request request = answering;
+        answering = null;
+        if (request != null) {
+            listener.answered(request, complete);
+        }
+    }
+
+    private final class FromClient implements FrameReader.Sink {
+        @Override
+        public void head(ByteBuf frame, long bodyBytes) {
+            int type = Frame.type(frame);
+            Messages.ChunkName name =
+                    type == Frame.STREAM_REQUEST ? Messages.chunkName(Frame.from(frame, Frame.FIELDS)) : null;
+            if (type == Frame.CHUNK_REQUEST) {
+                ask(Frame.id(frame), Frame.chunk(frame), frame);
+            } else if (name != null) {
+                ask(name.stream(), name.chunk(), frame);
+            } else {
+                if (type == Frame.RPC_REQUEST) {
+                    called(Frame.id(frame), Messages.call(Frame.from(frame, Frame.BODY)));
+                }
+                toServer(frame);
+            }
+        }
+
+        @Override
+        public void body(ByteBuf bytes, boolean last) {
+            throw new IllegalStateException("a client's frames are read whole");
+        }
+
+        @Override
+        public void unparsed(ByteBuf bytes) {
+            becomeOpaque();
+            toServer(bytes);
+        }
+    }
+
+    private final class FromServer implements FrameReader.Sink {
+        @Override
+        public void head(ByteBuf head, long bodyBytes) {
+            int type = Frame.type(head);
+            switch (type) {
+                case Frame.RPC_RESPONSE -> accepted(takeCall(Frame.id(head)), Frame.from(head, Frame.BODY));
+                case Frame.RPC_FAILURE -> takeCall(Frame.id(head));
+                case Frame.CHUNK_SUCCESS, Frame.CHUNK_FAILURE ->
+                    answering = takeAsked(Frame.id(head), Frame.chunk(head));
+                case Frame.STREAM_RESPONSE, Frame.STREAM_FAILURE -> {
+                    Messages.ChunkName name = Messages.chunkName(Frame.from(head, Frame.FIELDS));
+                    answering = name == null ? null : takeAsked(name.stream(), name.chunk());
+                }
+                default -> {}
+            }
+            boolean refused = type == Frame.CHUNK_FAILURE || type == Frame.STREAM_FAILURE;
+            toClient(head);
+            if (answering != null && !refused) {
+                listener.blockStarted(answering, 0);
+            }
+            if (refused || bodyBytes == 0) {
+                finishAnswer(!refused);
+            }
+        }
+
+        @Override
+        public void body(ByteBuf bytes, boolean last) {
+            if (answering == null) {
+                toClient(bytes);
+                return;
+            }
+            listener.payload(bytes.retain());
+            if (last) {
+                finishAnswer(true);
+            }
+        }
+
+        @Override
+        public void unparsed(ByteBuf bytes) {
+            becomeOpaque();
+            toClient(bytes);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.foreflow.adapters.spark;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One executor's directories, and the outputs in them. The event loop owns it. */
+final class Store {
+    /** A {@code blockmgr-*} directory. */
+    record Directory(Path path, int disk) {}
+
+    final ExecutorId executor;
+    final Map<OutputId, SparkOutput> outputs = new HashMap<>();
+
+    /** By position in the executor's own order. There are gaps while they are being searched for. */
+    final Map<Integer, Directory> directories = new HashMap<>();
+
+    Layout layout;
+    long nextSearchNanos;
+
+    Store(ExecutorId executor, Layout layout, long nowNanos) {
+        this.executor = executor;
+        this.layout = layout;
+        this.nextSearchNanos = nowNanos;
+    }
+
+    /** Whether nothing known of this store contradicts the executor's own list. */
+    boolean agreesWith(List<Directory> listed) {
+        return layout.directories() == listed.size()
+                && directories.entrySet().stream()
+                        .allMatch(entry -> entry.getValue().equals(listed.get(entry.getKey())));
+    }
+}

@@ -1,0 +1,64 @@
+package io.foreflow.adapters.spark;
+
+import io.foreflow.adapters.Conversation;
+import io.foreflow.adapters.Request;
+import io.foreflow.core.model.Block;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes down what a conversation says, and releases every piece. */
+final class Transcript implements Conversation.Listener {
+    final ByteArrayOutputStream toServer = new ByteArrayOutputStream();
+    final ByteArrayOutputStream toClient = new ByteArrayOutputStream();
+    final List<String> events = new ArrayList<>();
+    final List<Request> requests = new ArrayList<>();
+    private long payloadBytes;
+
+    @Override
+    public void toServer(ByteBuf bytes) {
+        take(bytes, toServer);
+    }
+
+    @Override
+    public void requested(Request request) {
+        Block block = request.blocks().get(0);
+        events.add("asked " + block.firstPartition() + "-" + block.endPartition() + " of " + block.sizeBytes());
+        requests.add(request);
+        take(request.bytes(), toServer);
+    }
+
+    @Override
+    public void toClient(ByteBuf bytes) {
+        take(bytes, toClient);
+    }
+
+    @Override
+    public void blockStarted(Request request, int block) {
+        events.add("started " + requests.indexOf(request));
+    }
+
+    @Override
+    public void payload(ByteBuf bytes) {
+        payloadBytes += bytes.readableBytes();
+        take(bytes, toClient);
+    }
+
+    @Override
+    public void answered(Request request, boolean complete) {
+        events.add((complete ? "answered " : "refused ") + requests.indexOf(request) + " with " + payloadBytes);
+        payloadBytes = 0;
+    }
+
+    @Override
+    public void becameOpaque() {
+        events.add("opaque");
+    }
+
+    private static void take(ByteBuf bytes, ByteArrayOutputStream out) {
+        out.writeBytes(ByteBufUtil.getBytes(bytes));
+        bytes.release();
+    }
+}
