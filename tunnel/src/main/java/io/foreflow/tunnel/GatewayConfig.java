@@ -21,7 +21,7 @@ public record GatewayConfig(
         Size chunk,
 
         @Setting(
-                value = "The most bytes that one connection has in the fabric, each way. The same on every host.",
+                value = "The most bytes that one connection has in the fabric, each way.",
                 byDefault = "2MB",
                 min = 256,
                 max = 1 << 30)

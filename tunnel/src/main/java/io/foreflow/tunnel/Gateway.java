@@ -1,0 +1,248 @@
+package io.foreflow.tunnel;
+
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
+import io.foreflow.tunnel.GatewayConfig.Route;
+import io.foreflow.tunnel.GatewayConfig.Service;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One host's sockets: it takes local clients to other hosts, and other hosts' clients to the local servers. On its own
+ * it only forwards; an agent gives it an {@link Interceptor}. Everything runs on one event loop.
+ */
+public final class Gateway implements AutoCloseable, MeterBinder {
+    /** Stands for a client whose address the topology does not list. */
+    public static final int UNKNOWN_HOST = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+    private static final Consumer<ByteBuf> UNHEARD = bytes -> {};
+
+    /** Where an agent comes in. The defaults are plain forwarding. */
+    public interface Interceptor {
+        Interceptor NONE = new Interceptor() {};
+
+        /** Returns what overhears a new connection from a client on this host. */
+        default Consumer<ByteBuf> departing() {
+            return UNHEARD;
+        }
+
+        /** Joins a client to a server that may send shuffle data. */
+        default Relay serving(Duplex client, int clientHost, Duplex server) {
+            return new Relay(client, server);
+        }
+
+        /** Whether chunks may leave steered. */
+        default boolean isLeased(long nowNanos) {
+            return false;
+        }
+    }
+
+    private record Server(InetSocketAddress address, boolean shuffle) {}
+
+    private final GatewayConfig config;
+    private final int host;
+    private final EventLoop loop;
+    private final Interceptor interceptor;
+    private final Bootstrap connector;
+    private final ServerBootstrap acceptor;
+    private final @Nullable LeafLink link;
+    private final Map<Integer, Server> serversByPort = new HashMap<>();
+    private final Map<String, Integer> hostsByAddress = new HashMap<>();
+    private final List<Channel> listeners = new ArrayList<>();
+    private final Set<Relay> relays = new HashSet<>();
+
+    public Gateway(
+            GatewayConfig config,
+            Topology topology,
+            int host,
+            Network network,
+            EventLoop loop,
+            Interceptor interceptor) {
+        check(config, topology, host);
+        this.config = config;
+        this.host = host;
+        this.loop = loop;
+        this.interceptor = interceptor;
+        this.connector = Network.client(loop).handler(Network.initializer(channel -> {}));
+        this.acceptor = Network.server(loop);
+        int chunkBytes = (int) config.chunk().bytes();
+        int windowBytes = (int) config.window().bytes();
+        setOption(ChannelOption.AUTO_READ, false);
+        setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        setOption(ChannelOption.SO_KEEPALIVE, true);
+        setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(windowBytes / 4, windowBytes / 2));
+        setOption(ChannelOption.RECVBUF_ALLOCATOR, readsOf(chunkBytes));
+        config.socketBuffer().ifPresent(size -> {
+            setOption(ChannelOption.SO_RCVBUF, (int) size.bytes());
+            setOption(ChannelOption.SO_SNDBUF, (int) size.bytes());
+            // An accepted socket's window is offered before its own options are set.
+            acceptor.option(ChannelOption.SO_RCVBUF, (int) size.bytes());
+        });
+        for (Service service : config.services()) {
+            serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
+        }
+        for (int i = 0; i < topology.hosts().size(); i++) {
+            hostsByAddress.put(topology.hosts().get(i).address(), i);
+        }
+        this.link = config.leaf()
+                .map(leaf -> new LeafLink(
+                        loop,
+                        network,
+                        leaf,
+                        host,
+                        topology.rackOf(host),
+                        windowBytes,
+                        wire -> new Tunnel(
+                                host,
+                                chunkBytes,
+                                windowBytes,
+                                new SplittableRandom(),
+                                interceptor::isLeased,
+                                wire,
+                                this::serve)))
+                .orElse(null);
+    }
+
+    /** Blocks until every address is bound, so never call it on the loop. */
+    public void start() {
+        if (link != null) {
+            loop.execute(link::start);
+        }
+        for (Service service : config.services()) {
+            service.listen().ifPresent(address -> listen(address, channel -> arrive(channel, service.port())));
+        }
+        for (Route route : config.routes()) {
+            listen(route.listen(), channel -> depart(channel, route));
+        }
+    }
+
+    /** Whether the link to the leaf is up, if there should be one. Safe from any thread. */
+    public boolean isLinked() {
+        return link == null || link.isUp();
+    }
+
+    public Optional<Tunnel> tunnel() {
+        return Optional.ofNullable(link).map(LeafLink::tunnel);
+    }
+
+    public int connections() {
+        return relays.size();
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        Gauge.builder("foreflow_gateway_connections", this, Gateway::connections)
+                .description("Connections being carried, to and from this host.")
+                .register(registry);
+        tunnel().ifPresent(tunnel -> tunnel.counts().bindTo(registry));
+    }
+
+    /** Fails every connection. Blocks, so never call it on the loop. */
+    @Override
+    public void close() {
+        listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+        loop.submit(() -> List.copyOf(relays).forEach(Relay::abort)).awaitUninterruptibly();
+        if (link != null) {
+            loop.submit(link::close).awaitUninterruptibly();
+        }
+    }
+
+    private static void check(GatewayConfig config, Topology topology, int host) {
+        int hosts = topology.hosts().size();
+        if (host >= hosts) {
+            throw new BadInputException(
+                    "host " + host + " is not in the topology, which has hosts 0 to " + (hosts - 1));
+        }
+        for (Route route : config.routes()) {
+            String problem = "the route at " + route.listen() + " leads to host " + route.host();
+            if (route.host() >= hosts) {
+                throw new BadInputException(problem + ", which is not in the topology");
+            } else if (route.host() != host && config.leaf().isEmpty()) {
+                throw new BadInputException(problem + ", so the gateway needs a 'leaf'");
+            }
+        }
+    }
+
+    /** Reads grow to a chunk while a socket has that much to give. */
+    private static AdaptiveRecvByteBufAllocator readsOf(int chunkBytes) {
+        int firstBytes = Math.min(chunkBytes, 2048);
+        return new AdaptiveRecvByteBufAllocator(Math.min(firstBytes, 256), firstBytes, chunkBytes);
+    }
+
+    private <T> void setOption(ChannelOption<T> option, T value) {
+        connector.option(option, value);
+        acceptor.childOption(option, value);
+    }
+
+    private void listen(Address address, Consumer<Channel> accepted) {
+        listeners.add(Network.bind(acceptor.clone().childHandler(Network.initializer(accepted)), address));
+    }
+
+    private void arrive(Channel channel, int port) {
+        String address =
+                ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress();
+        serve(SocketDuplex.on(channel, UNHEARD), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
+    }
+
+    private void depart(Channel channel, Route route) {
+        Duplex client = SocketDuplex.on(channel, interceptor.departing());
+        if (route.host() == host || link == null) {
+            serve(client, host, route.port());
+        } else {
+            run(new Relay(client, link.tunnel().open(route.host(), route.port(), System.nanoTime())));
+        }
+    }
+
+    private void serve(Duplex client, int clientHost, int port) {
+        Server target = serversByPort.get(port);
+        if (target == null) {
+            LOG.warn("Host {} asked for port {}, which is not among the services", clientHost, port);
+            client.abort();
+            return;
+        }
+        ChannelFuture connecting = connector.connect(target.address());
+        connecting.addListener(done -> {
+            if (!done.isSuccess()) {
+                LOG.debug(
+                        "The server at {} is down: {}",
+                        target.address(),
+                        done.cause().toString());
+                client.abort();
+                return;
+            }
+            Duplex server = SocketDuplex.on(connecting.channel(), UNHEARD);
+            run(target.shuffle() ? interceptor.serving(client, clientHost, server) : new Relay(client, server));
+        });
+    }
+
+    private void run(Relay relay) {
+        relays.add(relay);
+        relay.start(() -> relays.remove(relay));
+    }
+}
