@@ -1,5 +1,6 @@
 package io.foreflow.agent;
 
+import io.foreflow.adapters.FrameworkSettings;
 import io.foreflow.core.net.TlsFiles;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Setting;
@@ -17,6 +18,8 @@ public record AgentConfig(
         @Setting("The topology file.") Path topology,
 
         @Setting("Where connections come from and go to.") GatewayConfig gateway,
+
+        @Setting("The framework to watch.") FrameworkSettings framework,
 
         @Setting(value = "The disk gate, prediction and read-ahead.", byDefault = "{}")
         SchedulerSettings scheduler,

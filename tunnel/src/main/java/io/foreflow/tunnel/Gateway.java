@@ -41,7 +41,6 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     public static final int UNKNOWN_HOST = -1;
 
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-    private static final Consumer<ByteBuf> UNHEARD = bytes -> {};
 
     /** Where an agent comes in. The defaults are plain forwarding. */
     public interface Interceptor {
@@ -49,7 +48,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
 
         /** Returns what overhears a new connection from a client on this host. */
         default Consumer<ByteBuf> departing() {
-            return UNHEARD;
+            return bytes -> {};
         }
 
         /** Joins a client to a server that may send shuffle data. */
@@ -207,7 +206,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private void arrive(Channel channel, int port) {
         String address =
                 ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress();
-        serve(SocketDuplex.on(channel, UNHEARD), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
+        serve(SocketDuplex.on(channel), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
     }
 
     private void depart(Channel channel, Route route) {
@@ -236,7 +235,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
                 client.abort();
                 return;
             }
-            Duplex server = SocketDuplex.on(connecting.channel(), UNHEARD);
+            Duplex server = SocketDuplex.on(connecting.channel());
             run(target.shuffle() ? interceptor.serving(client, clientHost, server) : new Relay(client, server));
         });
     }

@@ -1,12 +1,16 @@
 package io.foreflow.tunnel;
 
 import io.netty.buffer.ByteBuf;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Joins a client to a server: bytes, back-pressure, half-closes and failures pass both ways. Subclasses may come
  * between the bytes that are read and those that are written.
  */
 public class Relay {
+    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
+
     protected final Duplex client;
     protected final Duplex server;
 
@@ -83,12 +87,18 @@ public class Relay {
 
         @Override
         public void received(ByteBuf bytes) {
-            if (isClient) {
-                fromClient(bytes);
-            } else {
-                fromServer(bytes);
+            try {
+                if (isClient) {
+                    fromClient(bytes);
+                } else {
+                    fromServer(bytes);
+                }
+                regulate();
+            } catch (RuntimeException e) {
+                // The tunnel's other connections share this call stack, and must not share the failure.
+                LOG.warn("Closing a connection", e);
+                abort();
             }
-            regulate();
         }
 
         @Override

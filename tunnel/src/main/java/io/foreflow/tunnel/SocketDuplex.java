@@ -29,6 +29,10 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
         this.flush = new Deferred(channel.eventLoop(), this::flush);
     }
 
+    static SocketDuplex on(Channel channel) {
+        return on(channel, bytes -> {});
+    }
+
     /** {@code overhear} sees everything that is read, before the listener does. */
     static SocketDuplex on(Channel channel, Consumer<ByteBuf> overhear) {
         SocketDuplex duplex = new SocketDuplex((SocketChannel) channel, overhear);

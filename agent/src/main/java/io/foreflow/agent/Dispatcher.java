@@ -1,0 +1,230 @@
+package io.foreflow.agent;
+
+import io.foreflow.adapters.Adapter;
+import io.foreflow.adapters.Conversation;
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.model.Shuffle;
+import io.foreflow.core.model.Steering;
+import io.foreflow.core.plan.Guidance;
+import io.foreflow.core.plan.Observer;
+import io.foreflow.scheduler.Fetch;
+import io.foreflow.scheduler.HostScheduler;
+import io.foreflow.tunnel.Deferred;
+import io.foreflow.tunnel.Duplex;
+import io.foreflow.tunnel.Relay;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Stands between the pure scheduler and everything that talks to it: passes events in, carries decisions out, and lets
+ * it advance after each batch. Nothing here calls the scheduler from within one of its actions.
+ */
+final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
+    private static final long SAMPLE_NANOS = 30_000_000;
+    private static final long NO_ALARM = Long.MIN_VALUE;
+
+    private final Timers timers;
+    private final long pipelineBytes;
+    private final long largeBytes;
+    private final Cache cache;
+    private final Deferred settle;
+    private final FetchCounts counts = new FetchCounts();
+    private final Set<ServedConnection> connections = new ReferenceLinkedOpenHashSet<>();
+    private final ReferenceLinkedOpenHashSet<ServedConnection> wantingTurn = new ReferenceLinkedOpenHashSet<>();
+    private final HostScheduler scheduler;
+    private final Adapter adapter;
+
+    private long nowNanos;
+    private long alarmNanos = NO_ALARM;
+
+    Dispatcher(
+            Timers timers,
+            long pipelineBytes,
+            long largeBytes,
+            Cache cache,
+            Function<HostScheduler.Actions, HostScheduler> newScheduler,
+            Function<Observer, Adapter> newAdapter) {
+        this.timers = timers;
+        this.pipelineBytes = pipelineBytes;
+        this.largeBytes = largeBytes;
+        this.cache = cache;
+        this.settle = new Deferred(timers, this::settle);
+        this.scheduler = newScheduler.apply(this);
+        this.adapter = newAdapter.apply(this);
+    }
+
+    void start() {
+        adapter.watch();
+        timers.every(SAMPLE_NANOS, () -> {
+            readClock();
+            connections.forEach(ServedConnection::sampleBackPressure);
+            settle.request();
+        });
+    }
+
+    Relay serve(Duplex client, int clientHost, Duplex server) {
+        readClock();
+        ServedConnection connection = new ServedConnection(client, clientHost, server, this);
+        connections.add(connection);
+        return connection;
+    }
+
+    @Override
+    public void release(Fetch fetch) {
+        ServedFetch served = (ServedFetch) fetch;
+        served.connection.release(served);
+    }
+
+    @Override
+    public void steer(Fetch fetch, Steering steering) {
+        ServedFetch served = (ServedFetch) fetch;
+        served.connection.steer(served, steering);
+    }
+
+    @Override
+    public void rehash(Fetch fetch) {
+        ServedFetch served = (ServedFetch) fetch;
+        served.connection.rehash(served);
+    }
+
+    @Override
+    public void readAhead(Block range) {
+        cache.read(adapter.fileOf(range.output()), range.offset(), range.sizeBytes())
+                .thenAcceptAsync(
+                        complete -> {
+                            counts.readAheadBytes += complete ? range.sizeBytes() : 0;
+                            scheduler.readAheadEnded(range, complete, readClock());
+                            settle.request();
+                        },
+                        timers);
+    }
+
+    @Override
+    public void drop(Block range) {
+        cache.drop(adapter.fileOf(range.output()), range.offset(), range.sizeBytes());
+    }
+
+    @Override
+    public void outputWritten(MapOutput output, long nowNanos) {
+        scheduler.outputWritten(output, heard(nowNanos));
+    }
+
+    @Override
+    public void outputRemoved(MapOutput output, long nowNanos) {
+        scheduler.outputRemoved(output, heard(nowNanos));
+    }
+
+    @Override
+    public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
+        scheduler.reducerSeen(shuffle, firstPartition, endPartition, heard(nowNanos));
+    }
+
+    @Override
+    public void resumed(long nowNanos) {
+        scheduler.resumed(heard(nowNanos));
+    }
+
+    @Override
+    public void advised(Advice advice, long nowNanos) {
+        scheduler.advised(advice, heard(nowNanos));
+    }
+
+    @Override
+    public void assigned(Assignments assignments, long nowNanos) {
+        scheduler.assigned(assignments, heard(nowNanos));
+    }
+
+    @Override
+    public void lapsed(long nowNanos) {
+        heard(nowNanos);
+        // The promise to fall back does not rest on the scheduler remembering every fetch that it steered.
+        connections.forEach(ServedConnection::unsteer);
+        scheduler.lapsed(this.nowNanos);
+    }
+
+    HostScheduler scheduler() {
+        return scheduler;
+    }
+
+    Adapter adapter() {
+        return adapter;
+    }
+
+    FetchCounts counts() {
+        return counts;
+    }
+
+    int heldRequests() {
+        return connections.stream().mapToInt(ServedConnection::heldRequests).sum();
+    }
+
+    Conversation converse(Conversation.Listener listener) {
+        return adapter.serve(listener);
+    }
+
+    boolean isGating() {
+        return true;
+    }
+
+    long pipelineBytes() {
+        return pipelineBytes;
+    }
+
+    boolean isLarge(Fetch fetch) {
+        return fetch.block().sizeBytes() >= largeBytes;
+    }
+
+    /** As of the last {@link #readClock}, which one read of many small messages does only once. */
+    long nowNanos() {
+        return nowNanos;
+    }
+
+    long readClock() {
+        nowNanos = timers.nanoTime();
+        return nowNanos;
+    }
+
+    void after(long delayNanos, Runnable task) {
+        timers.after(delayNanos, task);
+    }
+
+    void wantsTurn(ServedConnection connection) {
+        wantingTurn.add(connection);
+        settle.request();
+    }
+
+    void closed(ServedConnection connection) {
+        connections.remove(connection);
+    }
+
+    /** Keeps the scheduler's time from running backwards, whichever of two clock readings was taken first. */
+    private long heard(long eventNanos) {
+        nowNanos = eventNanos - nowNanos > 0 ? eventNanos : nowNanos;
+        settle.request();
+        return nowNanos;
+    }
+
+    private void settle() {
+        readClock();
+        long delayNanos;
+        do {
+            while (!wantingTurn.isEmpty()) {
+                wantingTurn.removeFirst().takeTurn();
+            }
+            delayNanos = scheduler.advance(nowNanos);
+        } while (!wantingTurn.isEmpty());
+        // The next sample comes in time for any longer delay.
+        long dueNanos = nowNanos + delayNanos;
+        if (delayNanos < SAMPLE_NANOS && (alarmNanos == NO_ALARM || dueNanos - alarmNanos < 0)) {
+            alarmNanos = dueNanos;
+            timers.after(delayNanos, () -> {
+                alarmNanos = alarmNanos == dueNanos ? NO_ALARM : alarmNanos;
+                settle.request();
+            });
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.foreflow.agent;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.Steering;
+import io.foreflow.scheduler.Fetch;
+
+/** A fetch, with the connection that it came on and what the scheduler has said of it. */
+final class ServedFetch extends Fetch {
+    /** It only moves forward, and may skip stages. */
+    enum Stage {
+        QUEUED,
+        READY,
+        RUNNING,
+        ENDED
+    }
+
+    final ServedConnection connection;
+    Stage stage = Stage.QUEUED;
+    Steering steering = Steering.DEFAULT;
+    long receivedBytes;
+    boolean heldBack;
+
+    ServedFetch(Block block, int destination, ServedConnection connection) {
+        super(block, destination);
+        this.connection = connection;
+    }
+}

@@ -1,0 +1,44 @@
+package io.foreflow.tunnel;
+
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
+import io.foreflow.core.status.StatusServer;
+import io.netty.channel.EventLoop;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** A gateway on its own: no parsing, no gate and no controller. */
+public final class Forwarder implements AutoCloseable {
+    private final EventLoop loop = Network.eventLoops("forwarder", 1).next();
+    private final StatusServer status = new StatusServer();
+    private final Network network;
+    private final Gateway gateway;
+
+    private record Status(String mode, int host, int connections) {}
+
+    public Forwarder(GatewayConfig config, Topology topology, int host, Network network) {
+        this.network = network;
+        this.gateway = new Gateway(config, topology, host, network, loop, Gateway.Interceptor.NONE);
+        gateway.bindTo(status.metrics());
+        status.health(loop, gateway::isLinked)
+                .json("/api/status", loop, () -> new Status("forwarding", host, gateway.connections()));
+    }
+
+    /** Blocks until every address is bound. */
+    public void start(Optional<Address> statusAddress) {
+        gateway.start();
+        status.listen(statusAddress, network, Optional.empty());
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    @Override
+    public void close() {
+        status.close();
+        gateway.close();
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}
