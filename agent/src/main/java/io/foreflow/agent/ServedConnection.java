@@ -248,9 +248,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     /** Accounts for a fetch that the server has begun unasked, as it does a request's later blocks. */
     private void run(ServedFetch fetch) {
-        if (fetch.stage == Stage.QUEUED || fetch.stage == Stage.READY) {
+        if (fetch.stage == Stage.QUEUED) {
             fetch.stage = Stage.RUNNING;
-            scheduler.started(fetch, dispatcher.nowNanos());
+            scheduler.ready(fetch, dispatcher.nowNanos());
         }
     }
 

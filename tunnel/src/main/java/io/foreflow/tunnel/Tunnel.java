@@ -166,8 +166,7 @@ public final class Tunnel {
         ByteBuf packet = ByteBufAllocator.DEFAULT.ioBuffer(Packet.HEADER_BYTES + size);
         message.writeTo(Packet.writeHeader(packet, host, destination, flow, steering, large, size));
         if (steering.basis() != Steering.Basis.DEFAULT) {
-            counts.steeredChunks++;
-            counts.lastSteeredNanos = nowNanos;
+            counts.steered(nowNanos);
         }
         wire.send(packet);
     }

@@ -3,17 +3,23 @@ package io.foreflow.tunnel;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /** What a tunnel has done since it started. Its thread writes them; metrics may read a slightly old value. */
 public final class TunnelCounts implements MeterBinder {
+    /** A run of steered chunks, and when its first and last left. */
+    public record Steered(long chunks, long firstNanos, long lastNanos) {}
+
     long sentBytes;
     long resentBytes;
     long droppedChunks;
     long malformedPackets;
     long reapedConnections;
-    long steeredChunks;
-    long lastSteeredNanos;
+    private long steeredChunks;
+    private long takenChunks;
+    private long firstSteeredNanos;
+    private long lastSteeredNanos;
 
     void sent(int bytes, boolean again) {
         if (again) {
@@ -23,13 +29,18 @@ public final class TunnelCounts implements MeterBinder {
         }
     }
 
-    public long steeredChunks() {
-        return steeredChunks;
+    void steered(long nowNanos) {
+        if (steeredChunks++ == takenChunks) {
+            firstSteeredNanos = nowNanos;
+        }
+        lastSteeredNanos = nowNanos;
     }
 
-    /** When the last of the {@link #steeredChunks} left. */
-    public long lastSteeredNanos() {
-        return lastSteeredNanos;
+    /** The steered chunks that have left since the last call. */
+    public Optional<Steered> takeSteered() {
+        long chunks = steeredChunks - takenChunks;
+        takenChunks = steeredChunks;
+        return chunks == 0 ? Optional.empty() : Optional.of(new Steered(chunks, firstSteeredNanos, lastSteeredNanos));
     }
 
     @Override

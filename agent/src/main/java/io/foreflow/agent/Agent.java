@@ -1,0 +1,185 @@
+package io.foreflow.agent;
+
+import io.foreflow.adapters.Adapters;
+import io.foreflow.control.AgentClient;
+import io.foreflow.core.history.History;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.plan.Guidance;
+import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.core.status.StatusServer;
+import io.foreflow.scheduler.PredictiveScheduler;
+import io.foreflow.tunnel.Duplex;
+import io.foreflow.tunnel.Gateway;
+import io.foreflow.tunnel.Relay;
+import io.foreflow.tunnel.Tunnel;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One host's agent: its gateway, adapter, scheduler and link to the controllers, all on one event loop. */
+public final class Agent implements AutoCloseable {
+    private static final long METRICS_NANOS = 1_000_000_000;
+    private static final long HISTORY_NANOS = 20_000_000;
+
+    private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
+    private final EventLoop loop = Network.eventLoops("agent", 1).next();
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Timers timers = Timers.of(loop, stopped::completeExceptionally);
+    private final StatusServer statusServer = new StatusServer();
+    private final AgentConfig config;
+    private final Network network;
+    private final History history;
+    private final Cache cache;
+    private final AgentClient control;
+    private final Dispatcher dispatcher;
+    private final Gateway gateway;
+
+    /** Of the lease that chunks are being steered under. */
+    private long term;
+
+    public Agent(AgentConfig config) {
+        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        this.config = config;
+        this.network = Network.of(config.tls());
+        this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
+        this.history = History.open(config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
+        this.cache = config.cache().<Cache>map(address -> new RemoteCache(loop, address)).orElseGet(PageCache::new);
+        this.control = new AgentClient(loop, network, config.controllers(), config.host(), history, statusServer.metrics());
+        this.dispatcher = new Dispatcher(
+                timers,
+                config.gateway().chunk().bytes(),
+                config.scheduler().largeFetch().bytes(),
+                cache,
+                actions -> new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control),
+                observer -> Adapters.open(config.framework(), timers, observer));
+    }
+
+    /** Blocks until every address is bound. */
+    public void start() {
+        loop.submit(this::startOnLoop).syncUninterruptibly();
+        gateway.start();
+        statusServer
+                .health(loop, gateway::isLinked)
+                .json("/api/status", loop, this::status)
+                .listen(config.status(), network, Optional.empty());
+    }
+
+    /** Completes exceptionally if the agent can no longer be trusted to carry on. */
+    public CompletableFuture<Void> stopped() {
+        return stopped;
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    @Override
+    public void close() {
+        statusServer.close();
+        gateway.close();
+        control.close();
+        loop.submit(() -> {
+                    dispatcher.adapter().close();
+                    cache.close();
+                })
+                .awaitUninterruptibly();
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        stopped.complete(null);
+    }
+
+    private void startOnLoop() {
+        control.start(new Leases());
+        dispatcher.start();
+        gateway.bindTo(statusServer.metrics());
+        AgentMetrics metrics = new AgentMetrics(statusServer.metrics(), config.framework().disks().size(), status());
+        timers.every(METRICS_NANOS, () -> metrics.update(status()));
+        if (history.isKept() && !config.controllers().isEmpty()) {
+            timers.every(HISTORY_NANOS, this::recordSteered);
+        }
+    }
+
+    private AgentStatus status() {
+        FetchCounts fetches = dispatcher.counts();
+        return new AgentStatus(
+                config.host(),
+                incarnation,
+                gateway.isLinked(),
+                gateway.connections(),
+                dispatcher.heldRequests(),
+                fetches.servedBytes,
+                fetches.completed,
+                fetches.abandoned,
+                fetches.readAheadBytes,
+                dispatcher.scheduler().disks(),
+                dispatcher.scheduler().counts(),
+                dispatcher.adapter().sight(),
+                control.status());
+    }
+
+    private void recordSteered() {
+        gateway.tunnel().flatMap(tunnel -> tunnel.counts().takeSteered()).ifPresent(steered -> history.record(
+                "steered",
+                "term", term,
+                "first_us", wallMicros(steered.firstNanos()),
+                "last_us", wallMicros(steered.lastNanos()),
+                "chunks", steered.chunks()));
+    }
+
+    private static long wallMicros(long nanos) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minusNanos(System.nanoTime() - nanos));
+    }
+
+    private final class Interception implements Gateway.Interceptor {
+        @Override
+        public Consumer<ByteBuf> departing() {
+            return dispatcher.adapter().depart()::overhear;
+        }
+
+        @Override
+        public Relay serving(Duplex client, int clientHost, Duplex server) {
+            return dispatcher.serve(client, clientHost, server);
+        }
+
+        @Override
+        public boolean isLeased(long nowNanos) {
+            return control.isLeased(nowNanos);
+        }
+    }
+
+    /** Passes guidance on, and keeps the tunnel and the history in step with the lease. */
+    private final class Leases implements Guidance {
+        @Override
+        public void resumed(long nowNanos) {
+            recordSteered();
+            term = control.status().session().epoch().term();
+            dispatcher.resumed(nowNanos);
+        }
+
+        @Override
+        public void advised(Advice advice, long nowNanos) {
+            dispatcher.advised(advice, nowNanos);
+        }
+
+        @Override
+        public void assigned(Assignments assignments, long nowNanos) {
+            dispatcher.assigned(assignments, nowNanos);
+        }
+
+        @Override
+        public void lapsed(long nowNanos) {
+            gateway.tunnel().ifPresent(Tunnel::unsteer);
+            dispatcher.lapsed(nowNanos);
+            recordSteered();
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.foreflow.agent;
+
+import io.foreflow.adapters.Adapter;
+import io.foreflow.control.AgentClient;
+import io.foreflow.scheduler.DiskStatus;
+import io.foreflow.scheduler.SchedulerCounts;
+import java.util.List;
+
+/**
+ * What {@code /api/status} answers.
+ *
+ * @param incarnation differs after each restart, when the counts begin again
+ */
+record AgentStatus(
+        int host,
+        long incarnation,
+        boolean linked,
+        int connections,
+        int heldRequests,
+        long servedBytes,
+        long fetchesCompleted,
+        long fetchesAbandoned,
+        long readAheadBytes,
+        List<DiskStatus> disks,
+        SchedulerCounts counts,
+        Adapter.Sight sight,
+        AgentClient.Status control) {}
