@@ -53,8 +53,11 @@ public final class Agent implements AutoCloseable {
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
         this.history = History.open(config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
-        this.cache = config.cache().<Cache>map(address -> new RemoteCache(loop, address)).orElseGet(PageCache::new);
-        this.control = new AgentClient(loop, network, config.controllers(), config.host(), history, statusServer.metrics());
+        this.cache = config.cache()
+                .<Cache>map(address -> new RemoteCache(loop, address))
+                .orElseGet(PageCache::new);
+        this.control =
+                new AgentClient(loop, network, config.controllers(), config.host(), history, statusServer.metrics());
         this.dispatcher = new Dispatcher(
                 timers,
                 config.gateway().chunk().bytes(),
@@ -101,7 +104,8 @@ public final class Agent implements AutoCloseable {
         control.start(new Leases());
         dispatcher.start();
         gateway.bindTo(statusServer.metrics());
-        AgentMetrics metrics = new AgentMetrics(statusServer.metrics(), config.framework().disks().size(), status());
+        AgentMetrics metrics = new AgentMetrics(
+                statusServer.metrics(), config.framework().disks().size(), status());
         timers.every(METRICS_NANOS, () -> metrics.update(status()));
         if (history.isKept() && !config.controllers().isEmpty()) {
             timers.every(HISTORY_NANOS, this::recordSteered);
@@ -127,12 +131,18 @@ public final class Agent implements AutoCloseable {
     }
 
     private void recordSteered() {
-        gateway.tunnel().flatMap(tunnel -> tunnel.counts().takeSteered()).ifPresent(steered -> history.record(
-                "steered",
-                "term", term,
-                "first_us", wallMicros(steered.firstNanos()),
-                "last_us", wallMicros(steered.lastNanos()),
-                "chunks", steered.chunks()));
+        gateway.tunnel()
+                .flatMap(tunnel -> tunnel.counts().takeSteered())
+                .ifPresent(steered -> history.record(
+                        "steered",
+                        "term",
+                        term,
+                        "first_us",
+                        wallMicros(steered.firstNanos()),
+                        "last_us",
+                        wallMicros(steered.lastNanos()),
+                        "chunks",
+                        steered.chunks()));
     }
 
     private static long wallMicros(long nanos) {
@@ -161,7 +171,7 @@ public final class Agent implements AutoCloseable {
         @Override
         public void resumed(long nowNanos) {
             recordSteered();
-            term = control.status().session().epoch().term();
+            term = control.status().session().term();
             dispatcher.resumed(nowNanos);
         }
 

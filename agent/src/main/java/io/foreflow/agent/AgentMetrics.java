@@ -18,13 +18,21 @@ final class AgentMetrics {
         counter("fetches_completed", "Fetches answered in full.", AgentStatus::fetchesCompleted);
         counter("fetches_abandoned", "Fetches refused or given up.", AgentStatus::fetchesAbandoned);
         counter("read_ahead_bytes", "Bytes read ahead of their fetches.", AgentStatus::readAheadBytes);
-        counter("large_bytes", "Bytes of large fetches.", status -> status.counts().largeBytes());
-        counter("predicted_bytes", "Bytes of large fetches announced in time.", status -> status.counts().predictedBytes());
-        counter("moves", "Path changes of running fetches.", status -> status.counts().moves());
-        counter("opaque_connections", "Connections that could not be parsed.", status -> status.sight().opaqueConnections());
+        counter("large_bytes", "Bytes of large fetches.", status -> status.counts()
+                .largeBytes());
+        counter("predicted_bytes", "Bytes of large fetches announced in time.", status -> status.counts()
+                .predictedBytes());
+        counter("moves", "Path changes of running fetches.", status -> status.counts()
+                .moves());
+        counter("opaque_connections", "Connections that could not be parsed.", status -> status.sight()
+                .opaqueConnections());
         gauge("held_requests", "Requests that wait for a disk.", AgentStatus::heldRequests);
-        gauge("hold_max_seconds", "The longest hold so far.", status -> status.counts().holdMaxNanos() / 1e9);
-        gauge("map_outputs", "Map outputs on this host.", status -> status.sight().outputs());
+        gauge(
+                "hold_max_seconds",
+                "The longest hold so far.",
+                status -> status.counts().holdMaxNanos() / 1e9);
+        gauge("map_outputs", "Map outputs on this host.", status -> status.sight()
+                .outputs());
         for (int disk = 0; disk < disks; disk++) {
             diskGauge(disk, "streams", "Reads that are running.", DiskStatus::streams);
             diskGauge(disk, "waiting", "Fetches at the gate.", DiskStatus::waiting);
