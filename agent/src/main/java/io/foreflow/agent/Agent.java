@@ -82,7 +82,7 @@ public final class Agent implements AutoCloseable {
         return stopped;
     }
 
-    EventLoop loop() {
+    public EventLoop loop() {
         return loop;
     }
 

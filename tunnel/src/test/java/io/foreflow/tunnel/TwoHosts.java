@@ -31,8 +31,8 @@ final class TwoHosts {
     long nowMillis;
 
     private final Random random;
-    private final PriorityQueue<Travelling> fabric =
-            new PriorityQueue<>(Comparator.comparingLong(Travelling::arrivalMillis).thenComparingLong(Travelling::order));
+    private final PriorityQueue<Travelling> fabric = new PriorityQueue<>(
+            Comparator.comparingLong(Travelling::arrivalMillis).thenComparingLong(Travelling::order));
     private long packets;
 
     TwoHosts(long seed) {
@@ -45,8 +45,8 @@ final class TwoHosts {
         if (tunnels[host] != null) {
             tunnels[host].close();
         }
-        tunnels[host] = new Tunnel(
-                host, CHUNK_BYTES, WINDOW_BYTES, random, now -> leased, new Link(), (client, from, port) -> {
+        tunnels[host] =
+                new Tunnel(host, CHUNK_BYTES, WINDOW_BYTES, random, now -> leased, new Link(), (client, from, port) -> {
                     if (port == PORT) {
                         accepted.add(client);
                     } else {
@@ -78,7 +78,9 @@ final class TwoHosts {
             long nowNanos = nowMillis * STEP_NANOS;
             while (!fabric.isEmpty() && fabric.peek().arrivalMillis <= nowMillis) {
                 ByteBuf packet = Unpooled.wrappedBuffer(fabric.remove().packet);
-                tunnels[Packet.destination(packet)].receive(packet, nowNanos);
+                if (Packet.destination(packet) < tunnels.length) {
+                    tunnels[Packet.destination(packet)].receive(packet, nowNanos);
+                }
             }
             for (Tunnel tunnel : tunnels) {
                 if (nowNanos % Tunnel.TICK_NANOS == 0) {

@@ -1,0 +1,114 @@
+package io.foreflow.agent.supervisor;
+
+import io.foreflow.core.history.History;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a host's data path alive: it replaces a dead or hung agent, and forwards plainly if that keeps happening. */
+final class Supervisor {
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+
+    // Silence is counted in polls and not by the clock, so a pause of the whole machine is not held against the agent.
+    private static final long POLL_MILLIS = 50;
+    private static final long HUNG_POLLS = 1000 / POLL_MILLIS;
+    private static final long STARTING_POLLS = 60_000 / POLL_MILLIS;
+
+    private enum Ending {
+        DRAINED,
+        BAD_INPUT,
+        DIED,
+        HUNG
+    }
+
+    private final Path configFile;
+    private final History history;
+    private final Failures failures = new Failures();
+
+    private boolean everServed;
+
+    Supervisor(Path configFile, History history) {
+        this.configFile = configFile;
+        this.history = history;
+    }
+
+    /** Returns an exit status only if the first agent refuses its settings, or not even forwarding works. */
+    int run() throws IOException, InterruptedException {
+        Duty duty = Duty.AGENT;
+        while (true) {
+            Process worker = start(duty);
+            Ending ending;
+            try {
+                ending = watch(worker, duty);
+            } finally {
+                worker.destroyForcibly().waitFor();
+            }
+            history.record("worker_ended", "pid", worker.pid(), "cause", nameOf(ending));
+            LOG.warn("The {} (process {}) ended: {}", nameOf(duty), worker.pid(), nameOf(ending));
+            if (ending == Ending.BAD_INPUT && (!everServed || duty == Duty.FORWARDER)) {
+                return Worker.BAD_INPUT;
+            }
+            if (ending != Ending.DRAINED && failures.add(System.nanoTime()) && duty == Duty.AGENT) {
+                LOG.error("The agent keeps failing. Forwarding plainly until the supervisor is restarted.");
+                duty = Duty.FORWARDER;
+            }
+        }
+    }
+
+    private Process start(Duty duty) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
+        command.addAll(List.of(duty.name(), configFile.toString()));
+        return new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+    }
+
+    private Ending watch(Process worker, Duty duty) throws IOException, InterruptedException {
+        boolean serving = false;
+        long silentPolls = 0;
+        while (!worker.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+            if (hasBeaten(worker.getInputStream())) {
+                if (!serving) {
+                    history.record("worker_serving", "pid", worker.pid(), "duty", nameOf(duty));
+                }
+                serving = true;
+                everServed = true;
+                silentPolls = 0;
+            } else if (++silentPolls > (serving ? HUNG_POLLS : STARTING_POLLS)) {
+                return Ending.HUNG;
+            }
+        }
+        return switch (worker.exitValue()) {
+            case 0 -> Ending.DRAINED;
+            case Worker.BAD_INPUT -> Ending.BAD_INPUT;
+            default -> Ending.DIED;
+        };
+    }
+
+    /** Passes on whatever else the worker prints, such as a thread dump. */
+    private static boolean hasBeaten(InputStream output) throws IOException {
+        boolean beaten = false;
+        for (byte next : output.readNBytes(output.available())) {
+            if (next == Worker.BEAT) {
+                beaten = true;
+            } else {
+                System.out.write(next);
+            }
+        }
+        return beaten;
+    }
+
+    private static String nameOf(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

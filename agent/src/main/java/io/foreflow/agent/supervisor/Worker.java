@@ -1,0 +1,86 @@
+package io.foreflow.agent.supervisor;
+
+import io.foreflow.agent.Agent;
+import io.foreflow.agent.AgentConfig;
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.tunnel.Forwarder;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The process that a {@link Supervisor} starts. Its event loop writes a byte to standard output as a heartbeat, and it
+ * ends when standard input does, so that it never outlives its supervisor and keeps the ports from the next.
+ */
+public final class Worker {
+    static final int BAD_INPUT = 2;
+    static final long BEAT_MILLIS = 100;
+    /** No text that the JVM itself prints has this byte. */
+    static final int BEAT = 0;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    private Worker() {}
+
+    /** Takes a {@link Duty} and the agent's settings file. */
+    public static void main(String[] args) {
+        Thread orphaned = new Thread(Worker::endWithSupervisor, "supervisor-watch");
+        orphaned.setDaemon(true);
+        orphaned.start();
+        try {
+            work(
+                    Duty.valueOf(args[0]),
+                    SettingsFile.read(Path.of(args[1]), AgentConfig.class).value());
+            System.exit(0);
+        } catch (BadInputException e) {
+            System.err.println("foreflow: " + e.getMessage());
+            System.exit(BAD_INPUT);
+        } catch (RuntimeException | Error e) {
+            LOG.error("Failed", e);
+            System.exit(1);
+        }
+    }
+
+    private static void work(Duty duty, AgentConfig config) {
+        if (duty == Duty.AGENT) {
+            Agent agent = new Agent(config);
+            agent.start();
+            beatFrom(agent.loop());
+            agent.stopped().join();
+        } else {
+            Topology topology =
+                    SettingsFile.read(config.topology(), Topology.class).value();
+            Forwarder forwarder = new Forwarder(config.gateway(), topology, config.host(), Network.of(config.tls()));
+            forwarder.start(config.status());
+            beatFrom(forwarder.loop());
+            forwarder.loop().terminationFuture().awaitUninterruptibly();
+        }
+    }
+
+    private static void beatFrom(EventLoop loop) {
+        loop.scheduleWithFixedDelay(
+                () -> {
+                    System.out.write(BEAT);
+                    System.out.flush();
+                },
+                0,
+                BEAT_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private static void endWithSupervisor() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            LOG.debug("Lost the supervisor: {}", e.toString());
+        }
+        System.exit(0);
+    }
+}
