@@ -1,9 +1,12 @@
 package io.foreflow.cli;
 
+import io.foreflow.agent.AgentCommand;
+import io.foreflow.agent.supervisor.SupervisorCommand;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Durations;
 import io.foreflow.core.settings.Size;
 import io.foreflow.fabric.disk.DisksCommand;
+import io.foreflow.fabric.forwarder.ForwarderCommand;
 import io.foreflow.fabric.switches.SwitchCommand;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +28,13 @@ public final class Main {
 
     private static final List<Class<?>> COMMANDS = List.of(
             // One command to a line.
-            CertsCommand.class, SwitchCommand.class, DisksCommand.class, CommandLine.HelpCommand.class);
+            AgentCommand.class,
+            SupervisorCommand.class,
+            ForwarderCommand.class,
+            CertsCommand.class,
+            SwitchCommand.class,
+            DisksCommand.class,
+            CommandLine.HelpCommand.class);
 
     private Main() {}
 
