@@ -1,41 +1,240 @@
 package io.foreflow.planner;
 
 import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.Steering;
 import io.foreflow.core.model.Topology;
+import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Cause;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Rules;
+import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
+import java.util.BitSet;
+import java.util.List;
 
-/** The planner. For now it leaves everything on hashed routing. */
+/** Places each transfer at once by the plan in force, and makes a new plan a few times a second. */
 public final class ClusterPlanner implements Planner {
-    public ClusterPlanner(PlannerSettings settings, Topology topology) {}
+    private static final long ROUND_MIN_NANOS = 200_000_000;
+    /** A plan goes to every host, so larger clusters get fewer. */
+    private static final long ROUND_NANOS_PER_HOST = 500_000;
+
+    private static final long SWEEP_NANOS = 10_000_000_000L;
+    /** Paths stay as they are for this long after a change, unless a link dies. */
+    private static final long PATH_HOLD_NANOS = 1_000_000_000;
+    /** Uneven weights also depend on the traffic, so they are worked out again now and then. */
+    private static final long PATH_REFRESH_NANOS = 10_000_000_000L;
+    /** A stream that yields keeps this part of its disk, so that its reader never sees silence. */
+    private static final double TRICKLE = 1.0 / 64;
+
+    private final PlannerSettings settings;
+    private final Layout layout;
+    private final Shuffles shuffles = new Shuffles();
+    private final Ledger ledger;
+    private final Links links;
+    private final DiskRates disks;
+    private final Ordering ordering;
+    private final Paths paths;
+    private final Mover mover;
+    private final BitSet agents = new BitSet();
+    private final BitSet agentsWithoutPlan = new BitSet();
+    private final BitSet leaves = new BitSet();
+    private final BitSet leavesWithoutRules = new BitSet();
+    private final Rules[] rules;
+
+    private SpineWeights weights;
+    private Advice advice =
+            Advice.newBuilder().setPlan(StandingPlan.getDefaultInstance()).build();
+    private long trickleBytesPerSecond;
+    private boolean started;
+    private long roundNanos;
+    private long sweepNanos;
+    private long pathNanos;
+
+    public ClusterPlanner(PlannerSettings settings, Topology topology) {
+        this.settings = settings;
+        layout = new Layout(topology);
+        ledger = new Ledger(layout);
+        links = new Links(layout, ledger);
+        disks = new DiskRates(layout);
+        ordering = new Ordering(layout, disks);
+        paths = new Paths(layout, ledger);
+        mover = new Mover(layout, ledger, paths, this::assign);
+        rules = new Rules[layout.racks];
+        weights = new SpineWeights(layout, links, ledger);
+        applyWeights();
+        setTrickle();
+    }
 
     @Override
-    public void joined(NodeId node, long nowNanos) {}
+    public void joined(NodeId node, long nowNanos) {
+        if (node.role() == NodeId.Role.AGENT && layout.isHost(node.index())) {
+            shuffles.forget(node.index());
+            ledger.forget(node.index(), nowNanos);
+            agents.set(node.index());
+            agentsWithoutPlan.set(node.index());
+        } else if (node.role() == NodeId.Role.LEAF && node.index() < layout.racks) {
+            leaves.set(node.index());
+            leavesWithoutRules.set(node.index());
+        }
+    }
 
     @Override
-    public void left(NodeId node, long nowNanos) {}
+    public void left(NodeId node, long nowNanos) {
+        // An agent's work is still there, and goes on without guidance.
+        if (node.role() == NodeId.Role.AGENT) {
+            agents.clear(node.index());
+        } else if (node.role() == NodeId.Role.LEAF) {
+            leaves.clear(node.index());
+        }
+    }
 
     @Override
-    public void observed(int host, Observation observation, long nowNanos) {}
+    public void observed(int host, Observation observation, long nowNanos) {
+        for (int i = 0; i < observation.getDemandsCount(); i++) {
+            shuffles.demanded(host, observation.getDemands(i), nowNanos);
+        }
+        for (int i = 0; i < observation.getReducersCount(); i++) {
+            shuffles.hinted(observation.getReducers(i), nowNanos);
+        }
+        disks.observed(host, observation);
+    }
 
     @Override
     public Assignments place(int host, Transfers transfers, long nowNanos) {
+        ShuffleState[] named = new ShuffleState[transfers.getShufflesCount()];
+        for (int i = 0; i < named.length; i++) {
+            named[i] = shuffles.touch(transfers.getShuffles(i), nowNanos);
+            if (!named[i].ranked && settings.order()) {
+                ordering.rankNewcomer(named[i]);
+            }
+        }
         Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(transfers.getFirstSequence());
+        int rack = layout.rackOf(host);
         for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
-            rows.addLabel(0).addPriority(0).addRank(0).addRateCapBytesPerSecond(0);
+            long sequence = transfers.getFirstSequence() + i;
+            long sizeBytes = transfers.getSizeBytes(i);
+            int destination = transfers.getDestination(i);
+            ReducerState reducer = sizeBytes > 0 && layout.isHost(destination)
+                    ? ledger.reducer(named[transfers.getShuffle(i)], transfers.getPartition(i), destination, nowNanos)
+                    : null;
+            if (reducer == null) {
+                addBlank(rows);
+                continue;
+            }
+            long known = ledger.row(host, sequence);
+            int label = Ledger.labelOf(known);
+            if (known == 0) {
+                label = settings.paths()
+                        ? paths.choose(layout.pair(rack, layout.rackOf(destination)), sizeBytes)
+                        : Steering.HASHED;
+                ledger.add(host, sequence, reducer, label, sizeBytes);
+            }
+            assign(rows, reducer, label);
         }
         return rows.build();
     }
 
     @Override
-    public void ended(int host, Endings endings, long nowNanos) {}
+    public void ended(int host, Endings endings, long nowNanos) {
+        boolean completed = endings.getCause() == Cause.COMPLETED;
+        for (int i = 0; i < endings.getSequenceCount(); i++) {
+            ledger.end(host, endings.getSequence(i), completed, nowNanos);
+        }
+    }
 
     @Override
-    public void counted(NodeId fabricSwitch, Counters counters, long nowNanos) {}
+    public void counted(NodeId fabricSwitch, Counters counters, long nowNanos) {
+        links.counted(fabricSwitch, counters, nowNanos);
+    }
 
     @Override
-    public void advance(long nowNanos, Output output) {}
+    public void advance(long nowNanos, Output output) {
+        if (!started) {
+            started = true;
+            roundNanos = sweepNanos = pathNanos = nowNanos;
+        }
+        shuffles.relay(output);
+        links.advance(nowNanos);
+        if (nowNanos - roundNanos >= Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts)) {
+            roundNanos = nowNanos;
+            reconsiderPaths(nowNanos);
+            replan(nowNanos);
+        }
+        if (nowNanos - sweepNanos >= SWEEP_NANOS) {
+            sweepNanos = nowNanos;
+            shuffles.sweep(nowNanos, output);
+        }
+        if (!leavesWithoutRules.isEmpty()) {
+            leavesWithoutRules.stream().filter(leaves::get).forEach(rack -> output.install(rack, rules[rack]));
+            leavesWithoutRules.clear();
+        }
+        if (!agentsWithoutPlan.isEmpty()) {
+            agentsWithoutPlan.stream().filter(agents::get).forEach(host -> output.advise(host, advice));
+            agentsWithoutPlan.clear();
+        }
+        mover.advance(output);
+    }
+
+    /** The row for a transfer that has ended or cannot be placed. */
+    static void addBlank(Assignments.Builder rows) {
+        rows.addLabel(Steering.HASHED).addPriority(0).addRank(0).addRateCapBytesPerSecond(0);
+    }
+
+    private void assign(Assignments.Builder rows, ReducerState reducer, int label) {
+        rows.addLabel(label)
+                .addPriority(reducer.priority())
+                .addRank(reducer.rank())
+                .addRateCapBytesPerSecond(trickleBytesPerSecond);
+    }
+
+    private void reconsiderPaths(long nowNanos) {
+        if (mover.isBusy() || nowNanos - pathNanos < PATH_HOLD_NANOS) {
+            return;
+        }
+        boolean changed = links.settle();
+        if (settings.paths() && (changed || (nowNanos - pathNanos >= PATH_REFRESH_NANOS && !links.areEven()))) {
+            pathNanos = nowNanos;
+            weights = new SpineWeights(layout, links, ledger);
+            applyWeights();
+            mover.begin();
+        }
+    }
+
+    private void applyWeights() {
+        if (settings.paths()) {
+            paths.follow(weights);
+        }
+        for (int rack = 0; rack < layout.racks; rack++) {
+            Rules table = paths.rules(rack);
+            if (!table.equals(rules[rack])) {
+                rules[rack] = table;
+                leavesWithoutRules.set(rack);
+            }
+        }
+    }
+
+    private void replan(long nowNanos) {
+        setTrickle();
+        StandingPlan.Builder plan = StandingPlan.newBuilder();
+        if (settings.order()) {
+            List<ShuffleState> active = shuffles.active(nowNanos);
+            ordering.rank(active, new Backlog(active, layout, links, disks));
+            PlanWriter.addOrder(plan, active);
+        }
+        if (settings.paths() && !links.areEven()) {
+            PlanWriter.addWeights(plan, weights);
+        }
+        Advice next = Advice.newBuilder().setPlan(plan).build();
+        if (!next.equals(advice)) {
+            advice = next;
+            agentsWithoutPlan.or(agents);
+        }
+    }
+
+    private void setTrickle() {
+        trickleBytesPerSecond = settings.rateCaps() ? (long) Math.ceil(TRICKLE * disks.typical()) : 0;
+    }
 }

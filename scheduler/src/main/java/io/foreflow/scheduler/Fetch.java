@@ -1,6 +1,7 @@
 package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Block;
+import org.jspecify.annotations.Nullable;
 
 /** One request for one block, as the serving host sees it. Callers extend it with state of their own. */
 public class Fetch {
@@ -8,6 +9,10 @@ public class Fetch {
 
     private final Block block;
     private final int destination;
+
+    /** The scheduler's state for it, from its request to its end. */
+    @Nullable
+    Read read;
 
     public Fetch(Block block, int destination) {
         this.block = block;

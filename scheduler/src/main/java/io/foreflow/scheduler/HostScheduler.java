@@ -37,7 +37,13 @@ public interface HostScheduler extends Observer, Guidance {
     /** The server would start on it as soon as it is released. */
     void ready(Fetch fetch, long nowNanos);
 
-    /** More payload has come from the server. Report at least every 100 ms, and before {@link #ended}. */
+    /** The server has begun a requested fetch unasked. It counts as running, and is never released. */
+    void started(Fetch fetch, long nowNanos);
+
+    /**
+     * More payload has come from the server. Disks are measured by this, so whenever anything is reported of one
+     * fetch, the others of its disk should be up to date.
+     */
     void progressed(Fetch fetch, long bytes, long nowNanos);
 
     /**

@@ -3,74 +3,311 @@ package io.foreflow.scheduler;
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
+import io.foreflow.core.model.Steering;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.plan.Reports;
+import io.foreflow.scheduler.SchedulerSettings.Alone;
+import io.foreflow.scheduler.SchedulerSettings.Announce;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Reducer;
+import java.util.ArrayList;
 import java.util.List;
 
-/** The scheduler. For now it releases every fetch at once. */
+/** Routes one host's events to the parts that predict, guide and gate, and their decisions to the caller. */
 public final class PredictiveScheduler implements HostScheduler {
+    /** Ageing and measurement need a look at busy disks even when nothing happens. */
+    private static final long TICK_NANOS = 1_000_000_000;
+
+    private final SchedulerSettings settings;
+    private final int host;
+    private final int hosts;
     private final Actions actions;
+    private final List<DiskGate> gates = new ArrayList<>();
+    private final List<DiskGate> dirtyGates = new ArrayList<>();
+    private final Inventory inventory;
+    private final Announcements announcements;
+    private final Observations observations;
+    private final Predictor predictor;
+    private final Guide guide;
+    private final Rehasher rehasher = new Rehasher();
+    private final Valves valves = new Valves();
+    private int reads;
+    private long tickedNanos;
+    private long moves;
+    private long holdMaxNanos;
 
     public PredictiveScheduler(
             SchedulerSettings settings, Topology topology, int host, Actions actions, Reports reports) {
+        this.settings = settings;
+        this.host = host;
+        this.hosts = topology.hosts().size();
         this.actions = actions;
+        inventory = new Inventory(settings.announce() == Announce.PREDICTIONS);
+        announcements = new Announcements(reports);
+        observations = new Observations(reports, inventory, gates);
+        predictor = new Predictor(settings, host, announcements);
+        guide = new Guide(announcements, topology, host);
     }
 
     @Override
-    public void outputWritten(MapOutput output, long nowNanos) {}
+    public void outputWritten(MapOutput output, long nowNanos) {
+        track(output, nowNanos);
+    }
 
     @Override
-    public void outputRemoved(MapOutput output, long nowNanos) {}
+    public void outputRemoved(MapOutput output, long nowNanos) {
+        LocalOutput local = inventory.find(output);
+        if (local != null) {
+            predictor.outputRemoved(local);
+            inventory.remove(local);
+        }
+    }
 
     @Override
-    public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {}
+    public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
+        if (settings.announce() == Announce.PREDICTIONS) {
+            observations.reducerSeen(shuffle, firstPartition, endPartition, host, nowNanos);
+        }
+    }
 
     @Override
-    public void resumed(long nowNanos) {}
+    public void resumed(long nowNanos) {
+        observations.reportAllAgain(nowNanos);
+    }
 
     @Override
-    public void advised(Advice advice, long nowNanos) {}
+    public void advised(Advice advice, long nowNanos) {
+        for (int i = 0; i < advice.getReducersCount(); i++) {
+            Reducer reducer = advice.getReducers(i);
+            LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
+            if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
+                predictor.reducerKnown(
+                        shuffle, reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
+            }
+        }
+        for (int i = 0; i < advice.getGoneCount(); i++) {
+            LocalShuffle shuffle = inventory.shuffle(advice.getGone(i).getShuffle());
+            if (shuffle != null) {
+                predictor.reducerGone(shuffle, advice.getGone(i).getFirstPartition());
+            }
+        }
+        if (advice.hasPlan()) {
+            guide.follow(advice.getPlan());
+            guideAgain(Long.MIN_VALUE, Long.MAX_VALUE);
+        }
+    }
 
     @Override
-    public void assigned(Assignments assignments, long nowNanos) {}
+    public void assigned(Assignments assignments, long nowNanos) {
+        announcements.assign(assignments);
+        if (assignments.getFirstSequence() <= predictor.newestArrival()) {
+            guideAgain(assignments.getFirstSequence(), assignments.getFirstSequence() + assignments.getLabelCount());
+        }
+    }
 
     @Override
-    public void lapsed(long nowNanos) {}
+    public void lapsed(long nowNanos) {
+        announcements.clearAssignments();
+        guide.follow(null);
+        guideAgain(Long.MIN_VALUE, Long.MAX_VALUE);
+        // At once, because the caller may send a chunk before it next calls advance.
+        gates.forEach(gate -> gate.running.forEach(valves::adjust));
+    }
 
     @Override
-    public void requested(Fetch fetch, long nowNanos) {}
+    public void requested(Fetch fetch, long nowNanos) {
+        long sizeBytes = fetch.block().sizeBytes();
+        LocalOutput output = track(fetch.block().output(), nowNanos);
+        Read read = new Read(
+                fetch, output, sizeBytes, sizeBytes >= settings.largeFetch().bytes());
+        fetch.read = read;
+        predictor.requested(read, nowNanos);
+        if (reads++ == 0) {
+            tickedNanos = nowNanos;
+        }
+    }
 
     @Override
     public void ready(Fetch fetch, long nowNanos) {
-        actions.release(fetch);
+        Read read = fetch.read;
+        if (read != null && read.stage == Read.Stage.REQUESTED) {
+            guide.apply(read);
+            touch(gateOf(read)).enqueue(read, nowNanos);
+        }
     }
 
     @Override
-    public void progressed(Fetch fetch, long bytes, long nowNanos) {}
+    public void started(Fetch fetch, long nowNanos) {
+        Read read = fetch.read;
+        if (read != null && read.stage != Read.Stage.RUNNING) {
+            guide.apply(read);
+            touch(gateOf(read)).run(read, nowNanos);
+        }
+    }
 
     @Override
-    public void heldBack(Fetch fetch, boolean held, long nowNanos) {}
+    public void progressed(Fetch fetch, long bytes, long nowNanos) {
+        Read read = fetch.read;
+        if (read != null) {
+            gateOf(read).progressed(read, bytes, nowNanos);
+        }
+    }
 
     @Override
-    public void ended(Fetch fetch, boolean complete, long nowNanos) {}
+    public void heldBack(Fetch fetch, boolean held, long nowNanos) {
+        Read read = fetch.read;
+        if (read != null && read.held != held) {
+            read.held = held;
+            touch(gateOf(read));
+        }
+    }
+
+    @Override
+    public void ended(Fetch fetch, boolean complete, long nowNanos) {
+        Read read = fetch.read;
+        if (read == null) {
+            return;
+        }
+        fetch.read = null;
+        reads--;
+        touch(gateOf(read)).remove(read);
+        predictor.ended(read, complete);
+        if (complete) {
+            inventory.served(read.output, read.sizeBytes);
+            if (rehashes() && read.large && guide.crossesRacks(read)) {
+                rehasher.measure(read, nowNanos);
+            }
+        }
+    }
 
     @Override
     public void readAheadEnded(Block range, boolean complete, long nowNanos) {}
 
     @Override
     public long advance(long nowNanos) {
-        return Long.MAX_VALUE;
+        long tickNanos = rehashes() ? Rehasher.WINDOW_NANOS : TICK_NANOS;
+        if (reads > 0 && nowNanos - tickedNanos >= tickNanos) {
+            tick(nowNanos);
+        }
+        for (int i = 0; i < dirtyGates.size(); i++) {
+            dirtyGates.get(i).decide(nowNanos);
+        }
+        dirtyGates.clear();
+        announcements.flush();
+        long dueNanos = observations.flush(nowNanos);
+        return reads == 0 ? dueNanos : Math.min(dueNanos, tickNanos - (nowNanos - tickedNanos));
     }
 
     @Override
     public SchedulerCounts counts() {
-        return SchedulerCounts.ZERO;
+        return predictor.counts(moves, holdMaxNanos);
     }
 
     @Override
     public List<DiskStatus> disks() {
-        return List.of();
+        List<DiskStatus> disks = new ArrayList<>();
+        for (DiskGate gate : gates) {
+            DiskProfile profile = gate.profile;
+            disks.add(new DiskStatus(disks.size(), gate.running.size(), gate.waiting.size(), profile.limit(true), (long)
+                    profile.bytesPerSecond()));
+        }
+        return disks;
+    }
+
+    /** A request may come before the watcher has seen its file. */
+    private LocalOutput track(MapOutput file, long nowNanos) {
+        LocalOutput output = inventory.find(file);
+        if (output == null) {
+            output = inventory.add(file);
+            predictor.outputWritten(output, nowNanos);
+            while (gates.size() <= file.disk()) {
+                gates.add(new DiskGate(settings.streamsPerDisk(), settings.alone() == Alone.PLAIN, valves));
+            }
+        }
+        return output;
+    }
+
+    private boolean rehashes() {
+        return settings.alone() == Alone.ADAPTIVE && guide.isAlone();
+    }
+
+    private void tick(long nowNanos) {
+        tickedNanos = nowNanos;
+        for (DiskGate gate : gates) {
+            if (!gate.isIdle()) {
+                touch(gate);
+            }
+            for (int i = 0; rehashes() && i < gate.running.size(); i++) {
+                Read read = gate.running.get(i);
+                if (read.large
+                        && read.label == Steering.HASHED
+                        && guide.crossesRacks(read)
+                        && rehasher.isSlow(read, nowNanos)) {
+                    moves++;
+                    actions.rehash(read.fetch);
+                }
+            }
+        }
+        if (settings.announce() != Announce.NOTHING) {
+            observations.checkRates();
+        }
+    }
+
+    /** For the reads at the gates whose sequence numbers lie in {@code [first, end)}. */
+    private void guideAgain(long first, long end) {
+        for (int disk = 0; disk < gates.size(); disk++) {
+            DiskGate gate = gates.get(disk);
+            guideAgain(gate, gate.running, first, end);
+            guideAgain(gate, gate.waiting, first, end);
+        }
+    }
+
+    private void guideAgain(DiskGate gate, List<Read> list, long first, long end) {
+        for (int i = 0; i < list.size(); i++) {
+            Read read = list.get(i);
+            if (read.sequence >= first && read.sequence < end) {
+                guide.apply(read);
+                touch(gate);
+            }
+        }
+    }
+
+    private DiskGate gateOf(Read read) {
+        return gates.get(read.output.disk);
+    }
+
+    private DiskGate touch(DiskGate gate) {
+        if (!gate.dirty) {
+            gate.dirty = true;
+            dirtyGates.add(gate);
+        }
+        return gate;
+    }
+
+    private final class Valves implements DiskGate.Valve {
+        @Override
+        public void open(Read read, long heldNanos) {
+            holdMaxNanos = Math.max(holdMaxNanos, heldNanos);
+            actions.release(read.fetch);
+        }
+
+        @Override
+        public void adjust(Read read) {
+            Steering told = read.steering;
+            int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
+            long cap = read.yielding ? read.capBytesPerSecond : 0;
+            if (told.basis() == read.basis
+                    && told.label() == read.label
+                    && told.priority() == priority
+                    && told.rateCapBytesPerSecond() == cap) {
+                return;
+            }
+            if (told.label() != read.label && read.remainingBytes < read.sizeBytes) {
+                moves++;
+            }
+            read.steering = new Steering(read.basis, read.label, priority, cap);
+            actions.steer(read.fetch, read.steering);
+        }
     }
 }

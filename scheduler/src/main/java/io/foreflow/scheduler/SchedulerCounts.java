@@ -6,7 +6,7 @@ package io.foreflow.scheduler;
  * @param largeBytes of large fetches that arrived
  * @param predictedBytes of those, the bytes whose size and both ends were announced before they arrived
  * @param announcedBytes of all announced transfers, predicted or not
- * @param cancelledBytes of those, the bytes that were never fetched as announced
+ * @param unfetchedBytes of those, the bytes that have not been fetched as announced
  * @param predictedFetches how many fetches {@code predictedBytes} counts
  * @param leadNanos from announcement to arrival, summed over those fetches
  * @param moves path changes of running fetches
@@ -16,7 +16,7 @@ public record SchedulerCounts(
         long largeBytes,
         long predictedBytes,
         long announcedBytes,
-        long cancelledBytes,
+        long unfetchedBytes,
         long predictedFetches,
         double leadNanos,
         long moves,
@@ -28,7 +28,7 @@ public record SchedulerCounts(
                 largeBytes + other.largeBytes,
                 predictedBytes + other.predictedBytes,
                 announcedBytes + other.announcedBytes,
-                cancelledBytes + other.cancelledBytes,
+                unfetchedBytes + other.unfetchedBytes,
                 predictedFetches + other.predictedFetches,
                 leadNanos + other.leadNanos,
                 moves + other.moves,
@@ -40,7 +40,7 @@ public record SchedulerCounts(
     }
 
     public double predictedPrecision() {
-        return announcedBytes == 0 ? 0 : 1 - (double) cancelledBytes / announcedBytes;
+        return announcedBytes == 0 ? 0 : 1 - (double) unfetchedBytes / announcedBytes;
     }
 
     public double leadMeanS() {

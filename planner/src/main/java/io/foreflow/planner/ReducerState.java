@@ -1,0 +1,39 @@
+package io.foreflow.planner;
+
+/** One reducer's live transfers, added up. */
+final class ReducerState {
+    final ShuffleState shuffle;
+    final int partition;
+    final int host;
+    /** Its place in the ledger, which is all that a transfer stores of it. */
+    final int index;
+
+    int transfers;
+    long remainingBytes;
+    long activeNanos;
+
+    /** It has a rank and class of its own, ahead of its shuffle's. */
+    boolean lifted;
+
+    int ownRank;
+    int ownPriority;
+
+    ReducerState(ShuffleState shuffle, int partition, int host, int index) {
+        this.shuffle = shuffle;
+        this.partition = partition;
+        this.host = host;
+        this.index = index;
+    }
+
+    static long idOf(int partition, int host) {
+        return (long) partition << 32 | host;
+    }
+
+    int rank() {
+        return lifted ? ownRank : shuffle.rank;
+    }
+
+    int priority() {
+        return lifted ? ownPriority : shuffle.priority;
+    }
+}

@@ -1,0 +1,39 @@
+package io.foreflow.planner;
+
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the planner knows of one shuffle. */
+final class ShuffleState {
+    final long key;
+    /** In order of first sight. */
+    final int serial;
+
+    String name = "";
+    /** Bytes still to be fetched, by host and disk. */
+    final Int2ObjectLinkedOpenHashMap<long[]> demand = new Int2ObjectLinkedOpenHashMap<>();
+
+    long remainingBytes;
+    long totalBytes;
+    long activeNanos;
+
+    /** Those that have live transfers, by {@link ReducerState#idOf}. */
+    final Long2ObjectOpenHashMap<ReducerState> reducers = new Long2ObjectOpenHashMap<>();
+    /** Every reducer that an agent has reported, by first partition. */
+    final Int2ObjectLinkedOpenHashMap<Reducer> hints = new Int2ObjectLinkedOpenHashMap<>();
+
+    final List<Reducer> unrelayed = new ArrayList<>();
+
+    // What Ordering has decided.
+    boolean ranked;
+    int rank;
+    int priority;
+
+    ShuffleState(long key, int serial) {
+        this.key = key;
+        this.serial = serial;
+    }
+}

@@ -1,0 +1,217 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.scheduler.DiskMeter.Regime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which reads have one disk. The most urgent stream that the network lets flow gets the whole disk; the others
+ * yield to it at a trickle, and take over the moment that it ends or is held back. More streams are opened only to use
+ * a disk that would otherwise idle, or for a more urgent read.
+ */
+final class DiskGate {
+    /** Carries out the gate's decisions. */
+    interface Valve {
+        /** The read's effective priority, or whether it yields, may have changed. */
+        void adjust(Read read);
+
+        void open(Read read, long heldNanos);
+    }
+
+    /** Well inside frameworks' timeouts, with time left for the streams in the way to finish. */
+    private static final long WAIT_MAX_NANOS = 40_000_000_000L;
+
+    private static final long SILENCE_MAX_NANOS = 20_000_000_000L;
+    private static final long OVERDUE_RANK = -1;
+
+    /** In order of arrival. */
+    final List<Read> waiting = new ArrayList<>();
+    /** Most urgent first, as of the last decision. */
+    final List<Read> running = new ArrayList<>();
+
+    final DiskProfile profile;
+    private final DiskMeter meter;
+    private final Valve valve;
+    private final boolean firstCome;
+    /** Something has happened since the last decision. */
+    boolean dirty;
+
+    DiskGate(Optional<Integer> toldLimit, boolean firstCome, Valve valve) {
+        this.profile = new DiskProfile(toldLimit);
+        this.meter = new DiskMeter(profile);
+        this.firstCome = firstCome;
+        this.valve = valve;
+    }
+
+    void enqueue(Read read, long nowNanos) {
+        read.stage = Read.Stage.WAITING;
+        read.activeNanos = nowNanos;
+        waiting.add(read);
+    }
+
+    void run(Read read, long nowNanos) {
+        if (read.stage == Read.Stage.WAITING) {
+            waiting.remove(read);
+        }
+        read.stage = Read.Stage.RUNNING;
+        read.activeNanos = nowNanos;
+        read.markNanos = nowNanos;
+        read.markRemainingBytes = read.remainingBytes;
+        running.add(read);
+    }
+
+    void progressed(Read read, long bytes, long nowNanos) {
+        if (bytes > 0) {
+            read.remainingBytes -= bytes;
+            read.activeNanos = nowNanos;
+            meter.progressed(bytes);
+        }
+    }
+
+    void remove(Read read) {
+        if (read.stage == Read.Stage.WAITING) {
+            waiting.remove(read);
+        } else if (running.remove(read)) {
+            meter.readEnded();
+        }
+    }
+
+    boolean isIdle() {
+        return running.isEmpty() && waiting.isEmpty();
+    }
+
+    void decide(long nowNanos) {
+        dirty = false;
+        Read next = next(nowNanos);
+        while (next != null && admits(next)) {
+            long heldNanos = nowNanos - next.activeNanos;
+            run(next, nowNanos);
+            valve.open(next, heldNanos);
+            next = next(nowNanos);
+        }
+        Read blocked = next != null && running.size() >= profile.limit(next.large) ? next : null;
+        if (!firstCome) {
+            pace(blocked, nowNanos);
+        }
+        meter.enter(regime(blocked != null), running.size(), nowNanos);
+    }
+
+    /** The most urgent waiter, or the oldest if otherwise some waiter could not start in time. */
+    private @Nullable Read next(long nowNanos) {
+        if (waiting.isEmpty()) {
+            return null;
+        }
+        Read best = waiting.get(0);
+        if (firstCome || best.overdue) {
+            return best;
+        }
+        double nanosPerByte = profile.bytesPerSecond() > 0 ? 1e9 / profile.bytesPerSecond() : 0;
+        long bytesAhead = 0;
+        for (int i = 0; i < waiting.size(); i++) {
+            Read read = waiting.get(i);
+            if ((double) (nowNanos - read.activeNanos) + (double) bytesAhead * nanosPerByte > WAIT_MAX_NANOS) {
+                waiting.get(0).overdue = true;
+                return waiting.get(0);
+            }
+            bytesAhead += read.sizeBytes;
+            if (read.rank < best.rank) {
+                best = read;
+            }
+        }
+        return best;
+    }
+
+    private boolean admits(Read next) {
+        int room = profile.limit(next.large) - running.size();
+        if (room <= 0) {
+            return false;
+        }
+        if (firstCome || !next.large) {
+            return true;
+        }
+        int flowing = 0;
+        int asUrgent = 0;
+        for (int i = 0; i < running.size(); i++) {
+            Read read = running.get(i);
+            if (!read.held) {
+                flowing++;
+                asUrgent += rankOf(read) <= rankOf(next) ? 1 : 0;
+            }
+        }
+        // A mere standby leaves the last place free for something more urgent.
+        return asUrgent < profile.width() || (flowing < profile.flowingTarget() && (room > 1 || running.size() < 2));
+    }
+
+    private void pace(@Nullable Read blocked, long nowNanos) {
+        for (int i = 0; i < running.size(); i++) {
+            Read read = running.get(i);
+            read.effectiveRank = rankOf(read);
+            read.effectivePriority = priorityOf(read, nowNanos);
+        }
+        if (blocked != null) {
+            makeWayFor(blocked, nowNanos);
+        }
+        sortRunning();
+        int flowing = 0;
+        for (int i = 0; i < running.size(); i++) {
+            Read read = running.get(i);
+            read.yielding = read.capBytesPerSecond > 0 && flowing >= profile.width() && profile.isWidthKnown();
+            flowing += read.large && !read.held ? 1 : 0;
+            valve.adjust(read);
+        }
+    }
+
+    /** Lends a waiter's urgency to the stream in its way that is nearest its end. Starved streams would lock the disk. */
+    private void makeWayFor(Read blocked, long nowNanos) {
+        Read nearest = null;
+        for (int i = 0; i < running.size(); i++) {
+            Read read = running.get(i);
+            if (read.effectiveRank > rankOf(blocked)
+                    && (nearest == null || read.remainingBytes < nearest.remainingBytes)) {
+                nearest = read;
+            }
+        }
+        if (nearest != null) {
+            nearest.effectiveRank = rankOf(blocked);
+            nearest.effectivePriority = Math.min(nearest.effectivePriority, priorityOf(blocked, nowNanos));
+        }
+    }
+
+    /** Stable, so that of equals the one that is flowing keeps the disk. */
+    private void sortRunning() {
+        for (int i = 1; i < running.size(); i++) {
+            Read read = running.get(i);
+            int at = i;
+            for (; at > 0 && running.get(at - 1).effectiveRank > read.effectiveRank; at--) {
+                running.set(at, running.get(at - 1));
+            }
+            running.set(at, read);
+        }
+    }
+
+    private Regime regime(boolean full) {
+        boolean saturated = false;
+        for (int i = 0; i < running.size(); i++) {
+            Read read = running.get(i);
+            if (!read.large) {
+                return Regime.SMALL_READS;
+            }
+            saturated |= !read.held && !read.yielding;
+        }
+        if (saturated) {
+            return Regime.SATURATED;
+        }
+        return full ? Regime.STARVED : Regime.SLACK;
+    }
+
+    private static long rankOf(Read read) {
+        return read.overdue ? OVERDUE_RANK : read.rank;
+    }
+
+    private static int priorityOf(Read read, long nowNanos) {
+        boolean silent = read.stage == Read.Stage.RUNNING && nowNanos - read.activeNanos > SILENCE_MAX_NANOS;
+        return read.overdue || silent ? 0 : read.priority;
+    }
+}

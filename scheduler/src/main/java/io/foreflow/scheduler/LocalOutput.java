@@ -1,0 +1,63 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.core.model.MapOutput;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongLists;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A map output on this host, and what has become of its large blocks. Small blocks leave no trace here. */
+final class LocalOutput {
+    final MapOutput file;
+    final LocalShuffle shuffle;
+    final int disk;
+    long remainingBytes;
+
+    /** Sequence numbers of predictions whose fetch has not come, by first partition. */
+    private @Nullable Int2LongOpenHashMap awaited;
+
+    private @Nullable BitSet fetched;
+
+    LocalOutput(MapOutput file, LocalShuffle shuffle) {
+        this.file = file;
+        this.shuffle = shuffle;
+        this.disk = file.disk();
+        this.remainingBytes = file.sizeBytes(0, file.partitions());
+    }
+
+    void await(int firstPartition, long sequence) {
+        if (awaited == null) {
+            awaited = new Int2LongOpenHashMap();
+            awaited.defaultReturnValue(Read.UNANNOUNCED);
+        }
+        awaited.put(firstPartition, sequence);
+    }
+
+    long awaitedAt(int firstPartition) {
+        return awaited == null ? Read.UNANNOUNCED : awaited.get(firstPartition);
+    }
+
+    /** Returns the prediction that is no longer awaited, if there was one. */
+    long stopAwaiting(int firstPartition) {
+        return awaited == null ? Read.UNANNOUNCED : awaited.remove(firstPartition);
+    }
+
+    LongList stopAwaitingAll() {
+        LongList sequences = awaited == null ? LongLists.emptyList() : new LongArrayList(awaited.values());
+        awaited = null;
+        return sequences;
+    }
+
+    void markFetched(int firstPartition, int endPartition) {
+        if (fetched == null) {
+            fetched = new BitSet();
+        }
+        fetched.set(firstPartition, endPartition);
+    }
+
+    boolean wasFetched(int partition) {
+        return fetched != null && fetched.get(partition);
+    }
+}

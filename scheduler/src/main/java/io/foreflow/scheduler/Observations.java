@@ -1,0 +1,99 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.core.model.Shuffle;
+import io.foreflow.core.plan.Reports;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells the planner this host's soft state: its demand, its reducers and its disks' rates. */
+final class Observations {
+    /** More than a host runs at once. They are kept to drop repeated hints, and to tell the next leader. */
+    private static final int REDUCERS_MAX = 64;
+
+    /** Older reducers have been relayed already, or have shown themselves by their requests. */
+    private static final long REPEAT_NANOS = 15_000_000_000L;
+
+    private static final long DEMAND_INTERVAL_NANOS = 10_000_000;
+    private static final double RATE_STEP = 0.15;
+
+    private final Reports reports;
+    private final Inventory inventory;
+    private final List<DiskGate> gates;
+    private final Object2LongLinkedOpenHashMap<Reducer> seenNanos = new Object2LongLinkedOpenHashMap<>();
+    private final List<Reducer> unreported = new ArrayList<>();
+    private long[] reportedRates = new long[0];
+    private boolean ratesChanged;
+    private boolean sent;
+    private long sentNanos;
+
+    Observations(Reports reports, Inventory inventory, List<DiskGate> gates) {
+        this.reports = reports;
+        this.inventory = inventory;
+        this.gates = gates;
+    }
+
+    void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, int host, long nowNanos) {
+        Reducer reducer = Reducer.newBuilder()
+                .setShuffle(shuffle.key())
+                .setFirstPartition(firstPartition)
+                .setEndPartition(endPartition)
+                .setHost(host)
+                .build();
+        if (!seenNanos.containsKey(reducer)) {
+            unreported.add(reducer);
+            seenNanos.put(reducer, nowNanos);
+            if (seenNanos.size() > REDUCERS_MAX) {
+                seenNanos.removeFirstLong();
+            }
+        }
+    }
+
+    void checkRates() {
+        for (int disk = 0; disk < gates.size(); disk++) {
+            double reported = disk < reportedRates.length ? (double) reportedRates[disk] : 0;
+            ratesChanged |= Math.abs(gates.get(disk).profile.bytesPerSecond() - reported) > RATE_STEP * reported;
+        }
+    }
+
+    void reportAllAgain(long nowNanos) {
+        inventory.reportAllAgain();
+        unreported.clear();
+        for (Reducer reducer : seenNanos.keySet()) {
+            if (nowNanos - seenNanos.getLong(reducer) < REPEAT_NANOS) {
+                unreported.add(reducer);
+            }
+        }
+        ratesChanged = !gates.isEmpty();
+    }
+
+    /** Reducers go at once, since their first fetch is milliseconds away. Returns the time until more is due. */
+    long flush(long nowNanos) {
+        if (unreported.isEmpty()) {
+            if (!inventory.hasNews() && !ratesChanged) {
+                return Long.MAX_VALUE;
+            }
+            if (sent && nowNanos - sentNanos < DEMAND_INTERVAL_NANOS) {
+                return DEMAND_INTERVAL_NANOS - (nowNanos - sentNanos);
+            }
+        }
+        Observation.Builder observation = Observation.newBuilder().addAllReducers(unreported);
+        inventory.report(observation);
+        if (ratesChanged) {
+            reportedRates = gates.stream()
+                    .mapToLong(gate -> (long) gate.profile.bytesPerSecond())
+                    .toArray();
+            for (long rate : reportedRates) {
+                observation.addDiskBytesPerSecond(rate);
+            }
+        }
+        reports.observed(observation.build());
+        unreported.clear();
+        ratesChanged = false;
+        sent = true;
+        sentNanos = nowNanos;
+        return Long.MAX_VALUE;
+    }
+}
