@@ -4,13 +4,16 @@ import io.foreflow.adapters.Adapter;
 import io.foreflow.adapters.Adapters;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
 import io.foreflow.fabric.admin.Conditions;
 import io.foreflow.fabric.admin.LabLink;
 import io.foreflow.fabric.admin.Reading.Tally;
 import io.foreflow.fabric.admin.Reading.Usage;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +34,7 @@ public final class EmulatedDisks implements AutoCloseable {
     private final List<Drive> drives;
     private final Cache cache;
     private final LabLink lab;
+    private int port;
 
     private EmulatedDisks(DiskConfig config, Function<Executor, Adapter> adapters) {
         this.config = config;
@@ -60,6 +64,11 @@ public final class EmulatedDisks implements AutoCloseable {
         }
     }
 
+    /** Where fetches arrive, which says more than the setting if that has port 0. */
+    public Address address() {
+        return new Address(config.listen().host(), port);
+    }
+
     @Override
     public void close() {
         lab.close();
@@ -75,7 +84,7 @@ public final class EmulatedDisks implements AutoCloseable {
         config.cache()
                 .ifPresent(address -> Network.PLAIN.listen(
                         loops, address, channel -> CacheSession.serve(channel, cache, this::driveOf)));
-        Network.bind(
+        Channel listener = Network.bind(
                 Network.server(loops)
                         .childOption(ChannelOption.AUTO_READ, false)
                         .childOption(
@@ -83,6 +92,7 @@ public final class EmulatedDisks implements AutoCloseable {
                                 Math.toIntExact(config.socketBuffer().bytes()))
                         .childHandler(Network.initializer(client -> FetchProxy.serve(host, client))),
                 config.listen());
+        port = ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
     private Optional<Drive> driveOf(Path file) {

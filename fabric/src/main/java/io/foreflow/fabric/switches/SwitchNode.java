@@ -14,10 +14,12 @@ import io.foreflow.fabric.admin.Reading.Tally;
 import io.foreflow.fabric.admin.Reading.Usage;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Rules;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +42,7 @@ public final class SwitchNode implements AutoCloseable {
     private final SwitchStatus view;
     private final SwitchClient controller;
     private final LabLink lab;
+    private int port;
     private boolean tickPending;
 
     private SwitchNode(SwitchConfig config, Topology topology) {
@@ -73,17 +76,24 @@ public final class SwitchNode implements AutoCloseable {
         return loop.submit(plane::isReady).syncUninterruptibly().getNow();
     }
 
+    /** Where it listens, which says more than the setting if that has port 0. */
+    public Address address() {
+        return new Address(config.listen().host(), port);
+    }
+
     @Override
     public void close() {
         lab.close();
         status.close();
         controller.close();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        plane.ports.forEach(stopped -> stopped.evacuate(ByteBuf::release, System.nanoTime()));
     }
 
     private void open() {
         config.spines().forEach(network::requireAllowed);
-        network.listen(loops, config.listen(), channel -> attach(channel, null));
+        Channel listener = network.listen(loops, config.listen(), channel -> attach(channel, null));
+        port = ((InetSocketAddress) listener.localAddress()).getPort();
         for (int spine = 0; spine < config.spines().size(); spine++) {
             dial(new NodeId(NodeId.Role.SPINE, spine), config.spines().get(spine));
         }

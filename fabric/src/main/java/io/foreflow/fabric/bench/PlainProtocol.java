@@ -1,0 +1,91 @@
+package io.foreflow.fabric.bench;
+
+import io.foreflow.adapters.Adapter;
+import io.foreflow.adapters.Conversation;
+import io.foreflow.adapters.Departure;
+import io.foreflow.adapters.Request;
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.model.Shuffle;
+import io.netty.buffer.ByteBuf;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The least that can be called a shuffle protocol, so that a disk is measured alone. A client sends one byte, and the
+ * server answers with a whole file. One request is open at a time.
+ */
+record PlainProtocol(Path file, long sizeBytes) implements Adapter, MapOutput {
+    @Override
+    public Conversation serve(Conversation.Listener listener) {
+        List<Block> blocks = List.of(new Block(this, 0, 1));
+        return new Conversation() {
+            private long missingBytes;
+
+            @Override
+            public void fromClient(ByteBuf bytes) {
+                Request request = new Request(bytes, 0, blocks);
+                missingBytes = sizeBytes;
+                listener.requested(request);
+            }
+
+            @Override
+            public void fromServer(ByteBuf bytes) {
+                if (missingBytes == sizeBytes) {
+                    listener.blockStarted(new Request(bytes, 0, blocks), 0);
+                }
+                missingBytes -= bytes.readableBytes();
+                listener.payload(bytes);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public Path fileOf(MapOutput output) {
+        return file;
+    }
+
+    @Override
+    public void watch() {}
+
+    @Override
+    public Departure depart() {
+        return bytes -> {};
+    }
+
+    @Override
+    public Sight sight() {
+        return new Sight(1, 0, 0, 0);
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public Shuffle shuffle() {
+        return Shuffle.of("bench", 0);
+    }
+
+    @Override
+    public long attempt() {
+        return 0;
+    }
+
+    @Override
+    public int disk() {
+        return 0;
+    }
+
+    @Override
+    public int partitions() {
+        return 1;
+    }
+
+    @Override
+    public long offsetOf(int partition) {
+        return partition * sizeBytes;
+    }
+}
