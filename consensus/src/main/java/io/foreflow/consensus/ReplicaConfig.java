@@ -33,6 +33,9 @@ public record ReplicaConfig(
         if (id >= peers.size()) {
             throw new IllegalArgumentException("id " + id + " is not a place in peers, which has " + peers.size());
         }
+        if (peers.size() % 2 == 0) {
+            throw new IllegalArgumentException("peers must list an odd number of replicas, not " + peers.size());
+        }
         if (electionTimeout.toMillis() < 50) {
             throw new IllegalArgumentException("election_timeout must be at least 50ms");
         }

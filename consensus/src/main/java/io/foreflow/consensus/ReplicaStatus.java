@@ -15,7 +15,6 @@ public record ReplicaStatus(
         long appliedIndex,
         long snapshotIndex,
         long storedBytes,
-        List<Integer> members,
         List<Integer> awaited) {
 
     /** What a replica is doing. */

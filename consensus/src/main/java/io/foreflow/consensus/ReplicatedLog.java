@@ -8,11 +8,12 @@ import java.util.concurrent.CompletableFuture;
  * complete on the log's own threads, so their callbacks must not block; they fail with {@link NotLeaderException}.
  */
 public interface ReplicatedLog extends AutoCloseable {
-    /** Entries of up to a megabyte commit soonest, because followers store one while they receive the next. */
+    /** The largest entry. */
     int ENTRY_MAX_BYTES = 4 << 20;
 
     /**
-     * Proposes an entry, as the leader of {@code term}. The array must not change afterwards.
+     * Proposes an entry, as the leader of {@code term}. The array must not change afterwards. An empty entry commits
+     * like any other, but is not applied.
      *
      * <p>The future completes once a quorum has synced the entry to disk and this replica has applied it. Entries of
      * one term commit in the order of the calls, with no gaps. After a failure the entry may still commit, under a

@@ -1,0 +1,23 @@
+package io.foreflow.consensus.raft;
+
+import java.time.Duration;
+
+/**
+ * How a replica paces itself. A simulation shrinks the sizes, to reach snapshots in a few steps.
+ *
+ * @param snapshotAfterBytes a snapshot is due after this much log, or after as much as the last snapshot took
+ * @param snapshotAfterEntries or after this many entries
+ * @param appendMaxBytes what one message to a follower carries, beyond its first entry
+ */
+public record Tuning(Duration electionTimeout, long snapshotAfterBytes, int snapshotAfterEntries, int appendMaxBytes) {
+    /** Silence is counted in ticks and not in time, so a replica that was paused itself blames nobody on waking. */
+    static final int TICKS_PER_TIMEOUT = 10;
+
+    public static Tuning standard(Duration electionTimeout) {
+        return new Tuning(electionTimeout, 64 << 20, 50_000, 4 << 20);
+    }
+
+    long tickNanos() {
+        return electionTimeout.toNanos() / TICKS_PER_TIMEOUT;
+    }
+}

@@ -1,0 +1,108 @@
+package io.foreflow.consensus.raft;
+
+import io.foreflow.wire.replica.Answer;
+import io.foreflow.wire.replica.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a replica from contradicting what its disk has forgotten. An old disk looks like any other, so after every start
+ * the replica takes no part until it has a floor: a term that it may already have voted in, and a position that covers
+ * every entry that it may have acknowledged. It then votes only in later terms, for logs that reach the position.
+ *
+ * <p>The floor is the highest of all its peers' answers, or else a leader's voucher. Owned by the loop.
+ */
+final class VoteFloor {
+    private final int self;
+    private final int replicaCount;
+    private final boolean startedJoined;
+    private final Map<Integer, Answer> round = new HashMap<>();
+    private boolean known;
+    private boolean outnumbered;
+    private int term;
+    private Position position = Positions.START;
+
+    VoteFloor(int self, int replicaCount, StoredState stored) {
+        this.self = self;
+        this.replicaCount = replicaCount;
+        startedJoined = stored.ballot().isPresent();
+        term = stored.term();
+        known = replicaCount == 1;
+    }
+
+    boolean isKnown() {
+        return known;
+    }
+
+    /** Whether the last round found most disks empty and some not, which only an operator may overrule. */
+    boolean isOutnumbered() {
+        return outnumbered;
+    }
+
+    int term() {
+        return term;
+    }
+
+    boolean admits(Position candidateLast) {
+        return known && Positions.reaches(candidateLast, position);
+    }
+
+    /**
+     * Rounds go on until this replica's own log has reached the floor. A floor may rest on an entry that was never
+     * committed and is then lost, and would bar every candidate if a later round did not lower it.
+     */
+    boolean wantsAnswers() {
+        return !known || !position.equals(Positions.START);
+    }
+
+    /** An empty disk may be a new machine's, and only an answer from every peer shows that the old one is shut out. */
+    boolean wantsVoucher() {
+        return !known && startedJoined;
+    }
+
+    List<Integer> awaited() {
+        return IntStream.range(0, replicaCount)
+                .filter(replica -> !known && replica != self && !round.containsKey(replica))
+                .boxed()
+                .toList();
+    }
+
+    /** Takes the answer of a peer that listens to no earlier incarnation of this replica, and this replica's own. */
+    void answered(int replica, int itsTerm, Answer answer, Answer own) {
+        if (!wantsAnswers()) {
+            return;
+        }
+        term = Math.max(term, itsTerm);
+        round.put(replica, answer);
+        if (wantsVoucher() && answer.hasVoucher()) {
+            settleOn(answer.getVoucher());
+        } else if (round.size() == replicaCount - 1) {
+            round.put(self, own);
+            Position highest = round.values().stream().map(Answer::getLast).reduce(Positions.START, Positions::later);
+            outnumbered = round.values().stream().filter(Answer::getJoined).count() <= replicaCount / 2
+                    && highest.getIndex() > 0
+                    && round.values().stream().noneMatch(Answer::getAcceptsLoss);
+            if (outnumbered) {
+                round.clear();
+            } else {
+                settleOn(highest);
+            }
+        }
+    }
+
+    /** Once its own log reaches the floor, Raft's rule for votes is enough. */
+    void logEndsAt(Position last) {
+        if (admits(last)) {
+            position = Positions.START;
+        }
+    }
+
+    private void settleOn(Position floor) {
+        known = true;
+        outnumbered = false;
+        position = floor;
+        round.clear();
+    }
+}
