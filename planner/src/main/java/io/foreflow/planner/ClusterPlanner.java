@@ -34,7 +34,7 @@ public final class ClusterPlanner implements Planner {
     private final Shuffles shuffles = new Shuffles();
     private final Ledger ledger;
     private final Links links;
-    private final DiskRates disks;
+    private final Disks disks;
     private final Ordering ordering;
     private final Paths paths;
     private final Mover mover;
@@ -58,8 +58,8 @@ public final class ClusterPlanner implements Planner {
         layout = new Layout(topology);
         ledger = new Ledger(layout);
         links = new Links(layout, ledger);
-        disks = new DiskRates(layout);
-        ordering = new Ordering(layout, disks);
+        disks = new Disks(layout);
+        ordering = new Ordering();
         paths = new Paths(layout, ledger);
         mover = new Mover(layout, ledger, paths, this::assign);
         rules = new Rules[layout.racks];
@@ -99,7 +99,9 @@ public final class ClusterPlanner implements Planner {
         for (int i = 0; i < observation.getReducersCount(); i++) {
             shuffles.hinted(observation.getReducers(i), nowNanos);
         }
-        disks.observed(host, observation);
+        if (observation.getDisksCount() > 0) {
+            disks.observed(host, observation.getDisksList());
+        }
     }
 
     @Override
@@ -178,6 +180,12 @@ public final class ClusterPlanner implements Planner {
         mover.advance(output);
     }
 
+    @Override
+    public PlanView view(long nowNanos) {
+        return new Viewer(layout, links, disks, weights, rules)
+                .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves());
+    }
+
     /** The row for a transfer that has ended or cannot be placed. */
     static void addBlank(Assignments.Builder rows) {
         rows.addLabel(Steering.HASHED).addPriority(0).addRank(0).addRateCapBytesPerSecond(0);
@@ -221,7 +229,7 @@ public final class ClusterPlanner implements Planner {
         StandingPlan.Builder plan = StandingPlan.newBuilder();
         if (settings.order()) {
             List<ShuffleState> active = shuffles.active(nowNanos);
-            ordering.rank(active, new Backlog(active, layout, links, disks));
+            ordering.rank(active, new Backlog(layout, links, disks));
             PlanWriter.addOrder(plan, active);
         }
         if (settings.paths() && !links.areEven()) {
@@ -235,6 +243,6 @@ public final class ClusterPlanner implements Planner {
     }
 
     private void setTrickle() {
-        trickleBytesPerSecond = settings.rateCaps() ? (long) Math.ceil(TRICKLE * disks.typical()) : 0;
+        trickleBytesPerSecond = settings.rateCaps() ? (long) Math.ceil(TRICKLE * disks.typicalRate()) : 0;
     }
 }

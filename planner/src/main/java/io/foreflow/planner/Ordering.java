@@ -8,19 +8,12 @@ import java.util.List;
 /** Ranks shuffles smallest first, and lifts the reducers that would otherwise end the night late. */
 final class Ordering {
     static final double LIFT = Double.parseDouble(System.getProperty("lift", "0.4"));
-    static final double FETCHES = 4;
+
     private static final int SHUFFLE_RANKS = 1 << 24;
     private static final int LIFTED_CLASS = 1;
     private static final int FIRST_SHUFFLE_CLASS = 2;
 
-    private final Layout layout;
-    private final DiskRates disks;
     private List<ShuffleState> ranked = List.of();
-
-    Ordering(Layout layout, DiskRates disks) {
-        this.layout = layout;
-        this.disks = disks;
-    }
 
     /** For a shuffle whose transfers come before the next round. */
     void rankNewcomer(ShuffleState shuffle) {
@@ -45,14 +38,14 @@ final class Ordering {
                 ranked.stream().filter(shuffle -> !shuffle.reducers.isEmpty()).count();
         int ahead = 0;
         int classes = Steering.CLASSES - FIRST_SHUFFLE_CLASS;
-        double reducerRate = Math.min(layout.nicBytesPerSecond, FETCHES * disks.typical());
+        ranked.forEach(backlog::add);
         for (ShuffleState shuffle : ranked) {
             shuffle.priority =
                     FIRST_SHUFFLE_CLASS + Math.min(classes - 1, ahead * classes / Math.max(classes, running));
             ahead += shuffle.reducers.isEmpty() ? 0 : 1;
             for (ReducerState reducer : shuffle.reducers.values()) {
-                double seconds = (double) reducer.remainingBytes / reducerRate;
-                reducer.lifted = seconds > LIFT * backlog.longestSeconds;
+                double seconds = backlog.seconds(reducer);
+                reducer.lifted = seconds > LIFT * backlog.longestSeconds();
                 reducer.ownRank = (1023 - magnitude(reducer.remainingBytes)) << 12 | (reducer.index & 0xfff);
                 reducer.ownPriority = LIFTED_CLASS;
             }

@@ -45,4 +45,7 @@ public interface Planner {
 
     /** Call after each batch of the calls above, and at least every 50 ms. Cheap when nothing is due. */
     void advance(long nowNanos, Output output);
+
+    /** An immutable copy for people. It takes a pass over map outputs and reducers, so ask about once a second. */
+    PlanView view(long nowNanos);
 }

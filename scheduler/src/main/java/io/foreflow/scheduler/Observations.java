@@ -2,6 +2,7 @@ package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.plan.Reports;
+import io.foreflow.wire.DiskState;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
@@ -17,15 +18,13 @@ final class Observations {
     private static final long REPEAT_NANOS = 15_000_000_000L;
 
     private static final long DEMAND_INTERVAL_NANOS = 10_000_000;
-    private static final double RATE_STEP = 0.15;
 
     private final Reports reports;
     private final Inventory inventory;
     private final List<DiskGate> gates;
     private final Object2LongLinkedOpenHashMap<Reducer> seenNanos = new Object2LongLinkedOpenHashMap<>();
     private final List<Reducer> unreported = new ArrayList<>();
-    private long[] reportedRates = new long[0];
-    private boolean ratesChanged;
+    private boolean disksDue;
     private boolean sent;
     private long sentNanos;
 
@@ -51,11 +50,8 @@ final class Observations {
         }
     }
 
-    void checkRates() {
-        for (int disk = 0; disk < gates.size(); disk++) {
-            double reported = disk < reportedRates.length ? (double) reportedRates[disk] : 0;
-            ratesChanged |= Math.abs(gates.get(disk).profile.bytesPerSecond() - reported) > RATE_STEP * reported;
-        }
+    void reportDisks() {
+        disksDue = true;
     }
 
     void reportAllAgain(long nowNanos) {
@@ -66,13 +62,13 @@ final class Observations {
                 unreported.add(reducer);
             }
         }
-        ratesChanged = !gates.isEmpty();
+        disksDue = true;
     }
 
     /** Reducers go at once, since their first fetch is milliseconds away. Returns the time until more is due. */
     long flush(long nowNanos) {
         if (unreported.isEmpty()) {
-            if (!inventory.hasNews() && !ratesChanged) {
+            if (!inventory.hasNews() && !disksDue) {
                 return Long.MAX_VALUE;
             }
             if (sent && nowNanos - sentNanos < DEMAND_INTERVAL_NANOS) {
@@ -81,17 +77,16 @@ final class Observations {
         }
         Observation.Builder observation = Observation.newBuilder().addAllReducers(unreported);
         inventory.report(observation);
-        if (ratesChanged) {
-            reportedRates = gates.stream()
-                    .mapToLong(gate -> (long) gate.profile.bytesPerSecond())
-                    .toArray();
-            for (long rate : reportedRates) {
-                observation.addDiskBytesPerSecond(rate);
-            }
+        for (int disk = 0; disksDue && disk < gates.size(); disk++) {
+            DiskGate gate = gates.get(disk);
+            observation.addDisks(DiskState.newBuilder()
+                    .setBytesPerSecond((long) gate.profile.bytesPerSecond())
+                    .setStreams(gate.running.size())
+                    .setWaiting(gate.waiting.size()));
         }
         reports.observed(observation.build());
         unreported.clear();
-        ratesChanged = false;
+        disksDue = false;
         sent = true;
         sentNanos = nowNanos;
         return Long.MAX_VALUE;

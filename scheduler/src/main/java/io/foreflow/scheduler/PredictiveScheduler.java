@@ -33,6 +33,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Rehasher rehasher = new Rehasher();
     private final Valves valves = new Valves();
     private int reads;
+    private boolean ticking;
     private long tickedNanos;
     private long moves;
     private long holdMaxNanos;
@@ -123,7 +124,9 @@ public final class PredictiveScheduler implements HostScheduler {
                 fetch, output, sizeBytes, sizeBytes >= settings.largeFetch().bytes());
         fetch.read = read;
         predictor.requested(read, nowNanos);
-        if (reads++ == 0) {
+        reads++;
+        if (!ticking) {
+            ticking = true;
             tickedNanos = nowNanos;
         }
     }
@@ -187,7 +190,7 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public long advance(long nowNanos) {
         long tickNanos = rehashes() ? Rehasher.WINDOW_NANOS : TICK_NANOS;
-        if (reads > 0 && nowNanos - tickedNanos >= tickNanos) {
+        if (ticking && nowNanos - tickedNanos >= tickNanos) {
             tick(nowNanos);
         }
         for (int i = 0; i < dirtyGates.size(); i++) {
@@ -196,7 +199,7 @@ public final class PredictiveScheduler implements HostScheduler {
         dirtyGates.clear();
         announcements.flush();
         long dueNanos = observations.flush(nowNanos);
-        return reads == 0 ? dueNanos : Math.min(dueNanos, tickNanos - (nowNanos - tickedNanos));
+        return ticking ? Math.min(dueNanos, tickNanos - (nowNanos - tickedNanos)) : dueNanos;
     }
 
     @Override
@@ -233,6 +236,7 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     private void tick(long nowNanos) {
+        ticking = reads > 0;
         tickedNanos = nowNanos;
         for (DiskGate gate : gates) {
             if (!gate.isIdle()) {
@@ -250,7 +254,7 @@ public final class PredictiveScheduler implements HostScheduler {
             }
         }
         if (settings.announce() != Announce.NOTHING) {
-            observations.checkRates();
+            observations.reportDisks();
         }
     }
 
