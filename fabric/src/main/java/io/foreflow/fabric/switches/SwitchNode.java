@@ -152,7 +152,12 @@ public final class SwitchNode implements AutoCloseable {
     private void count() {
         Counters counters = plane.count(System.nanoTime());
         view.update(counters);
-        loop.schedule(() -> controller.report(counters), config.statsDelay().toNanos(), TimeUnit.NANOSECONDS);
+        loop.schedule(() -> report(counters), config.statsDelay().toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void report(Counters counters) {
+        long ageNanos = System.nanoTime() - counters.getSampledNanos();
+        controller.report(counters.toBuilder().setAgeNanos(ageNanos).build());
     }
 
     private void install(Rules rules) {
