@@ -33,6 +33,7 @@ public final class Main {
             ForwarderCommand.class,
             CertsCommand.class,
             SwitchCommand.class,
+            BenchCommand.class,
             DisksCommand.class,
             CommandLine.HelpCommand.class);
 
