@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,13 @@ public final class AgentClient implements Reports, AutoCloseable {
 
     /** Apart from the constructor, because whoever takes the guidance needs these reports first. */
     public void start(Guidance guidance) {
+        start(guidance, end -> {});
+    }
+
+    /** Also tells {@code acknowledged} each new sequence number below which every live transfer is durable. */
+    public void start(Guidance guidance, LongConsumer acknowledged) {
         AgentReceiver agent = new AgentReceiver(host, guidance, connections.surroundings(history), System.nanoTime());
+        agent.onAcknowledged(acknowledged);
         receiver = agent;
         FunctionCounter.builder("foreflow.transfers.acknowledged", agent, it -> it.counts()
                         .acknowledged())

@@ -11,6 +11,7 @@ import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     private final Guidance guidance;
 
     private Backlog.@Nullable Offer inFlight;
+    private LongConsumer acknowledgements = end -> {};
     private long offeredNanos;
     private long retryNanos;
     private long acknowledged;
@@ -78,6 +80,11 @@ public final class AgentReceiver extends Receiver implements Reports {
         if (inFlight == null && mayAnnounce(nowNanos) && isLeased(nowNanos)) {
             offer(nowNanos);
         }
+    }
+
+    /** Tells the listener of each rise of {@link Counts#acknowledgedEnd}. */
+    public void onAcknowledged(LongConsumer listener) {
+        acknowledgements = listener;
     }
 
     public Counts counts() {
@@ -156,7 +163,10 @@ public final class AgentReceiver extends Receiver implements Reports {
         int before = transfers.size();
         transfers.removeBelow(endSequence);
         acknowledged += before - transfers.size();
-        acknowledgedEnd = Math.max(acknowledgedEnd, endSequence);
+        if (endSequence > acknowledgedEnd) {
+            acknowledgedEnd = endSequence;
+            acknowledgements.accept(endSequence);
+        }
     }
 
     private void recordRuns(String event, List<List<Long>> sequences) {

@@ -14,6 +14,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -165,6 +167,20 @@ final class Connections implements Wire {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             channels[controller] = context.channel();
+            if (context.pipeline().get(SslHandler.class) == null) {
+                greet(context);
+            }
+        }
+
+        /** Probing waits for TLS. A controller that thousands reach at once is slow, and starting over makes it slower. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+                greet(context);
+            }
+        }
+
+        private void greet(ChannelHandlerContext context) {
             if (closed) {
                 context.close();
             } else {

@@ -1,6 +1,7 @@
 package io.foreflow.controller;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.consensus.StateMachine.Snapshot;
 import io.foreflow.control.TransferTable;
@@ -12,7 +13,6 @@ import io.foreflow.wire.Report;
 import io.foreflow.wire.SnapshotHeader;
 import io.foreflow.wire.StoredBook;
 import io.foreflow.wire.Transfers;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -76,18 +76,14 @@ public final class Ledger {
     }
 
     void restore(InputStream in) throws IOException {
-        SnapshotHeader header = SnapshotHeader.parseDelimitedFrom(in);
-        if (header == null) {
-            throw new EOFException("the snapshot is empty");
-        }
+        // Not parseDelimitedFrom, which takes a message that is cut off between two fields for a whole one.
+        CodedInputStream messages = CodedInputStream.newInstance(in);
+        SnapshotHeader header = SnapshotHeader.parseFrom(messages.readByteArray());
         requireKnown(header.getFormat());
         books.clear();
         live.set(0);
         for (int i = 0; i < header.getBooks(); i++) {
-            StoredBook stored = StoredBook.parseDelimitedFrom(in);
-            if (stored == null) {
-                throw new EOFException("the snapshot ends after " + i + " of " + header.getBooks() + " books");
-            }
+            StoredBook stored = StoredBook.parseFrom(messages.readByteArray());
             TransferTable transfers = new TransferTable();
             addAll(transfers, stored.getTransfersList());
             transfers.skipTo(stored.getNextSequence());
