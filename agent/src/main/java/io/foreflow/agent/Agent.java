@@ -2,12 +2,15 @@ package io.foreflow.agent;
 
 import io.foreflow.adapters.Adapters;
 import io.foreflow.control.AgentClient;
+import io.foreflow.core.BadInputException;
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.plan.Guidance;
+import io.foreflow.core.settings.Scalars;
 import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.core.status.Reply;
 import io.foreflow.core.status.StatusServer;
 import io.foreflow.scheduler.PredictiveScheduler;
 import io.foreflow.tunnel.Duplex;
@@ -18,18 +21,27 @@ import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One host's agent: its gateway, adapter, scheduler and link to the controllers, all on one event loop. */
 public final class Agent implements AutoCloseable {
     private static final long METRICS_NANOS = 1_000_000_000;
     private static final long HISTORY_NANOS = 20_000_000;
+
+    /** Below a hard disk's knee, since such streams cannot be spread evenly over the disks. */
+    private static final int OPAQUE_STREAMS_PER_DISK = 3;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
     private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
     private final EventLoop loop = Network.eventLoops("agent", 1).next();
@@ -37,6 +49,7 @@ public final class Agent implements AutoCloseable {
     private final Timers timers = Timers.of(loop, stopped::completeExceptionally);
     private final StatusServer statusServer = new StatusServer();
     private final AgentConfig config;
+    private final Optional<StateDirectory> state;
     private final Network network;
     private final History history;
     private final Cache cache;
@@ -50,6 +63,7 @@ public final class Agent implements AutoCloseable {
     public Agent(AgentConfig config) {
         Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
         this.config = config;
+        this.state = config.state().map(StateDirectory::new);
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
         this.history = History.open(config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
@@ -60,8 +74,11 @@ public final class Agent implements AutoCloseable {
                 new AgentClient(loop, network, config.controllers(), config.host(), history, statusServer.metrics());
         this.dispatcher = new Dispatcher(
                 timers,
-                config.gateway().chunk().bytes(),
-                config.scheduler().largeFetch().bytes(),
+                new Dispatcher.Limits(
+                        config.gateway().chunk().bytes(),
+                        config.scheduler().largeFetch().bytes(),
+                        config.framework().disks().size()
+                                * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK)),
                 cache,
                 actions -> new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control),
                 observer -> Adapters.open(config.framework(), timers, observer));
@@ -69,15 +86,18 @@ public final class Agent implements AutoCloseable {
 
     /** Blocks until every address is bound. */
     public void start() {
-        loop.submit(this::startOnLoop).syncUninterruptibly();
+        Mode mode = state.flatMap(StateDirectory::loadMode).orElse(config.mode());
+        loop.submit(() -> startOnLoop(mode)).syncUninterruptibly();
         gateway.start();
         statusServer
                 .health(loop, gateway::isLinked)
                 .json("/api/status", loop, this::status)
-                .listen(config.status(), network, Optional.empty());
+                .action("/api/mode", loop, query -> setMode(parameter(query, "mode", Mode.class)))
+                .action("/api/drain", loop, query -> drain(parameter(query, "limit", Duration.class)))
+                .listen(config.status(), network, state.map(StateDirectory::adminToken));
     }
 
-    /** Completes exceptionally if the agent can no longer be trusted to carry on. */
+    /** Completes when the agent has been drained, and exceptionally if the agent can no longer be trusted to carry on. */
     public CompletableFuture<Void> stopped() {
         return stopped;
     }
@@ -100,7 +120,8 @@ public final class Agent implements AutoCloseable {
         stopped.complete(null);
     }
 
-    private void startOnLoop() {
+    private void startOnLoop(Mode mode) {
+        dispatcher.setMode(mode);
         control.start(new Leases());
         dispatcher.start();
         gateway.bindTo(statusServer.metrics());
@@ -112,9 +133,31 @@ public final class Agent implements AutoCloseable {
         }
     }
 
+    private Reply setMode(Mode mode) {
+        LOG.info("An operator has set the mode to {}", Scalars.format(mode));
+        dispatcher.setMode(mode);
+        state.ifPresent(directory -> directory.saveMode(mode));
+        return Reply.text(Reply.OK, Scalars.format(mode));
+    }
+
+    private Reply drain(Duration limit) {
+        LOG.info("An operator has asked for a drain, within {}", Scalars.format(limit));
+        Drain.begin(timers, dispatcher.counts(), limit.toNanos(), () -> stopped.complete(null));
+        return Reply.text(Reply.OK, "draining");
+    }
+
+    private static <T> T parameter(Map<String, String> query, String name, Class<T> type) {
+        try {
+            return type.cast(Scalars.parse(type, query.getOrDefault(name, "")));
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(name + ": " + e.getMessage(), e);
+        }
+    }
+
     private AgentStatus status() {
         FetchCounts fetches = dispatcher.counts();
         return new AgentStatus(
+                Scalars.format(dispatcher.mode()),
                 config.host(),
                 incarnation,
                 gateway.isLinked(),
@@ -152,7 +195,9 @@ public final class Agent implements AutoCloseable {
     private final class Interception implements Gateway.Interceptor {
         @Override
         public Consumer<ByteBuf> departing() {
-            return dispatcher.adapter().depart()::overhear;
+            return dispatcher.mode() == Mode.PASS_THROUGH
+                    ? Gateway.Interceptor.super.departing()
+                    : dispatcher.adapter().depart()::overhear;
         }
 
         @Override

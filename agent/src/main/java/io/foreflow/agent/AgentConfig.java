@@ -21,6 +21,12 @@ public record AgentConfig(
 
         @Setting("The framework to watch.") FrameworkSettings framework,
 
+        @Setting(value = "What to do until an operator sets another mode.", byDefault = "active")
+        Mode mode,
+
+        @Setting("A directory for the admin token, and for the mode that an operator last set.")
+        Optional<Path> state,
+
         @Setting(value = "The disk gate, prediction and read-ahead.", byDefault = "{}")
         SchedulerSettings scheduler,
 

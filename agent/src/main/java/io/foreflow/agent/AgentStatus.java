@@ -12,6 +12,7 @@ import java.util.List;
  * @param incarnation differs after each restart, when the counts begin again
  */
 record AgentStatus(
+        String mode,
         int host,
         long incarnation,
         boolean linked,

@@ -27,9 +27,20 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     private static final long SAMPLE_NANOS = 30_000_000;
     private static final long NO_ALARM = Long.MIN_VALUE;
 
+    /** So that a scheduler which asks again at once does not spin. */
+    private static final long REFUSAL_NANOS = 1_000_000_000;
+
+    /**
+     * The sizes that connections go by.
+     *
+     * @param pipelineBytes what a server may still owe on a connection when its next request is offered
+     * @param opaqueStreams how many connections that cannot be parsed may stream at once
+     */
+    record Limits(long pipelineBytes, long largeBytes, int opaqueStreams) {}
+
     private final Timers timers;
-    private final long pipelineBytes;
-    private final long largeBytes;
+    private final Limits limits;
+    private final OpaqueTurns opaqueTurns;
     private final Cache cache;
     private final Deferred settle;
     private final FetchCounts counts = new FetchCounts();
@@ -38,19 +49,19 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     private final HostScheduler scheduler;
     private final Adapter adapter;
 
+    private Mode mode = Mode.ACTIVE;
     private long nowNanos;
     private long alarmNanos = NO_ALARM;
 
     Dispatcher(
             Timers timers,
-            long pipelineBytes,
-            long largeBytes,
+            Limits limits,
             Cache cache,
             Function<HostScheduler.Actions, HostScheduler> newScheduler,
             Function<Observer, Adapter> newAdapter) {
         this.timers = timers;
-        this.pipelineBytes = pipelineBytes;
-        this.largeBytes = largeBytes;
+        this.limits = limits;
+        this.opaqueTurns = new OpaqueTurns(limits.opaqueStreams, limits.pipelineBytes);
         this.cache = cache;
         this.settle = new Deferred(timers, this::settle);
         this.scheduler = newScheduler.apply(this);
@@ -60,13 +71,27 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     void start() {
         adapter.watch();
         timers.every(SAMPLE_NANOS, () -> {
-            readClock();
+            opaqueTurns.rotate(readClock());
             connections.forEach(ServedConnection::sampleBackPressure);
             settle.request();
         });
     }
 
+    Mode mode() {
+        return mode;
+    }
+
+    void setMode(Mode mode) {
+        this.mode = mode;
+        readClock();
+        connections.forEach(ServedConnection::applySteering);
+        connections.forEach(this::wantsTurn);
+    }
+
     Relay serve(Duplex client, int clientHost, Duplex server) {
+        if (mode == Mode.PASS_THROUGH) {
+            return new Relay(client, server);
+        }
         readClock();
         ServedConnection connection = new ServedConnection(client, clientHost, server, this);
         connections.add(connection);
@@ -93,14 +118,12 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     @Override
     public void readAhead(Block range) {
-        cache.read(adapter.fileOf(range.output()), range.offset(), range.sizeBytes())
-                .thenAcceptAsync(
-                        complete -> {
-                            counts.readAheadBytes += complete ? range.sizeBytes() : 0;
-                            scheduler.readAheadEnded(range, complete, readClock());
-                            settle.request();
-                        },
-                        timers);
+        if (isActive()) {
+            cache.read(adapter.fileOf(range.output()), range.offset(), range.sizeBytes())
+                    .thenAccept(complete -> timers.execute(() -> readAheadEnded(range, complete)));
+        } else {
+            timers.after(REFUSAL_NANOS, () -> readAheadEnded(range, false));
+        }
     }
 
     @Override
@@ -166,16 +189,20 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         return adapter.serve(listener);
     }
 
-    boolean isGating() {
-        return true;
+    OpaqueTurns opaqueTurns() {
+        return opaqueTurns;
+    }
+
+    boolean isActive() {
+        return mode == Mode.ACTIVE;
     }
 
     long pipelineBytes() {
-        return pipelineBytes;
+        return limits.pipelineBytes;
     }
 
     boolean isLarge(Fetch fetch) {
-        return fetch.block().sizeBytes() >= largeBytes;
+        return fetch.block().sizeBytes() >= limits.largeBytes;
     }
 
     /** As of the last {@link #readClock}, which one read of many small messages does only once. */
@@ -199,6 +226,12 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     void closed(ServedConnection connection) {
         connections.remove(connection);
+    }
+
+    private void readAheadEnded(Block range, boolean complete) {
+        counts.readAheadBytes += complete ? range.sizeBytes() : 0;
+        scheduler.readAheadEnded(range, complete, readClock());
+        settle.request();
     }
 
     /** Keeps the scheduler's time from running backwards, whichever of two clock readings was taken first. */

@@ -38,6 +38,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     private long owedBytes;
 
     private @Nullable ServedFetch streaming;
+    private OpaqueTurns.@Nullable Pass opaque;
     private boolean paused;
 
     ServedConnection(Duplex client, int clientHost, Duplex server, Dispatcher dispatcher) {
@@ -61,6 +62,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             fetches.add(new ServedFetch(block, clientHost, this));
         }
         held.add(new Ticket(request, fetches));
+        dispatcher.counts().requested += fetches.size();
         for (ServedFetch fetch : fetches) {
             scheduler.requested(fetch, dispatcher.nowNanos());
         }
@@ -69,6 +71,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     @Override
     public void toClient(ByteBuf bytes) {
+        if (opaque != null && dispatcher.isActive()) {
+            opaque.read(bytes.readableBytes(), dispatcher.nowNanos());
+        }
         client.write(bytes);
     }
 
@@ -83,7 +88,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         streaming = fetch;
         run(fetch);
         client.rehash();
-        steer(fetch, fetch.steering);
+        applySteering();
     }
 
     @Override
@@ -111,6 +116,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     @Override
     public void becameOpaque() {
+        opaque = dispatcher.opaqueTurns().join(() -> dispatcher.wantsTurn(this));
         passOnAndForget();
     }
 
@@ -118,7 +124,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     void takeTurn() {
         while (!held.isEmpty()) {
             ServedFetch next = held.getFirst().first();
-            if (!dispatcher.isGating()) {
+            if (!dispatcher.isActive()) {
                 send();
             } else if (next.stage == Stage.QUEUED && owedBytes <= dispatcher.pipelineBytes()) {
                 next.stage = Stage.READY;
@@ -143,13 +149,21 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     void steer(ServedFetch fetch, Steering steering) {
         fetch.steering = steering;
         if (fetch == streaming) {
-            client.steer(steering, dispatcher.isLarge(fetch));
+            applySteering();
+        }
+    }
+
+    /** Puts into effect what the scheduler last said of the running fetch, if the mode allows. */
+    void applySteering() {
+        if (streaming != null) {
+            Steering steering = dispatcher.isActive() ? streaming.steering : Steering.DEFAULT;
+            client.steer(steering, dispatcher.isLarge(streaming));
             setCap(steering.rateCapBytesPerSecond());
         }
     }
 
     void rehash(ServedFetch fetch) {
-        if (fetch == streaming) {
+        if (fetch == streaming && dispatcher.isActive()) {
             client.rehash();
         }
     }
@@ -204,6 +218,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         dispatcher.readClock();
         conversation.close();
         passOnAndForget();
+        if (opaque != null) {
+            opaque.leave(dispatcher.nowNanos());
+        }
         dispatcher.closed(this);
     }
 
@@ -222,7 +239,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             paused = true;
             dispatcher.after(waitNanos, this::resume);
         }
-        return room && waitNanos == 0;
+        return room && waitNanos == 0 && (opaque == null || opaque.mayRead());
     }
 
     private void resume() {
@@ -248,9 +265,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     /** Accounts for a fetch that the server has begun unasked, as it does a request's later blocks. */
     private void run(ServedFetch fetch) {
-        if (fetch.stage == Stage.QUEUED) {
+        if (fetch.stage == Stage.QUEUED || fetch.stage == Stage.READY) {
             fetch.stage = Stage.RUNNING;
-            scheduler.ready(fetch, dispatcher.nowNanos());
+            scheduler.started(fetch, dispatcher.nowNanos());
         }
     }
 

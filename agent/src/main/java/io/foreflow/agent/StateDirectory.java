@@ -1,0 +1,38 @@
+package io.foreflow.agent;
+
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.settings.Scalars;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+
+/** The little that outlives an agent's process: its admin token, and the mode that an operator last set. */
+public record StateDirectory(Path directory) {
+    public Path adminToken() {
+        return directory.resolve("admin.token");
+    }
+
+    /** Creates the directory if it is missing. */
+    Optional<Mode> loadMode() {
+        Path file = directory.resolve("mode");
+        try {
+            Files.createDirectories(directory);
+            return Files.exists(file)
+                    ? Optional.of((Mode) Scalars.parse(Mode.class, Files.readString(file)))
+                    : Optional.empty();
+        } catch (IOException | IllegalArgumentException e) {
+            throw new BadInputException("cannot read " + file + ": " + e, e);
+        }
+    }
+
+    void saveMode(Mode mode) {
+        try {
+            Path draft = Files.writeString(directory.resolve("mode.new"), Scalars.format(mode) + "\n");
+            Files.move(draft, directory.resolve("mode"), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new BadInputException("the mode is set, but will not outlast a restart: " + e, e);
+        }
+    }
+}
