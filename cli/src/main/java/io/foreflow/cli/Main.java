@@ -1,6 +1,8 @@
 package io.foreflow.cli;
 
 import io.foreflow.agent.AgentCommand;
+import io.foreflow.agent.admin.DrainCommand;
+import io.foreflow.agent.admin.ModeCommand;
 import io.foreflow.agent.supervisor.SupervisorCommand;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Durations;
@@ -30,6 +32,8 @@ public final class Main {
             // One command to a line.
             AgentCommand.class,
             SupervisorCommand.class,
+            ModeCommand.class,
+            DrainCommand.class,
             ForwarderCommand.class,
             CertsCommand.class,
             SwitchCommand.class,

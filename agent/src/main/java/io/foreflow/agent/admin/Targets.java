@@ -5,8 +5,8 @@ import io.foreflow.agent.StateDirectory;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Authority;
 import io.foreflow.core.net.Network;
-import io.foreflow.core.net.TlsFiles;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.status.StatusClient;
@@ -44,11 +44,8 @@ final class Targets {
 
     StatusClient newClient() {
         NodeId operator = new NodeId(NodeId.Role.OPERATOR, 0);
-        return new StatusClient(Network.of(Optional.ofNullable(certificates)
-                .map(directory -> new TlsFiles(
-                        directory.resolve("authority.pem"),
-                        directory.resolve(operator + ".pem"),
-                        directory.resolve(operator + ".key")))));
+        return new StatusClient(Network.of(
+                Optional.ofNullable(certificates).map(directory -> Authority.filesOf(directory, operator.toString()))));
     }
 
     List<RemoteAgent> resolve(StatusClient client) {

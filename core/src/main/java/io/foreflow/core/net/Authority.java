@@ -87,7 +87,8 @@ public final class Authority {
         return files;
     }
 
-    private static TlsFiles filesOf(Path directory, String name) {
+    /** Where a node's files are, among those that an authority has issued. */
+    public static TlsFiles filesOf(Path directory, String name) {
         return new TlsFiles(
                 directory.resolve(OWN_NAME + ".pem"),
                 directory.resolve(name + ".pem"),
