@@ -27,5 +27,15 @@
       <artifactId>foreflow-check</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-fabric</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-scheduler</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

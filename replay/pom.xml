@@ -14,8 +14,13 @@
   <dependencies>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-scenario</artifactId>
+      <artifactId>foreflow-lab</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.spark</groupId>
+      <artifactId>spark-network-shuffle_2.13</artifactId>
+      <version>${spark.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -10,6 +10,7 @@ import io.foreflow.core.settings.Size;
 import io.foreflow.fabric.disk.DisksCommand;
 import io.foreflow.fabric.forwarder.ForwarderCommand;
 import io.foreflow.fabric.switches.SwitchCommand;
+import io.foreflow.lab.run.RunCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -30,6 +31,7 @@ public final class Main {
 
     private static final List<Class<?>> COMMANDS = List.of(
             // One command to a line.
+            RunCommand.class,
             AgentCommand.class,
             SupervisorCommand.class,
             ModeCommand.class,

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -57,8 +58,15 @@ public final class Child {
 
     /** Sends SIGKILL to it and to everything that it started, and waits for its end. */
     public void kill() {
-        family().forEach(ProcessHandle::destroyForcibly);
-        process.onExit().join();
+        killAll(List.of(this));
+    }
+
+    /** Kills them as nearly at once as it can, and waits for their ends. */
+    public static void killAll(Collection<Child> children) {
+        List<ProcessHandle> all =
+                children.stream().flatMap(child -> child.family().stream()).toList();
+        all.forEach(ProcessHandle::destroyForcibly);
+        children.forEach(child -> child.process.onExit().join());
     }
 
     /** Starts it again with the same command, unless it is running. */

@@ -1,0 +1,235 @@
+package io.foreflow.lab.cluster;
+
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.NodeId.Role;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.settings.Address;
+import io.foreflow.core.settings.Size;
+import io.foreflow.scenario.Policy;
+import io.foreflow.scheduler.SchedulerSettings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Every node's configuration for one policy. Switches and disks get the same physics whatever the policy. */
+public final class Blueprint {
+    public static final int CONTROLLERS = 3;
+    public static final Size CONTROLLER_DISK = new Size(4_000_000_000L);
+
+    /** The product's own sizes, before {@code scale}, and the least that scaling may leave of them. */
+    private static final long CHUNK_BYTES = 512_000;
+
+    private static final long CHUNK_MIN_BYTES = 4_000;
+    private static final long WINDOW_BYTES = 2_000_000;
+    private static final long WINDOW_MIN_BYTES = 16_000;
+    private static final long SOCKET_BUFFER_BYTES = 1_000_000;
+    private static final long SOCKET_BUFFER_MIN_BYTES = 4_000;
+
+    /** Windows bound what the fabric holds. The model has no loss, so a port must hold all that they let in. */
+    private static final Size PORT_BUFFER = new Size(1_000_000_000);
+
+    /** The directories that all of a cluster's nodes share when they are on one machine. */
+    public record Files(Path topology, Path fabric, Path history, Path controllers) {
+        public Path dataOf(int controller) {
+            return controllers.resolve("controller" + controller);
+        }
+    }
+
+    private final Layout layout;
+    private final Places places;
+    private final io.foreflow.scenario.Cluster hardware;
+    private final int scale;
+    private final Policy policy;
+    private final Files files;
+    private final Wiring wiring;
+    private final Map<String, Address> addresses = new HashMap<>();
+    private final List<Node> nodes = new ArrayList<>();
+
+    public Blueprint(Layout layout, Policy policy, Files files, Wiring wiring) {
+        this.layout = layout;
+        this.places = layout.places();
+        this.hardware = layout.scenario().cluster();
+        this.scale = layout.scenario().scale();
+        this.policy = requireRunnable(policy);
+        this.files = files;
+        this.wiring = wiring;
+        IntStream.range(0, controllerCount()).forEach(this::addController);
+        IntStream.range(0, hardware.spines()).forEach(spine -> addSwitch(new NodeId(Role.SPINE, spine)));
+        IntStream.range(0, hardware.racks()).forEach(rack -> addSwitch(new NodeId(Role.LEAF, rack)));
+        IntStream.range(0, hardware.hosts()).forEach(this::addDisks);
+        IntStream.range(0, hardware.hosts()).forEach(this::addGateway);
+    }
+
+    public static Policy requireRunnable(Policy policy) {
+        if (policy == Policy.VARYS || policy == Policy.HEDERA || policy == Policy.LOCAL_READAHEAD) {
+            throw new BadInputException(
+                    "--policy: " + policy + " exists only in the simulator; use 'foreflow simulate'");
+        }
+        return policy;
+    }
+
+    public static String disksOf(int host) {
+        return "disks" + host;
+    }
+
+    /** Each after those that it connects to. */
+    public List<Node> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    public int controllerCount() {
+        return policy == Policy.FOREFLOW ? CONTROLLERS : 0;
+    }
+
+    public Topology topology() {
+        Topology uniform = hardware.topology(scale);
+        List<Topology.Host> hosts = IntStream.range(0, hardware.hosts())
+                .mapToObj(host -> new Topology.Host(layout.name(host), layout.address(host), hardware.rackOf(host)))
+                .toList();
+        return new Topology(uniform.spines(), uniform.nic(), uniform.uplink(), uniform.ruleCapacity(), hosts);
+    }
+
+    private void addController(int index) {
+        NodeId id = new NodeId(Role.CONTROLLER, index);
+        Map<String, Object> settings = common(id);
+        settings.put("listen", reachable(id, "listen"));
+        settings.put(
+                "replica",
+                Map.of(
+                        "id",
+                        index,
+                        "peers",
+                        controllersFrom(id, "replica"),
+                        "directory",
+                        files.dataOf(index),
+                        "quota",
+                        CONTROLLER_DISK));
+        add(id, Node.Kind.CONTROLLER, settings);
+    }
+
+    private void addSwitch(NodeId id) {
+        Map<String, Object> settings = common(id);
+        settings.put("tier", id.role());
+        settings.put("index", id.index());
+        settings.put("listen", reachable(id, "listen"));
+        if (id.role() == Role.LEAF) {
+            settings.put(
+                    "spines",
+                    IntStream.range(0, hardware.spines())
+                            .mapToObj(spine -> reachable(new NodeId(Role.SPINE, spine), "listen"))
+                            .toList());
+        }
+        settings.put("controllers", controllersFrom(id, "listen"));
+        settings.put("stats_delay", hardware.statsDelay());
+        settings.put("port_buffer", PORT_BUFFER);
+        settings.put("lab", files.fabric());
+        add(id, Node.Kind.SWITCH, settings);
+    }
+
+    private void addDisks(int host) {
+        Map<String, Object> settings = new LinkedHashMap<>();
+        settings.put("host", host);
+        settings.put("listen", local(host, "disks"));
+        settings.put("server", layout.server(host));
+        settings.put("framework", framework(host));
+        settings.put("model", hardware.disk().scaled(scale));
+        settings.put("cache", local(host, "cache"));
+        settings.put("cache_memory", scaled(hardware.agentMemory().bytes(), 1));
+        settings.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
+        settings.put("lab", files.fabric());
+        nodes.add(new Node(disksOf(host), Node.Kind.DISKS, settings, local(host, "disks")));
+    }
+
+    private void addGateway(int host) {
+        NodeId id = new NodeId(Role.AGENT, host);
+        Map<String, Object> settings = common(id);
+        settings.put("host", host);
+        settings.put("gateway", gateway(host));
+        if (policy == Policy.STOCK) {
+            add(id, Node.Kind.FORWARDER, settings);
+            return;
+        }
+        settings.put("framework", framework(host));
+        settings.put("scheduler", scheduler().scaledDown(scale));
+        settings.put("controllers", controllersFrom(id, "listen"));
+        settings.put("cache", local(host, "cache"));
+        add(id, Node.Kind.AGENT, settings);
+    }
+
+    private SchedulerSettings scheduler() {
+        Size memory = hardware.agentMemory();
+        return switch (policy) {
+            case FOREFLOW -> SchedulerSettings.foreflow(memory);
+            case LOCAL_ADAPTIVE ->
+                SchedulerSettings.localAdaptive(memory, hardware.disk().knee());
+            default -> SchedulerSettings.local(memory, hardware.disk().knee());
+        };
+    }
+
+    private Map<String, Object> gateway(int host) {
+        List<Object> services = new ArrayList<>();
+        List<Object> routes = new ArrayList<>();
+        services.add(Map.of("port", layout.shufflePort(), "server", local(host, "disks")));
+        for (int port : layout.plainPorts()) {
+            services.add(Map.of("port", port, "server", new Address(layout.address(host), port), "shuffle", false));
+        }
+        for (int to = 0; to < hardware.hosts(); to++) {
+            routes.add(route(host, to, layout.shufflePort()));
+            for (int port : to == host ? List.<Integer>of() : layout.plainPorts()) {
+                routes.add(route(host, to, port));
+            }
+        }
+        return Map.of(
+                "leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"),
+                "services", services,
+                "routes", routes,
+                "chunk", scaled(CHUNK_BYTES, CHUNK_MIN_BYTES),
+                "window", scaled(WINDOW_BYTES, WINDOW_MIN_BYTES),
+                "socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
+    }
+
+    private Map<String, Object> route(int from, int to, int port) {
+        return Map.of("listen", new Address(layout.routeAddress(from, to), port), "host", to, "port", port);
+    }
+
+    private Map<String, Object> framework(int host) {
+        return Map.of("name", layout.framework(), "disks", layout.disks(host), "logs", List.of(layout.logs(host)));
+    }
+
+    private Map<String, Object> common(NodeId id) {
+        Map<String, Object> settings = new LinkedHashMap<>();
+        settings.put("topology", files.topology());
+        settings.put("history", files.history());
+        settings.put("status", reachable(id, "status"));
+        settings.put("tls", places.tls(id));
+        return settings;
+    }
+
+    private void add(NodeId id, Node.Kind kind, Map<String, Object> settings) {
+        nodes.add(new Node(id.toString(), kind, settings, reachable(id, "status")));
+    }
+
+    private List<Address> controllersFrom(NodeId from, String purpose) {
+        return IntStream.range(0, controllerCount())
+                .mapToObj(index -> new NodeId(Role.CONTROLLER, index))
+                .map(to -> to.equals(from) ? reachable(to, purpose) : wiring.route(from, to, reachable(to, purpose)))
+                .toList();
+    }
+
+    private Address reachable(NodeId node, String purpose) {
+        return addresses.computeIfAbsent(node + purpose, key -> new Address(places.machineOf(node), places.port()));
+    }
+
+    private Address local(int host, String purpose) {
+        return addresses.computeIfAbsent(host + purpose, key -> Address.loopback(places.port()));
+    }
+
+    private Size scaled(long bytes, long leastBytes) {
+        return new Size(Math.max(leastBytes, bytes / scale));
+    }
+}

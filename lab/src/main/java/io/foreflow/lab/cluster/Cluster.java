@@ -1,0 +1,152 @@
+package io.foreflow.lab.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.SettingsWriter;
+import io.foreflow.fabric.admin.FabricAdmin;
+import io.foreflow.lab.launch.Child;
+import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.report.RunReport;
+import io.foreflow.scenario.Policy;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The switches, disks, agents and controllers of one policy, running in a sandbox. Any workload can sit on it. */
+public final class Cluster implements AutoCloseable {
+    private final Layout layout;
+    private final Policy policy;
+    private final Blueprint.Files files;
+    private final Blueprint blueprint;
+    private final FabricAdmin fabric;
+    private final Statuses statuses = new Statuses(Network.PLAIN);
+    private final AgentCounts agentCounts;
+    private final Map<String, Child> children = new LinkedHashMap<>();
+    private Instant zero = Instant.now();
+
+    /** Starts every node and returns at once. */
+    public Cluster(Sandbox sandbox, Layout layout, Policy policy, Wiring wiring) throws IOException {
+        this.layout = layout;
+        this.policy = policy;
+        String name = policy + "-" + UUID.randomUUID().toString().substring(0, 8);
+        Path configs = sandbox.directory(name);
+        files = new Blueprint.Files(
+                configs.resolve("topology.yaml"),
+                sandbox.bulkDirectory(name + "/fabric"),
+                sandbox.bulkDirectory(name + "/history"),
+                sandbox.directory(name + "/data"));
+        fabric = new FabricAdmin(files.fabric());
+        blueprint = new Blueprint(layout, policy, files, wiring);
+        agentCounts = new AgentCounts(statuses, blueprint.nodes());
+        SettingsWriter.write(files.topology(), blueprint.topology());
+        for (Node node : blueprint.nodes()) {
+            Path config = SettingsWriter.write(configs.resolve(node.name() + ".yaml"), node.settings());
+            children.put(node.name(), sandbox.start(node.name(), node.kind().jvm(config)));
+        }
+    }
+
+    /** Returns once every node is ready. */
+    public static Cluster start(Sandbox sandbox, Layout layout, Policy policy) {
+        try {
+            Cluster cluster = new Cluster(sandbox, layout, policy, Wiring.DIRECT);
+            cluster.awaitReady();
+            return cluster;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public void awaitReady() {
+        for (Node node : nodes()) {
+            Child child = child(node.name());
+            if (node.kind() == Node.Kind.DISKS) {
+                child.awaitListening(node.probe());
+            } else {
+                child.await("become ready", () -> statuses.isHealthy(node));
+            }
+        }
+        if (blueprint.controllerCount() > 0) {
+            child("controller0").await("see a leader lease every agent and switch", () -> controllers().stream()
+                    .map(node -> statuses.of(node).join())
+                    .anyMatch(status -> leads(status) && hasLeasedAll(status)));
+        }
+    }
+
+    private boolean hasLeasedAll(JsonNode status) {
+        io.foreflow.scenario.Cluster hardware = layout.scenario().cluster();
+        return status.path("agents_leased").asInt() == hardware.hosts()
+                && status.path("switches_leased").asInt() == hardware.racks() + hardware.spines();
+    }
+
+    /** Whether a controller's status is that of a leader in office. */
+    public static boolean leads(JsonNode status) {
+        return status.path("role").asText().equalsIgnoreCase("leader")
+                && status.path("ready").asBoolean();
+    }
+
+    /** Now is time 0. */
+    public Instant begin() {
+        zero = Instant.now();
+        return zero;
+    }
+
+    /** Covers the time from {@link #begin} until now. */
+    public Figures figures() {
+        Instant end = Instant.now();
+        LockSupport.parkNanos(FabricAdmin.READING_INTERVAL.multipliedBy(2).toNanos());
+        try {
+            return new Figures(policy, layout.scenario().scale(), fabric.report(zero, end), agentCounts.total());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Call as soon as the workload has ended. */
+    public RunReport report(List<RunReport.JobSpan> jobs, RunReport.Delivery delivery, @Nullable Double boundS) {
+        return figures().report(jobs, delivery, boundS, Figures.Findings.NONE);
+    }
+
+    public List<Node> nodes() {
+        return blueprint.nodes();
+    }
+
+    public List<Node> controllers() {
+        return nodes().subList(0, blueprint.controllerCount());
+    }
+
+    /** By its node's name: {@code controller0}, {@code spine1}, {@code leaf2}, {@code disks3} or {@code agent3}. */
+    public Child child(String name) {
+        return Objects.requireNonNull(children.get(name), name);
+    }
+
+    public Blueprint.Files files() {
+        return files;
+    }
+
+    public FabricAdmin fabric() {
+        return fabric;
+    }
+
+    public Statuses statuses() {
+        return statuses;
+    }
+
+    public AgentCounts agentCounts() {
+        return agentCounts;
+    }
+
+    /** Stops this cluster's nodes, and nothing else in the sandbox. */
+    @Override
+    public void close() {
+        statuses.close();
+        Child.killAll(children.values());
+    }
+}

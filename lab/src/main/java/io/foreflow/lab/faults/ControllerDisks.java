@@ -1,0 +1,105 @@
+package io.foreflow.lab.faults;
+
+import io.foreflow.core.model.NodeId;
+import io.foreflow.lab.cluster.Blueprint;
+import io.foreflow.lab.launch.FileTrees;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.StreamSupport;
+
+/** Damages controllers' storage. Apart from a backup or a full disk, the controller must be dead meanwhile. */
+final class ControllerDisks {
+    private static final int TORN_BYTES = 7;
+
+    private final Blueprint.Files files;
+
+    ControllerDisks(Blueprint.Files files) {
+        this.files = files;
+    }
+
+    /** Copies the disks as a backup would, while they are in use. A later {@link #rewind} names the backup. */
+    void backUp(List<NodeId> controllers, String backup) {
+        controllers.forEach(node -> io(() -> FileTrees.copy(dataOf(node), backupOf(node, backup))));
+    }
+
+    void wipe(NodeId node) {
+        io(() -> FileTrees.delete(dataOf(node)));
+    }
+
+    void rewind(NodeId node, String backup) {
+        wipe(node);
+        io(() -> FileTrees.copy(backupOf(node, backup), dataOf(node)));
+        free(node);
+    }
+
+    /** Logs are filled with zeros ahead of use, so a write that the power cut short ends in zeros. */
+    void tear(NodeId node) {
+        io(() -> {
+            Files.createDirectories(dataOf(node));
+            try (DirectoryStream<Path> logs = Files.newDirectoryStream(dataOf(node), "log-*")) {
+                Optional<Path> newest = StreamSupport.stream(logs.spliterator(), false)
+                        .max(Comparator.comparingLong(log -> log.toFile().lastModified()));
+                if (newest.isPresent()) {
+                    zeroTail(newest.get());
+                }
+            }
+        });
+    }
+
+    private static void zeroTail(Path log) throws IOException {
+        byte[] bytes = Files.readAllBytes(log);
+        int end = bytes.length;
+        while (end > 0 && bytes[end - 1] == 0) {
+            end--;
+        }
+        try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
+            file.seek(Math.max(0, end - TORN_BYTES));
+            file.write(new byte[Math.min(end, TORN_BYTES)]);
+        }
+    }
+
+    /** A sparse file uses up the controller's quota, and none of this machine's disk. */
+    void fill(NodeId node) {
+        io(() -> {
+            Files.createDirectories(dataOf(node));
+            try (RandomAccessFile ballast = new RandomAccessFile(ballastOf(node).toFile(), "rw")) {
+                ballast.setLength(Blueprint.CONTROLLER_DISK.bytes());
+            }
+        });
+    }
+
+    void free(NodeId node) {
+        io(() -> Files.deleteIfExists(ballastOf(node)));
+    }
+
+    private Path dataOf(NodeId node) {
+        return files.dataOf(node.index());
+    }
+
+    private Path ballastOf(NodeId node) {
+        return dataOf(node).resolve("ballast");
+    }
+
+    private Path backupOf(NodeId node, String backup) {
+        return files.controllers().resolve(node + "-" + backup);
+    }
+
+    private interface FileWork {
+        void run() throws IOException;
+    }
+
+    private static void io(FileWork work) {
+        try {
+            work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.foreflow.lab.night;
+
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.settings.Address;
+import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.launch.Jvm;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** How the processes that stand in for Spark's workers are configured and started. */
+public final class ReplayHosts {
+    private static final long BUFFERS_MIN_BYTES = 1L << 30;
+
+    private ReplayHosts() {}
+
+    public static String nameOf(int host) {
+        return "host" + host;
+    }
+
+    public static ReplayConfig config(Layout layout, int host, Path scenario, Address driver, Path history) {
+        return new ReplayConfig(
+                host,
+                layout.name(host),
+                scenario,
+                driver,
+                layout.server(host),
+                IntStream.range(0, layout.hosts())
+                        .mapToObj(to -> new Address(layout.routeAddress(host, to), layout.shufflePort()))
+                        .toList(),
+                layout.disks(host),
+                layout.logs(host),
+                layout.places().tls(new NodeId(NodeId.Role.AGENT, host)),
+                Optional.of(history));
+    }
+
+    /** Takes the most that the host's open fetches may hold, which is allowed for twice: once more for a copy. */
+    public static Jvm jvm(Path config, long buffersBytes) {
+        long limitBytes = BUFFERS_MIN_BYTES + 2 * buffersBytes;
+        return Jvm.module("replay", "io.foreflow.replay.ReplayHost")
+                .options(
+                        "-Xmx" + limitBytes / 1024 + "k",
+                        "-Xmn24m",
+                        "-XX:MaxDirectMemorySize=" + limitBytes,
+                        "-Dorg.slf4j.simpleLogger.log.org.apache.spark=off")
+                .arguments(config);
+    }
+}

@@ -1,0 +1,52 @@
+package io.foreflow.lab.run;
+
+import io.foreflow.lab.cluster.Blueprint;
+import io.foreflow.lab.launch.LabFailure;
+import io.foreflow.lab.launch.Machine;
+import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.report.Comparison;
+import io.foreflow.report.ReportFiles;
+import io.foreflow.report.RunReport;
+import io.foreflow.scenario.Policy;
+import io.foreflow.scenario.RunOptions;
+import io.foreflow.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code foreflow run}. */
+@Command(name = "run", description = "Replays a scenario on real processes, once for each policy.")
+public final class RunCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "The scenario.")
+    private Path file;
+
+    @Mixin
+    private RunOptions options;
+
+    @Override
+    public Integer call() throws IOException {
+        Scenario scenario = options.read(file);
+        List<Policy> policies = options.policies();
+        policies.forEach(Blueprint::requireRunnable);
+        Capacity capacity = new Capacity(scenario, file.toString());
+        capacity.require(Machine.availableMemoryBytes(), Sandbox.bulkSpaceBytes());
+        options.out().ifPresent(ReportFiles::prepare);
+        List<RunReport> runs = new ArrayList<>();
+        boolean whole = true;
+        for (Policy policy : policies) {
+            try {
+                runs.add(new Replay(scenario, capacity, policy, options.out(), System.err).run());
+            } catch (LabFailure e) {
+                System.err.println("foreflow: the run of " + policy + " broke off: " + e.getMessage());
+                whole = false;
+            }
+        }
+        int status = runs.isEmpty() ? 1 : Comparison.publish(scenario.name(), runs, options.out(), System.out);
+        return whole ? status : 1;
+    }
+}
