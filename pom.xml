@@ -32,6 +32,7 @@
     <module>sim</module>
     <module>replay</module>
     <module>lab</module>
+    <module>bench</module>
     <module>spark-jobs</module>
     <module>cli</module>
   </modules>

@@ -37,5 +37,10 @@
       <artifactId>foreflow-lab</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

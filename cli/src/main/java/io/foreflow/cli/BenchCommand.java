@@ -1,10 +1,13 @@
 package io.foreflow.cli;
 
+import io.foreflow.bench.LayoutCommand;
+import io.foreflow.bench.LoadCommand;
+import io.foreflow.bench.StormCommand;
 import io.foreflow.fabric.bench.EmulationBenchCommand;
 import picocli.CommandLine.Command;
 
 @Command(
         name = "bench",
         description = "Runs a benchmark.",
-        subcommands = {EmulationBenchCommand.class})
+        subcommands = {StormCommand.class, LayoutCommand.class, LoadCommand.class, EmulationBenchCommand.class})
 final class BenchCommand {}

@@ -4,6 +4,7 @@ import io.foreflow.agent.AgentCommand;
 import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
 import io.foreflow.agent.supervisor.SupervisorCommand;
+import io.foreflow.controller.ControllerCommand;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Durations;
 import io.foreflow.core.settings.Size;
@@ -32,6 +33,7 @@ public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             // One command to a line.
             RunCommand.class,
+            ControllerCommand.class,
             AgentCommand.class,
             SupervisorCommand.class,
             ModeCommand.class,

@@ -5,11 +5,13 @@ import io.foreflow.consensus.StateMachine;
 import io.foreflow.control.Protocol;
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.Topology;
+import io.foreflow.planner.PlanView;
 import io.foreflow.planner.Planner;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -131,6 +133,11 @@ public final class Controller implements StateMachine {
         }
         leadership = office.leadership();
         return busy;
+    }
+
+    /** On the planning thread. Empty unless this replica leads. */
+    Optional<PlanView> viewPlan() {
+        return Optional.ofNullable(tenure).map(held -> held.office().view());
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.status.StatusServer;
 import io.foreflow.planner.ClusterPlanner;
 import io.micrometer.core.instrument.Gauge;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,7 +31,7 @@ public final class ControllerNode implements AutoCloseable {
     private final ControllerServer server;
     private final ReplicatedLog log;
 
-    public ControllerNode(ControllerConfig config, LogStarter logs) {
+    public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
         Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
         Network network = Network.of(config.tls());
         id = config.replica().id();
@@ -42,11 +43,13 @@ public final class ControllerNode implements AutoCloseable {
                 status.metrics());
         // Before the replica starts, so that one whose port is taken never stands for election.
         server.listen(network, config.listen());
+        Rehearsal.run(topology, config.planner());
         log = logs.start(config.replica(), network, server.controller(), failure::complete);
         server.plan(log, failure::complete);
         registerGauges();
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)
+                .json("/api/plan", server::onPlanningThread, this::plan)
                 .listen(config.status(), network, Optional.empty());
     }
 
@@ -64,6 +67,11 @@ public final class ControllerNode implements AutoCloseable {
         status.close();
         log.close();
         server.close();
+    }
+
+    /** Empty on a replica that does not lead. */
+    private Object plan() {
+        return server.controller().viewPlan().map(Object.class::cast).orElse(Map.of());
     }
 
     private void registerGauges() {

@@ -12,6 +12,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -22,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerServer implements AutoCloseable {
     private static final int HOSTS_PER_LANE = 300;
     private static final int LANES_MAX = 12;
+    private static final int ERRANDS_MAX = 64;
 
     private final List<EventExecutor> threads = new ArrayList<>();
+    private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
     private final EventLoopGroup loops;
     private final Controller controller;
     private volatile @Nullable Thread planning;
@@ -55,6 +59,10 @@ public final class ControllerServer implements AutoCloseable {
         Thread thread = new Thread(
                 () -> {
                     while (!closed) {
+                        Runnable errand = errands.poll();
+                        if (errand != null) {
+                            errand.run();
+                        }
                         if (!controller.runCycle(log)) {
                             LockSupport.parkNanos(Controller.ROUND_NANOS);
                         }
@@ -65,6 +73,12 @@ public final class ControllerServer implements AutoCloseable {
         thread.setUncaughtExceptionHandler((failed, cause) -> onFailure.accept(cause));
         planning = thread;
         thread.start();
+    }
+
+    /** Runs a short task between two cycles. Throws if many are waiting. */
+    void onPlanningThread(Runnable errand) {
+        errands.add(errand);
+        LockSupport.unpark(planning);
     }
 
     /** Blocks until bound. */

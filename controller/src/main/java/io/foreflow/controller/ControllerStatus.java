@@ -3,8 +3,12 @@ package io.foreflow.controller;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.foreflow.consensus.ReplicaStatus;
 import io.foreflow.consensus.ReplicatedLog;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +33,7 @@ public record ControllerStatus(
         long appliedIndex,
         long snapshotIndex,
         long storedBytes,
-        List<Integer> members,
+        long heapAfterGcBytes,
         List<Integer> awaited) {
 
     static ControllerStatus of(int id, Controller controller, ReplicatedLog log) {
@@ -51,11 +55,19 @@ public record ControllerStatus(
                 replica.appliedIndex(),
                 replica.snapshotIndex(),
                 replica.storedBytes(),
-                replica.members(),
+                measureHeap(),
                 replica.awaited());
     }
 
     public boolean leads() {
         return ready && role.equals("leader");
+    }
+
+    private static long measureHeap() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(Objects::nonNull)
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
     }
 }

@@ -35,7 +35,7 @@ final class MemoryLog implements ReplicatedLog {
 
     @Override
     public ReplicaStatus status() {
-        return new ReplicaStatus(ReplicaStatus.Role.LEADER, 0, 0, 0, 0, 0, List.of(0), List.of());
+        return new ReplicaStatus(ReplicaStatus.Role.LEADER, 0, 0, 0, 0, 0, List.of());
     }
 
     @Override

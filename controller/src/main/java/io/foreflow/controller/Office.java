@@ -2,6 +2,7 @@ package io.foreflow.controller;
 
 import io.foreflow.control.Protocol;
 import io.foreflow.core.history.History;
+import io.foreflow.planner.PlanView;
 import io.foreflow.planner.Planner;
 import io.foreflow.wire.Answer;
 import io.foreflow.wire.Change;
@@ -67,6 +68,8 @@ final class Office {
     private final Queue<Session> resuming = new ArrayDeque<>();
     private Planner planner;
     private boolean inOffice;
+    private @Nullable PlanView view;
+    private long viewedNanos;
 
     Office(Term term, Ledger ledger, Proposals proposals, Meters meters, Controller.Parts parts) {
         this.term = term;
@@ -112,6 +115,16 @@ final class Office {
     Controller.Leadership leadership() {
         return new Controller.Leadership(
                 term.number, inOffice, members.agentsLeased(), members.switchesLeased(), term.admission.waitingBytes());
+    }
+
+    /** At most a second old, so that any number of status pages cost the planner what one does. */
+    PlanView view() {
+        long nowNanos = clockNanos.getAsLong();
+        if (view == null || nowNanos - viewedNanos >= TimeUnit.SECONDS.toNanos(1)) {
+            view = planner.view(nowNanos);
+            viewedNanos = nowNanos;
+        }
+        return view;
     }
 
     private void take(Request request, long nowNanos) {

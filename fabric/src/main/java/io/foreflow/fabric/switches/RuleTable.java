@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /** A leaf's path rules, of which it holds only so many. */
-final class RuleTable {
-    static final int MISS = -1;
+public final class RuleTable {
+    public static final int MISS = -1;
 
     private final int capacity;
     private final int spines;
@@ -15,14 +15,14 @@ final class RuleTable {
     private int peak;
     private long refused;
 
-    RuleTable(int capacity, int spines) {
+    public RuleTable(int capacity, int spines) {
         this.capacity = capacity;
         this.spines = spines;
         spineByRackAndLabel.defaultReturnValue(MISS);
     }
 
     /** Replaces the table. It takes rules in order, and refuses those past its capacity or for a spine it lacks. */
-    void install(Rules rules) {
+    public void install(Rules rules) {
         spineByRackAndLabel.clear();
         for (Rule rule : rules.getRulesList()) {
             if (size() < capacity && Integer.compareUnsigned(rule.getSpine(), spines) < 0) {
@@ -35,19 +35,19 @@ final class RuleTable {
     }
 
     /** Returns a spine, or {@link #MISS}. */
-    int lookUp(int destinationRack, int label) {
+    public int lookUp(int destinationRack, int label) {
         return spineByRackAndLabel.get(key(destinationRack, label));
     }
 
-    int size() {
+    public int size() {
         return spineByRackAndLabel.size();
     }
 
-    int peak() {
+    public int peak() {
         return peak;
     }
 
-    long refused() {
+    public long refused() {
         return refused;
     }
 

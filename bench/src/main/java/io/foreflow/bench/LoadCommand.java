@@ -1,0 +1,117 @@
+package io.foreflow.bench;
+
+import io.foreflow.controller.Rehearsal;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Authority;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.core.status.Reply;
+import io.foreflow.core.status.StatusServer;
+import io.foreflow.planner.PlannerSettings;
+import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "load", description = "Plays some racks' agents and switches, for 'bench storm'.")
+public final class LoadCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "From 'bench layout'.")
+    private Path file;
+
+    private final List<LoadGroup> groups = new ArrayList<>();
+
+    // The requests' thread owns these.
+    private CompletableFuture<?> preparing = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private long startNanos;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        SettingsFile<LoadConfig> settings = SettingsFile.read(file, LoadConfig.class);
+        LoadConfig config = settings.value();
+        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        if (config.racks().isEmpty() || config.racks().stream().anyMatch(rack -> rack >= topology.countRacks())) {
+            throw settings.errorAt("racks must name at least one rack, and only the topology's", "racks");
+        }
+        // A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the
+        // controller.
+        Rehearsal.run(topology, PlannerSettings.DEFAULT);
+        connect(config, topology);
+        Executor requests = Executors.newSingleThreadExecutor();
+        new StatusServer()
+                .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
+                .action("/api/prepare", requests, query -> prepare(query, topology))
+                .get("/api/prepared", requests, query -> Reply.json(isDone(preparing)))
+                .action("/api/begin", requests, this::begin)
+                .get(
+                        "/api/settled",
+                        requests,
+                        query -> Reply.json(!all(LoadGroup::isSettled).join().contains(false)))
+                .action("/api/tally", requests, query -> tally())
+                .get("/api/tallied", requests, query -> Reply.json(isDone(outcome)))
+                .get("/api/outcome", requests, query -> outcome.isDone() ? Reply.json(outcome.join()) : tooEarly())
+                .listen(Optional.of(config.status()), Network.of(config.tls()), config.adminToken());
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    private void connect(LoadConfig config, Topology topology) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int threads = Math.min(config.racks().size(), Math.min(config.threads(), cores));
+        EventLoopGroup loops = Network.eventLoops("load", threads);
+        Function<NodeId, Network> networks = node -> Network.of(
+                config.tls().map(own -> Authority.filesOf(own.certificate().resolveSibling(""), node.toString())));
+        for (int i = 0; i < threads; i++) {
+            groups.add(new LoadGroup(loops.next(), topology, config.controllers(), networks));
+        }
+        for (int i = 0; i < config.racks().size(); i++) {
+            groups.get(i % threads).addRack(config.racks().get(i));
+        }
+        config.spines().forEach(groups.get(threads - 1)::addSpine);
+    }
+
+    private Reply prepare(Map<String, String> query, Topology topology) {
+        Storm storm = new Storm(StormSpec.parse(query), topology.hosts().size());
+        preparing = all(group -> group.prepare(storm));
+        return Reply.json(true);
+    }
+
+    private Reply begin(Map<String, String> query) {
+        long atNanos = Query.number(query, "start_ns");
+        startNanos = atNanos;
+        all(group -> group.begin(atNanos)).join();
+        return Reply.json(true);
+    }
+
+    private Reply tally() {
+        outcome = all(group -> group.outcome(startNanos))
+                .thenApply(parts -> parts.stream().reduce(Outcome::plus).orElseThrow());
+        return Reply.json(true);
+    }
+
+    private <T> CompletableFuture<List<T>> all(Function<LoadGroup, CompletableFuture<T>> work) {
+        List<CompletableFuture<T>> started = groups.stream().map(work).toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> started.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Throws if the work has failed. */
+    private static boolean isDone(CompletableFuture<?> work) {
+        work.getNow(null);
+        return work.isDone();
+    }
+
+    private static Reply tooEarly() {
+        return Reply.text(409, "no storm has been tallied");
+    }
+}

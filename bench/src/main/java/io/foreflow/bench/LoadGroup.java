@@ -1,0 +1,109 @@
+package io.foreflow.bench;
+
+import io.foreflow.control.AgentClient;
+import io.foreflow.control.SwitchClient;
+import io.foreflow.core.history.History;
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.NodeId.Role;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
+import io.foreflow.fabric.switches.RuleTable;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The agents and switches on one event loop. A rack is never split, so its agents can be judged against its leaf. Work
+ * for many agents is done one agent to a turn of the loop, lest the benchmark's own bookkeeping hold up a renewal.
+ */
+final class LoadGroup {
+    private final EventLoop loop;
+    private final Topology topology;
+    private final List<Address> controllers;
+    private final Function<NodeId, Network> networks;
+    private final MeterRegistry noMeters = new CompositeMeterRegistry();
+    private final List<LoadAgent> agents = new ArrayList<>();
+    private final List<LoadSwitch> switches = new ArrayList<>();
+    private final Map<Integer, RuleTable> tableByRack = new HashMap<>();
+
+    LoadGroup(EventLoop loop, Topology topology, List<Address> controllers, Function<NodeId, Network> networks) {
+        this.loop = loop;
+        this.topology = topology;
+        this.controllers = controllers;
+        this.networks = networks;
+    }
+
+    void addRack(int rack) {
+        tableByRack.put(rack, addSwitch(new NodeId(Role.LEAF, rack), topology.spines()));
+        for (int host = 0; host < topology.hosts().size(); host++) {
+            if (topology.rackOf(host) == rack) {
+                Network network = networks.apply(new NodeId(Role.AGENT, host));
+                AgentClient client = new AgentClient(loop, network, controllers, host, History.NONE, noMeters);
+                LoadAgent agent = new LoadAgent(host, loop, client);
+                agents.add(agent);
+                agent.start();
+            }
+        }
+    }
+
+    void addSpine(int spine) {
+        addSwitch(new NodeId(Role.SPINE, spine), topology.countRacks());
+    }
+
+    CompletableFuture<Void> prepare(Storm storm) {
+        return forEachAgent(agent -> agent.prepare(storm));
+    }
+
+    CompletableFuture<Void> begin(long startNanos) {
+        return forEachAgent(agent -> agent.begin(startNanos));
+    }
+
+    /** Whether every node holds a lease, and every live transfer both its answers. */
+    CompletableFuture<Boolean> isSettled() {
+        return CompletableFuture.supplyAsync(
+                () -> agents.stream().allMatch(LoadAgent::isSettled)
+                        && switches.stream()
+                                .allMatch(each -> each.client().status().leased()),
+                loop);
+    }
+
+    CompletableFuture<Outcome> outcome(long startNanos) {
+        Tally tally = new Tally(topology, rack -> Objects.requireNonNull(tableByRack.get(rack)), startNanos);
+        return forEachAgent(agent -> agent.addTo(tally))
+                .thenApplyAsync(
+                        done -> {
+                            switches.forEach(tally::addSwitch);
+                            return tally.outcome();
+                        },
+                        loop);
+    }
+
+    private RuleTable addSwitch(NodeId node, int ports) {
+        RuleTable table = new RuleTable(topology.ruleCapacity(), topology.spines());
+        LoadSwitch added = new LoadSwitch(
+                new SwitchClient(loop, networks.apply(node), controllers, node, History.NONE, noMeters, table::install),
+                table);
+        added.reportCounters(loop, ports);
+        switches.add(added);
+        return table;
+    }
+
+    private CompletableFuture<Void> forEachAgent(Consumer<LoadAgent> action) {
+        CompletableFuture<Void> chain = CompletableFuture.completedFuture(null);
+        for (LoadAgent agent : agents) {
+            chain = chain.thenRunAsync(
+                    () -> action.accept(agent), task -> loop.schedule(task, 1, TimeUnit.NANOSECONDS));
+        }
+        return chain;
+    }
+}

@@ -1,0 +1,90 @@
+package io.foreflow.bench;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.model.Topology;
+import io.foreflow.lab.launch.Child;
+import io.foreflow.lab.launch.Jvm;
+import io.foreflow.lab.launch.Sandbox;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Three controllers and the load processes, on this machine. */
+final class LocalCluster {
+    private static final int CONTROLLERS = 3;
+    private static final int CONTROLLER_HEAP_MEGABYTES = 4096;
+    private static final int LOAD_HEAP_MEGABYTES = 4096;
+    private static final int HOSTS_PER_LOAD = 2500;
+    private static final int SPARE_FILES = 1000;
+
+    private final Path directory;
+    private final List<Child> controllers = new ArrayList<>();
+    private final List<Child> children = new ArrayList<>();
+
+    LocalCluster(Sandbox sandbox, Topology topology, boolean tls) throws IOException {
+        int hosts = topology.hosts().size();
+        int cores = Runtime.getRuntime().availableProcessors();
+        int loads = (hosts + HOSTS_PER_LOAD - 1) / HOSTS_PER_LOAD;
+        requireFiles(Math.max(hosts, CONTROLLERS * hosts / loads) + SPARE_FILES);
+        Layout layout = new Layout(
+                topology,
+                Stream.generate(() -> new Layout.Replica(sandbox.address(), sandbox.address(), sandbox.address()))
+                        .limit(CONTROLLERS)
+                        .toList(),
+                Stream.generate(sandbox::address).limit(loads).toList(),
+                Math.max(1, Math.min(12, cores / 2) / loads),
+                tls);
+        directory = sandbox.directory("cluster");
+        layout.write(directory);
+        for (int id = 0; id < CONTROLLERS; id++) {
+            Jvm jvm = Jvm.foreflow("controller", "--config", directory.resolve(Layout.controllerFile(id)));
+            controllers.add(sandbox.start("controller" + id, forLatency(jvm, CONTROLLER_HEAP_MEGABYTES, cores)));
+        }
+        children.addAll(controllers);
+        for (int index = 0; index < loads; index++) {
+            Jvm jvm = Jvm.foreflow("bench", "load", "--config", directory.resolve(Layout.loadFile(index)));
+            children.add(sandbox.start("load" + index, forLatency(jvm, LOAD_HEAP_MEGABYTES, cores)));
+        }
+    }
+
+    Path clusterFile() {
+        return directory.resolve(Layout.CLUSTER_FILE);
+    }
+
+    void strike(int controller, Fault fault) {
+        Child victim = controllers.get(controller);
+        children.remove(victim);
+        switch (fault) {
+            case KILL -> victim.process().destroyForcibly();
+            case PAUSE -> Child.signal("STOP", List.of(victim.process().toHandle()));
+        }
+    }
+
+    /** Throws, with the end of its log, if a process has died that was not struck. */
+    void requireAlive() {
+        for (Child child : children) {
+            if (!child.isAlive()) {
+                throw child.failure("ended with status " + child.process().exitValue());
+            }
+        }
+    }
+
+    /** As {@code ./foreflow controller} runs, in place of the lab's lean defaults. */
+    private static Jvm forLatency(Jvm jvm, int heapMegabytes, int cores) {
+        return jvm.optimising()
+                .heapMegabytes(heapMegabytes)
+                .options("-XX:-UseSerialGC", "-XX:+UseZGC", "-XX:ActiveProcessorCount=" + cores);
+    }
+
+    private static void requireFiles(long needed) {
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                && system.getMaxFileDescriptorCount() < needed) {
+            throw new BadInputException("a process may open " + system.getMaxFileDescriptorCount()
+                    + " files, and this many hosts need " + needed + "; raise 'ulimit -n' or lower --hosts");
+        }
+    }
+}
