@@ -9,8 +9,8 @@ package io.foreflow.planner;
  * finds that split.
  */
 final class SpineWeights {
-    private static final int ROUNDS = 24;
-    private static final double STEP = 0.5;
+    private static final int ROUNDS = 32;
+    private static final double STEP = 0.3;
 
     final double[] up;
     final double[] down;
@@ -53,7 +53,7 @@ final class SpineWeights {
             mean += demand[pair] / demand.length;
         }
         for (int pair = 0; pair < demand.length; pair++) {
-            demand[pair] += pair / layout.racks == pair % layout.racks ? 0 : mean / 2;
+            demand[pair] += pair / layout.racks == pair % layout.racks ? 0 : mean / 4;
         }
         return demand;
     }
@@ -71,24 +71,23 @@ final class SpineWeights {
                 downSeconds[layout.port(destination, spine)] += demand[pair] * shares[spine];
             }
         }
+        double longest = Double.MIN_NORMAL;
         for (int port = 0; port < layout.ports(); port++) {
             upSeconds[port] /= Math.max(1, links.upRate[port]);
             downSeconds[port] /= Math.max(1, links.downRate[port]);
+            longest = Math.max(longest, Math.max(upSeconds[port], downSeconds[port]));
         }
         for (int rack = 0; rack < layout.racks; rack++) {
-            favourIdle(up, upSeconds, rack);
-            favourIdle(down, downSeconds, rack);
+            relieve(up, upSeconds, longest, rack);
+            relieve(down, downSeconds, longest, rack);
         }
     }
 
-    private void favourIdle(double[] weights, double[] seconds, int rack) {
-        double longest = Double.MIN_NORMAL;
-        for (int port = layout.port(rack, 0); port < layout.port(rack + 1, 0); port++) {
-            longest = Math.max(longest, seconds[port]);
-        }
+    /** Only links near the busiest count, so that evening out an idle rack never overloads a busy one. */
+    private void relieve(double[] weights, double[] seconds, double longest, int rack) {
         double heaviest = Double.MIN_NORMAL;
         for (int port = layout.port(rack, 0); port < layout.port(rack + 1, 0); port++) {
-            weights[port] *= Math.exp(-STEP * seconds[port] / longest);
+            weights[port] *= Math.exp(-STEP * Math.pow(seconds[port] / longest, 3));
             heaviest = Math.max(heaviest, weights[port]);
         }
         for (int port = layout.port(rack, 0); port < layout.port(rack + 1, 0); port++) {

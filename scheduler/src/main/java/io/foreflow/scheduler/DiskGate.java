@@ -62,11 +62,20 @@ final class DiskGate {
         running.add(read);
     }
 
-    void progressed(Read read, long bytes, long nowNanos) {
+    /** Returns whether there is something to decide. */
+    boolean progressed(Read read, long bytes, long nowNanos) {
         if (bytes > 0) {
             read.remainingBytes -= bytes;
             read.activeNanos = nowNanos;
             meter.progressed(bytes);
+        }
+        return meter.isRipe(nowNanos);
+    }
+
+    void heldBack(Read read, boolean held, long nowNanos) {
+        read.held = held;
+        if (held) {
+            meter.streamHeldBack(nowNanos);
         }
     }
 
@@ -84,6 +93,7 @@ final class DiskGate {
 
     void decide(long nowNanos) {
         dirty = false;
+        meter.closeIfRipe(nowNanos);
         Read next = next(nowNanos);
         while (next != null && admits(next)) {
             long heldNanos = nowNanos - next.activeNanos;

@@ -15,18 +15,24 @@ final class DiskProfile {
     /** A first guess that suits most spinning disks. Measurement moves it either way. */
     private static final int FIRST_LIMIT = 4;
 
-    private static final long SAMPLE_NANOS = 250_000_000;
-    private static final double SMOOTHING = 0.3;
-    /** A sample this many times off its level's rate means that the disk has changed, not the knee. */
+    static final long SAMPLE_NANOS = 250_000_000;
+    private static final double COMMON_SMOOTHING = 0.2;
+    private static final double OWN_SMOOTHING = 0.05;
+    /** Two samples in a row this many times off mean that the disk has changed, not the knee. */
     private static final double CHANGE_FACTOR = 1.5;
 
-    private static final double WIDENING_GAIN = 1.3;
+    /** One more stream is worth having if it adds this part of what each of the others gives. */
+    private static final double WIDENING_GAIN = 0.4;
     /** Of the best rate with fewer streams. Block sizes alone move the rate, so the first guess needs more to fall. */
     private static final double COLLAPSE_SHARE = 0.87;
 
     private static final double FIRST_LIMIT_COLLAPSE_SHARE = 0.7;
-    private static final long UNMEASURED_PATIENCE_NANOS = 2_000_000_000L;
-    private static final long FIRST_RETRY_NANOS = 5_000_000_000L;
+    /** A disk that gives this part of its rate while the network holds it back has not collapsed. */
+    private static final double HARMLESS_SHARE = 0.8;
+
+    private static final int UNSEEN = Integer.MAX_VALUE;
+    private static final long UNPROVEN_PATIENCE_NANOS = 2_000_000_000L;
+    private static final long FIRST_RETRY_NANOS = 15_000_000_000L;
     private static final long RETRY_MAX_NANOS = 3_600_000_000_000L;
     /** No disk that seeks ends small reads this often. */
     private static final long SEEKLESS_READ_NANOS = 500_000;
@@ -45,9 +51,13 @@ final class DiskProfile {
     private int width = 1;
     private boolean widthKnown;
     private long starvedNanos;
-    private long retryNanos = FIRST_RETRY_NANOS;
-    /** Time spent with spare capacity that must still pass before a higher limit is tried again. */
-    private long penaltyNanos;
+    /** How long the disk must have starved before it tries again what made it collapse. */
+    private long retryNanos;
+    /** The most streams seen to do no harm, and the fewest seen to. */
+    private int harmless;
+
+    private int collapsedAt = UNSEEN;
+    private int surprisedAt;
 
     private int smallReads;
     private long smallNanos;
@@ -99,15 +109,25 @@ final class DiskProfile {
     }
 
     /** The gate was full and reads were waiting, yet the network held back every stream. */
-    void starved(long nanos) {
-        starvedNanos += nanos;
+    void starved(int streams, long bytes, long nanos) {
         if (told || limit == LIMIT_MAX) {
             return;
         }
-        long patienceNanos = rates[limit] > 0 ? SAMPLE_NANOS : UNMEASURED_PATIENCE_NANOS;
-        if (starvedNanos >= patienceNanos + penaltyNanos) {
+        if (nanos >= SAMPLE_NANOS
+                && bestRate > 0
+                && (double) bytes * 1e9 / (double) nanos >= HARMLESS_SHARE * bestRate) {
+            harmless = Math.max(harmless, Math.min(streams, limit));
+        }
+        starvedNanos += nanos;
+        long patienceNanos =
+                limit + 1 >= collapsedAt ? retryNanos : limit <= harmless ? SAMPLE_NANOS : UNPROVEN_PATIENCE_NANOS;
+        if (starvedNanos >= patienceNanos) {
             starvedNanos = 0;
-            limit = Math.min(LIMIT_MAX, limit + Math.max(1, limit / 4));
+            if (limit + 1 >= collapsedAt) {
+                collapsedAt = UNSEEN;
+            }
+            limit = Math.min(
+                    Math.min(LIMIT_MAX, collapsedAt - 1), limit + (retryNanos == 0 ? Math.max(1, limit / 4) : 1));
         }
     }
 
@@ -123,24 +143,28 @@ final class DiskProfile {
 
     private void learn(int streams, double rate) {
         double known = rates[streams];
-        if (known > 0 && (rate > known * CHANGE_FACTOR || rate < known / CHANGE_FACTOR)) {
-            double factor = Math.sqrt(rate / known);
+        boolean surprise = known > 0 && (rate > known * CHANGE_FACTOR || rate < known / CHANGE_FACTOR);
+        if (known > 0) {
+            // Most of any change is the disk's or the blocks', and so holds for every number of streams.
+            boolean changed = surprise && surprisedAt == streams;
+            double factor = changed ? rate / known : 1 + COMMON_SMOOTHING * (rate / known - 1);
             for (int level = 1; level <= LIMIT_MAX; level++) {
                 rates[level] *= factor;
             }
+            rates[streams] += OWN_SMOOTHING * (rate - rates[streams]);
         } else {
-            rates[streams] = known == 0 ? rate : known + SMOOTHING * (rate - known);
-            judgeWidth(streams);
-            judgeLimit(streams);
+            rates[streams] = rate;
         }
-        bestRate = bestUpTo(LIMIT_MAX);
+        surprisedAt = surprise ? streams : 0;
+        judgeWidth(streams);
+        judgeLimit();
     }
 
     private void judgeWidth(int streams) {
         if (widthKnown || streams <= width) {
             return;
         }
-        if (rates[width] > 0 && rates[streams] > WIDENING_GAIN * rates[width]) {
+        if (rates[width] > 0 && rates[streams] > (1 + WIDENING_GAIN / width) * rates[width]) {
             width = Math.min(LIMIT_MAX - 1, streams);
             limit = told ? limit : Math.min(LIMIT_MAX, Math.max(limit, width + 2));
         } else {
@@ -148,28 +172,27 @@ final class DiskProfile {
         }
     }
 
-    private void judgeLimit(int streams) {
-        double share = streams > FIRST_LIMIT ? COLLAPSE_SHARE : FIRST_LIMIT_COLLAPSE_SHARE;
-        if (rates[streams] >= share * bestUpTo(streams - 1)) {
-            return;
-        }
-        rates[streams] = 0;
-        if (!told && streams <= limit) {
-            limit = streams - 1;
-            while (limit > FIRST_LIMIT && rates[limit] == 0) {
-                limit--;
+    private void judgeLimit() {
+        bestRate = 0;
+        for (int level = 1; level <= LIMIT_MAX; level++) {
+            double share = level > FIRST_LIMIT ? COLLAPSE_SHARE : FIRST_LIMIT_COLLAPSE_SHARE;
+            if (rates[level] >= share * bestRate) {
+                bestRate = Math.max(bestRate, rates[level]);
+                harmless = rates[level] > 0 ? Math.max(harmless, level) : harmless;
+            } else if (rates[level] > 0) {
+                rates[level] = 0;
+                collapsed(level);
             }
-            starvedNanos = 0;
-            penaltyNanos = streams > FIRST_LIMIT ? 4 * retryNanos : retryNanos;
-            retryNanos = Math.min(RETRY_MAX_NANOS, 4 * retryNanos);
         }
     }
 
-    private double bestUpTo(int streams) {
-        double best = 0;
-        for (int level = 1; level <= streams; level++) {
-            best = Math.max(best, rates[level]);
+    private void collapsed(int streams) {
+        if (!told && streams <= limit) {
+            collapsedAt = streams;
+            harmless = Math.min(harmless, streams - 1);
+            limit = Math.min(streams - 1, Math.max(harmless, FIRST_LIMIT));
+            starvedNanos = 0;
+            retryNanos = Math.min(RETRY_MAX_NANOS, Math.max(FIRST_RETRY_NANOS, 4 * retryNanos));
         }
-        return best;
     }
 }

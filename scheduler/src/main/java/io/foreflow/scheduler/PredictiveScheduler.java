@@ -152,8 +152,8 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void progressed(Fetch fetch, long bytes, long nowNanos) {
         Read read = fetch.read;
-        if (read != null) {
-            gateOf(read).progressed(read, bytes, nowNanos);
+        if (read != null && gateOf(read).progressed(read, bytes, nowNanos)) {
+            touch(gateOf(read));
         }
     }
 
@@ -161,8 +161,7 @@ public final class PredictiveScheduler implements HostScheduler {
     public void heldBack(Fetch fetch, boolean held, long nowNanos) {
         Read read = fetch.read;
         if (read != null && read.held != held) {
-            read.held = held;
-            touch(gateOf(read));
+            touch(gateOf(read)).heldBack(read, held, nowNanos);
         }
     }
 
