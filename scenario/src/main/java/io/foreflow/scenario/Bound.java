@@ -14,24 +14,22 @@ import java.util.stream.IntStream;
 public record Bound(double resourceSeconds, double chainSeconds) {
     public static Bound of(Scenario scenario) {
         Workload workload = Workload.of(scenario);
-        Resources resources = new Resources(scenario.cluster());
-        double[] nightSeconds = new double[resources.count()];
+        Int2DoubleOpenHashMap nightSeconds = new Int2DoubleOpenHashMap();
         double[] endSeconds = new double[workload.jobs().size()];
         for (int index : new JobGraph(scenario.jobs()).order()) {
             Job job = workload.jobs().get(index);
-            double busiestSeconds = 0;
-            for (Int2DoubleMap.Entry use : resources.secondsUsedBy(job).int2DoubleEntrySet()) {
-                nightSeconds[use.getIntKey()] += use.getDoubleValue();
-                busiestSeconds = Math.max(busiestSeconds, use.getDoubleValue());
+            JobLoad load = new JobLoad(scenario.cluster(), job);
+            for (Int2DoubleMap.Entry use : load.secondsByResource().int2DoubleEntrySet()) {
+                nightSeconds.addTo(use.getIntKey(), use.getDoubleValue());
             }
             double startSeconds = (double) job.submitNanos() / 1e9;
             for (int predecessor : job.after()) {
                 startSeconds = Math.max(startSeconds, endSeconds[predecessor]);
             }
-            endSeconds[index] = startSeconds + aloneSeconds(job, busiestSeconds, scenario.framework());
+            endSeconds[index] = startSeconds + aloneSeconds(job, load.bottleneckSeconds(), scenario.framework());
         }
         return new Bound(
-                Arrays.stream(nightSeconds).max().orElse(0),
+                nightSeconds.values().doubleStream().max().orElse(0),
                 Arrays.stream(endSeconds).max().orElse(0));
     }
 
@@ -50,50 +48,5 @@ public record Bound(double resourceSeconds, double chainSeconds) {
                 .orElseThrow();
         return Math.max((double) firstFetchNanos / 1e9 + busiestSeconds, (double) mapNanos[job.maps() - 1] / 1e9)
                 + (double) reduceNanos / 1e9;
-    }
-
-    /** Numbers the disks, then each NIC's two directions, then each rack's. */
-    private record Resources(Cluster cluster) {
-        int count() {
-            return rackOut(cluster.racks());
-        }
-
-        private int nicOut(int host) {
-            return cluster.hosts() * cluster.disksPerHost() + 2 * host;
-        }
-
-        private int rackOut(int rack) {
-            return nicOut(cluster.hosts()) + 2 * rack;
-        }
-
-        Int2DoubleMap secondsUsedBy(Job job) {
-            Int2DoubleOpenHashMap seconds = new Int2DoubleOpenHashMap();
-            Int2DoubleOpenHashMap written = new Int2DoubleOpenHashMap();
-            Int2DoubleOpenHashMap shareRead = new Int2DoubleOpenHashMap();
-            double diskRate = (double) cluster.disk().rate().bytesPerSecond();
-            for (int map = 0; map < job.maps(); map++) {
-                int host = job.mapHost(map);
-                double bytes = (double) job.outputBytes(map);
-                seconds.addTo(host * cluster.disksPerHost() + job.mapDisk(map), bytes / diskRate);
-                written.addTo(nicOut(host), bytes);
-                written.addTo(rackOut(cluster.rackOf(host)), bytes);
-            }
-            for (int reducer = 0; reducer < job.reducers(); reducer++) {
-                int host = job.reducerHost(reducer);
-                shareRead.addTo(nicOut(host), job.reducerShare(reducer));
-                shareRead.addTo(rackOut(cluster.rackOf(host)), job.reducerShare(reducer));
-            }
-            // What a host or a rack both writes and reads never crosses its edge.
-            written.forEach((out, bytes) -> seconds.put((int) out, bytes * (1 - shareRead.get((int) out)) / rate(out)));
-            shareRead.forEach((out, share) ->
-                    seconds.put(out + 1, share * ((double) job.shuffleBytes() - written.get((int) out)) / rate(out)));
-            return seconds;
-        }
-
-        private double rate(int out) {
-            return out < rackOut(0)
-                    ? (double) cluster.nic().bytesPerSecond()
-                    : (double) cluster.uplink().bytesPerSecond() * cluster.spines();
-        }
     }
 }

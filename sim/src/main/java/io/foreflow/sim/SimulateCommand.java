@@ -1,0 +1,124 @@
+package io.foreflow.sim;
+
+import io.foreflow.core.BadInputException;
+import io.foreflow.report.Comparison;
+import io.foreflow.report.ReportFiles;
+import io.foreflow.report.RunReport;
+import io.foreflow.scenario.Policy;
+import io.foreflow.scenario.RunOptions;
+import io.foreflow.scenario.Scenario;
+import io.foreflow.sim.policy.Tuning;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code foreflow simulate}. Each policy runs on a thread of its own, and they share nothing. */
+@Command(name = "simulate", description = "Runs a scenario in the flow-level simulator and compares policies.")
+public final class SimulateCommand implements Callable<Integer> {
+    private static final long PROGRESS_SECONDS = 5;
+    private static final Duration TOLERANCE_MIN = Duration.ofNanos(1000);
+    private static final Duration TOLERANCE_MAX = Duration.ofSeconds(1);
+
+    @Parameters(paramLabel = "FILE", description = "The scenario.")
+    private Path file;
+
+    @Mixin
+    private RunOptions options;
+
+    @Mixin
+    private TuningOptions tuningOptions;
+
+    @Option(
+            names = "--tolerance",
+            paramLabel = "TIME",
+            description = "How far a link may stray from the exact model. More is faster. Default: 1ms.")
+    private Duration tolerance = Simulation.TOLERANCE;
+
+    @Option(
+            names = "--timeline",
+            paramLabel = "DIR",
+            description = "Writes DIR/POLICY.csv, with moves and each fabric link's load over time.")
+    private @Nullable Path timeline;
+
+    private record Run(Policy policy, Simulation simulation) {
+        String progress() {
+            Simulation.Progress progress = simulation.progress();
+            return String.format(
+                    Locale.ROOT, "%s %.0f%% at %.0f s", policy, 100 * progress.deliveredShare(), progress.simulatedSeconds());
+        }
+    }
+
+    @Override
+    public Integer call() throws InterruptedException {
+        if (tolerance.compareTo(TOLERANCE_MIN) < 0 || tolerance.compareTo(TOLERANCE_MAX) > 0) {
+            throw new BadInputException("--tolerance must be from 0.001ms to 1s");
+        }
+        Scenario scenario = options.read(file);
+        Tuning tuning = tuningOptions.tuning();
+        List<Policy> policies = options.policies();
+        options.out().ifPresent(ReportFiles::prepare);
+        try {
+            List<RunReport> reports = runAll(policies.stream()
+                    .map(policy -> new Run(policy, new Simulation(scenario, policy, tuning, tolerance)))
+                    .toList());
+            return Comparison.publish(scenario.name() + ", simulated", reports, options.out(), System.out);
+        } catch (OutOfMemoryError e) {
+            throw new BadInputException(
+                    file + ": too large for this Java heap; simulate one policy at a time, or allow more memory with"
+                            + " FOREFLOW_JAVA_OPTS=-Xmx32g",
+                    e);
+        }
+    }
+
+    private List<RunReport> runAll(List<Run> runs) throws InterruptedException {
+        ExecutorService threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+        List<Future<RunReport>> pending =
+                runs.stream().map(run -> threads.submit(() -> complete(run))).toList();
+        threads.shutdown();
+        while (!threads.awaitTermination(PROGRESS_SECONDS, TimeUnit.SECONDS)) {
+            System.err.println(runs.stream().map(Run::progress).collect(Collectors.joining(", ", "Delivered: ", "")));
+        }
+        List<RunReport> reports = new ArrayList<>();
+        for (Future<RunReport> report : pending) {
+            try {
+                reports.add(report.get());
+            } catch (ExecutionException e) {
+                if (e.getCause() instanceof Error error) {
+                    throw error;
+                }
+                throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e);
+            }
+        }
+        return reports;
+    }
+
+    private RunReport complete(Run run) {
+        if (timeline == null) {
+            return run.simulation().run();
+        }
+        Path csv = ReportFiles.prepare(timeline).resolve(run.policy() + ".csv");
+        try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(csv))) {
+            run.simulation().writeTimelineTo(out);
+            return run.simulation().run();
+        } catch (IOException e) {
+            throw new BadInputException(csv + ": cannot be written: " + e, e);
+        }
+    }
+}

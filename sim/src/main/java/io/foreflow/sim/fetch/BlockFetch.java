@@ -1,0 +1,99 @@
+package io.foreflow.sim.fetch;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.Steering;
+import io.foreflow.scheduler.Fetch;
+import io.foreflow.sim.flow.Flow;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to fetch one block, from its request to its last byte. */
+public final class BlockFetch extends Fetch implements Flow.Listener {
+    static final int NO_SPINE = -1;
+
+    private final Transport transport;
+    private final Output output;
+    private final Consumer<BlockFetch> onDelivery;
+    final Gate gate;
+    final long sizeBytes;
+
+    @Nullable
+    Flow flow;
+
+    Steering steering = Steering.DEFAULT;
+    long flowKey;
+    int spine = NO_SPINE;
+    int pinnedSpine = NO_SPINE;
+    /** On whose word the switches carry it now. */
+    Steering.Basis carriedBasis = Steering.Basis.DEFAULT;
+
+    long talliedBytes;
+    boolean fromCache;
+    boolean moving;
+    long silentSinceNanos;
+
+    /** What its gate has told the scheduler so far. */
+    public long reportedBytes;
+
+    public boolean reportedHeldBack;
+    public boolean heldBackInDoubt;
+
+    BlockFetch(Transport transport, Gate gate, Output output, int reducer, Consumer<BlockFetch> onDelivery) {
+        super(new Block(output, reducer, reducer + 1), output.job().reducerHost(reducer));
+        this.transport = transport;
+        this.gate = gate;
+        this.output = output;
+        this.onDelivery = onDelivery;
+        this.sizeBytes = block().sizeBytes();
+    }
+
+    public Output output() {
+        return output;
+    }
+
+    public long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Null before it starts and after it ends. */
+    public @Nullable Flow flow() {
+        return flow;
+    }
+
+    public long flowKey() {
+        return flowKey;
+    }
+
+    public int spine() {
+        return spine;
+    }
+
+    @Override
+    public void finished() {
+        transport.closed(this);
+        gate.ended(this, true);
+        onDelivery.accept(this);
+    }
+
+    @Override
+    public void heldBackChanged() {
+        gate.heldBackChanged(this);
+    }
+
+    @Override
+    public void movingChanged(boolean nowMoving) {
+        transport.noteSilence(this);
+        moving = nowMoving;
+    }
+
+    /** The same in every run, so that the order of a hash table cannot change a result. */
+    @Override
+    public int hashCode() {
+        return 31 * output.hashCode() + block().firstPartition();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other;
+    }
+}

@@ -1,0 +1,157 @@
+package io.foreflow.sim.flow;
+
+import io.foreflow.scenario.DiskModel;
+import io.foreflow.sim.clock.Chore;
+import io.foreflow.sim.clock.Clock;
+import io.foreflow.sim.clock.Timer;
+import java.util.function.Consumer;
+
+/**
+ * The source of flows, simulated exactly from event to event. Its streams share its time fairly, each limited by its
+ * cap and its links. A new stream spends its first share on the seek.
+ */
+public final class Disk {
+    /** Less than this is rounding error. */
+    private static final double DONE_BYTES = 1e-3;
+
+    private static final double DONE_SECONDS = 1e-12;
+
+    private final Clock clock;
+    private final WaterLine waterLine;
+    private final DiskModel model;
+    private final double seekSeconds;
+    private final FlowList flows = new FlowList();
+    private final Timer nextEvent;
+    private final Chore settling;
+    private double capacityShare = 1;
+    private double capacity;
+    private long advancedNanos;
+    private double bytesRead;
+
+    Disk(Clock clock, WaterLine waterLine, DiskModel model) {
+        this.clock = clock;
+        this.waterLine = waterLine;
+        this.model = model;
+        this.seekSeconds = (double) model.seek().toNanos() / 1e9;
+        this.nextEvent = clock.timer(this::finishWhatIsDue);
+        this.settling = clock.consequence(this::settle);
+    }
+
+    /** The flow crosses no link until {@link Network} connects it. */
+    public Flow open(long sizeBytes, Flow.Listener listener) {
+        advance();
+        Flow flow = new Flow(this, sizeBytes, seekSeconds, listener);
+        flows.add(flow);
+        unsettle();
+        return flow;
+    }
+
+    public void setCapacityShare(double share) {
+        capacityShare = share;
+        unsettle();
+    }
+
+    /** The action must not open or close flows. */
+    public void forEachFlow(Consumer<Flow> action) {
+        for (int i = 0; i < flows.size; i++) {
+            action.accept(flows.items[i]);
+        }
+    }
+
+    public double bytesRead() {
+        advance();
+        return bytesRead;
+    }
+
+    /** Whether some stream will end, or finish its seek, if nothing changes. */
+    public boolean isWorking() {
+        return nextEvent.isSet();
+    }
+
+    void close(Flow flow) {
+        advance();
+        flows.remove(flow);
+        flow.leaveLinks();
+        unsettle();
+    }
+
+    void unsettle() {
+        settling.request();
+    }
+
+    double secondsSinceAdvance() {
+        return (double) (clock.nowNanos() - advancedNanos) * 1e-9;
+    }
+
+    private void advance() {
+        double seconds = secondsSinceAdvance();
+        advancedNanos = clock.nowNanos();
+        if (seconds == 0 || capacity == 0) {
+            return;
+        }
+        for (int i = 0; i < flows.size; i++) {
+            Flow flow = flows.items[i];
+            double bytes = flow.diskRate * seconds;
+            if (flow.seekSeconds > 0) {
+                double owed = flow.seekSeconds - bytes / capacity;
+                flow.seekSeconds = owed > DONE_SECONDS ? owed : 0;
+            } else {
+                bytes = Flow.least(bytes, flow.remainingBytes);
+                flow.remainingBytes -= bytes;
+                bytesRead += bytes;
+            }
+        }
+    }
+
+    private void finishWhatIsDue() {
+        advance();
+        unsettle();
+        // Backwards, because closing a flow moves the last one into its place and listeners append new ones.
+        for (int i = flows.size - 1; i >= 0; i = Math.min(i, flows.size) - 1) {
+            Flow flow = flows.items[i];
+            if (flow.remainingBytes < DONE_BYTES) {
+                flow.remainingBytes = 0;
+                close(flow);
+                flow.listener.finished();
+            }
+        }
+    }
+
+    private void settle() {
+        advance();
+        capacity = model.bytesPerSecond(flows.size) * capacityShare;
+        waterLine.clear();
+        for (int i = 0; i < flows.size; i++) {
+            Flow flow = flows.items[i];
+            boolean seeking = flow.seekSeconds > 0;
+            flow.linkOffer = seeking ? Double.POSITIVE_INFINITY : flow.offerOfLinksBut(null);
+            flow.diskRate = seeking ? capacity : Flow.least(capacity, Flow.least(flow.cap, flow.linkOffer));
+            waterLine.add(flow.diskPriority, flow.diskRate);
+        }
+        waterLine.fill(capacity);
+        double nextSeconds = Double.POSITIVE_INFINITY;
+        for (int i = 0; i < flows.size; i++) {
+            nextSeconds = Flow.least(nextSeconds, grant(flows.items[i]));
+        }
+        nextEvent.setIn((long) Math.ceil(nextSeconds * 1e9));
+    }
+
+    /** Gives a flow its share under the water line. Returns the seconds until its seek or its payload ends. */
+    private double grant(Flow flow) {
+        double offer = waterLine.marginalClass == WaterLine.NONE
+                ? flow.diskRate + waterLine.slack
+                : WaterLine.offer(flow.diskPriority, waterLine.marginalClass, waterLine.level, capacity);
+        flow.diskRate = Flow.least(flow.diskRate, offer);
+        if (flow.seekSeconds > 0) {
+            return flow.diskRate > 0 ? flow.seekSeconds * capacity / flow.diskRate : Double.POSITIVE_INFINITY;
+        }
+        flow.sourceOffer = Flow.least(flow.cap, offer);
+        flow.setRate(flow.diskRate);
+        boolean heldBack = flow.linkOffer <= flow.diskRate && flow.linkOffer < flow.cap;
+        if (heldBack != flow.heldBack) {
+            flow.heldBack = heldBack;
+            flow.listener.heldBackChanged();
+        }
+        return flow.remainingBytes < DONE_BYTES ? 0 : flow.remainingBytes / flow.diskRate;
+    }
+}

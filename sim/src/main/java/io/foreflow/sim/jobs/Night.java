@@ -1,0 +1,168 @@
+package io.foreflow.sim.jobs;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.report.RunReport.JobSpan;
+import io.foreflow.scenario.Cluster;
+import io.foreflow.scenario.Framework;
+import io.foreflow.scenario.Job;
+import io.foreflow.scenario.Workload;
+import io.foreflow.sim.clock.Clock;
+import io.foreflow.sim.fetch.Gate;
+import io.foreflow.sim.fetch.Output;
+import io.foreflow.sim.fetch.Transport;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Plays the job framework: starts each job when it may, and runs its tasks in their hosts' slots. */
+public final class Night {
+    final Clock clock;
+    final Framework framework;
+    final Transport transport;
+
+    private final List<Job> jobs;
+    private final List<? extends Gate> gates;
+    private final List<Slots<Task>> mapSlots;
+    private final List<Slots<Reducer>> reduceSlots;
+    private final List<List<Job>> successors;
+    private final Set<RunningJob> running = new LinkedHashSet<>();
+    /** For each job, its unfinished predecessors, and one more until its submit time. */
+    private final int[] obstacles;
+
+    private final double[] startSeconds;
+    private final double[] endSeconds;
+    private int unsubmitted;
+    private int unfinished;
+    private long deliveredBytes;
+
+    public Night(Clock clock, Workload workload, Transport transport, List<? extends Gate> gates) {
+        Cluster cluster = workload.scenario().cluster();
+        this.clock = clock;
+        this.framework = workload.scenario().framework();
+        this.transport = transport;
+        this.jobs = workload.jobs();
+        this.gates = gates;
+        mapSlots = gates.stream().map(gate -> new Slots<>(cluster.mapSlots())).toList();
+        reduceSlots = gates.stream()
+                .map(gate -> new Slots<Reducer>(cluster.reduceSlots()))
+                .toList();
+        successors = jobs.stream().<List<Job>>map(job -> new ArrayList<>()).toList();
+        obstacles = jobs.stream().mapToInt(job -> job.after().size() + 1).toArray();
+        startSeconds = new double[jobs.size()];
+        Arrays.fill(startSeconds, Double.POSITIVE_INFINITY);
+        endSeconds = startSeconds.clone();
+        unsubmitted = jobs.size();
+        unfinished = jobs.size();
+    }
+
+    public void begin() {
+        for (Job job : jobs) {
+            job.after().forEach(predecessor -> successors.get(predecessor).add(job));
+            clock.after(job.submitNanos(), () -> {
+                unsubmitted--;
+                clearObstacle(job);
+            });
+        }
+    }
+
+    public boolean isOver() {
+        return unfinished == 0;
+    }
+
+    /** Whether anything but a transfer is under way: a task's compute, or the wait for a submit time. */
+    public boolean isWorking() {
+        return unsubmitted > 0
+                || Stream.concat(mapSlots.stream(), reduceSlots.stream())
+                        .flatMap(slots -> slots.running().stream())
+                        .anyMatch(Task::isComputing);
+    }
+
+    /** Each block counts once, however often it was fetched. */
+    public long deliveredBytes() {
+        return deliveredBytes;
+    }
+
+    /** Gives up every open fetch, and says how each job went. One that has not ended has failed. */
+    public List<JobSpan> close() {
+        reducers().forEach(Reducer::abortFetches);
+        return jobs.stream()
+                .map(job -> new JobSpan(
+                        job.name(),
+                        Math.min(startSeconds[job.index()], clock.nowSeconds()),
+                        Math.min(endSeconds[job.index()], clock.nowSeconds()),
+                        Double.isInfinite(endSeconds[job.index()])))
+                .toList();
+    }
+
+    /** Stops or resumes the compute of a machine's tasks. */
+    public void setFrozen(int host, boolean frozen) {
+        mapSlots(host).setFrozen(frozen);
+        reduceSlots(host).setFrozen(frozen);
+    }
+
+    /** A host's agent starts afresh, and every fetch to or from it starts over. So do its tasks, if it was the machine. */
+    public void restart(int host, boolean machine) {
+        reducers().forEach(reducer -> reducer.disconnect(host));
+        transport.cache(host).abortReads();
+        gate(host).restarted();
+        for (RunningJob job : running) {
+            for (Output output : job.outputsOn(host)) {
+                uncache(output);
+                gate(host).outputWritten(output);
+            }
+        }
+        if (machine) {
+            mapSlots(host).running().forEach(Task::begin);
+            reduceSlots(host).running().forEach(Task::begin);
+        }
+        reducers().forEach(Reducer::fetchMore);
+    }
+
+    Gate gate(int host) {
+        return gates.get(host);
+    }
+
+    Slots<Task> mapSlots(int host) {
+        return mapSlots.get(host);
+    }
+
+    Slots<Reducer> reduceSlots(int host) {
+        return reduceSlots.get(host);
+    }
+
+    void countDelivered(long bytes) {
+        deliveredBytes += bytes;
+    }
+
+    void remove(Output output) {
+        gate(output.host()).outputRemoved(output);
+        uncache(output);
+    }
+
+    void jobFinished(RunningJob finished) {
+        running.remove(finished);
+        endSeconds[finished.job.index()] = clock.nowSeconds();
+        unfinished--;
+        successors.get(finished.job.index()).forEach(this::clearObstacle);
+    }
+
+    private void uncache(Output output) {
+        transport.cache(output.host()).drop(new Block(output, 0, output.partitions()));
+    }
+
+    private Stream<Reducer> reducers() {
+        return reduceSlots.stream().flatMap(slots -> slots.running().stream());
+    }
+
+    private void clearObstacle(Job job) {
+        if (--obstacles[job.index()] == 0) {
+            startSeconds[job.index()] = clock.nowSeconds();
+            RunningJob started = new RunningJob(this, job);
+            running.add(started);
+            started.start();
+        }
+    }
+}

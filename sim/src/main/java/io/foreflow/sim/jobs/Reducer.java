@@ -1,0 +1,137 @@
+package io.foreflow.sim.jobs;
+
+import io.foreflow.scenario.Framework;
+import io.foreflow.scenario.Job;
+import io.foreflow.sim.fetch.BlockFetch;
+import io.foreflow.sim.fetch.Gate;
+import io.foreflow.sim.fetch.Output;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps a few fetches open, in its own seeded order, until it has every block. Then it computes. */
+final class Reducer extends Task {
+    private static final int[] NONE = {};
+
+    private final Night night;
+    private final RunningJob running;
+    private final Job job;
+    private final int partition;
+    private final Framework framework;
+    private final List<BlockFetch> open = new ArrayList<>();
+    private final Consumer<BlockFetch> onDelivery = this::delivered;
+    /** Places in {@link #order} whose maps have finished and whose blocks have not been asked for. */
+    private final BitSet available = new BitSet(0);
+
+    private int[] order = NONE;
+    /** The inverse of {@link #order}, if some map was still running at the start. */
+    private int[] placeOfMap = NONE;
+
+    private int firstAvailable;
+    private int unrequested;
+    private long receivedBytes;
+    private boolean fetching;
+
+    Reducer(Night night, RunningJob running, int partition) {
+        super(night.clock);
+        this.night = night;
+        this.running = running;
+        this.job = running.job;
+        this.partition = partition;
+        this.framework = night.framework;
+    }
+
+    @Override
+    void begin() {
+        abortFetches();
+        night.countDelivered(-receivedBytes);
+        receivedBytes = 0;
+        fetching = false;
+        night.gate(job.reducerHost(partition)).reducerLaunched(running.shuffle, partition);
+        compute(framework.launchDelay().toNanos(), this::startFetching);
+    }
+
+    void mapFinished(int map) {
+        if (fetching) {
+            available.set(placeOfMap[map]);
+            firstAvailable = Math.min(firstAvailable, placeOfMap[map]);
+            fetchMore();
+        }
+    }
+
+    /** Gives up its open fetches that start or end at a host. {@link #fetchMore} asks for them again. */
+    void disconnect(int host) {
+        for (BlockFetch fetch : List.copyOf(open)) {
+            if (fetch.destination() == host || fetch.output().host() == host) {
+                open.remove(fetch);
+                night.transport.abort(fetch);
+                int place = 0;
+                while (order[place] != fetch.output().map()) {
+                    place++;
+                }
+                available.set(place);
+                firstAvailable = Math.min(firstAvailable, place);
+                unrequested++;
+            }
+        }
+    }
+
+    void abortFetches() {
+        open.forEach(night.transport::abort);
+        open.clear();
+    }
+
+    void fetchMore() {
+        while (fetching && open.size() < framework.parallelFetches()) {
+            int place = available.nextSetBit(firstAvailable);
+            if (place < 0) {
+                break;
+            }
+            available.clear(place);
+            firstAvailable = place + 1;
+            unrequested--;
+            request(running.output(order[place]));
+        }
+        if (fetching && unrequested == 0 && open.isEmpty()) {
+            fetching = false;
+            order = NONE;
+            placeOfMap = NONE;
+            compute(job.reduceNanos(partition), () -> running.reducerFinished(this, partition));
+        }
+    }
+
+    private void startFetching() {
+        order = job.fetchOrder(partition);
+        available.clear();
+        available.set(0, order.length);
+        if (!running.mapsAreFinished()) {
+            placeOfMap = new int[order.length];
+            for (int place = 0; place < order.length; place++) {
+                placeOfMap[order[place]] = place;
+                available.set(place, running.isFinished(order[place]));
+            }
+            running.awaitMaps(this);
+        }
+        firstAvailable = 0;
+        unrequested = order.length;
+        fetching = true;
+        fetchMore();
+    }
+
+    private void request(Output output) {
+        if (job.blockBytes(output.map(), partition) > 0) {
+            Gate gate = night.gate(output.host());
+            BlockFetch fetch = night.transport.create(gate, output, partition, onDelivery);
+            open.add(fetch);
+            gate.requested(fetch);
+        }
+    }
+
+    private void delivered(BlockFetch fetch) {
+        open.remove(fetch);
+        receivedBytes += fetch.sizeBytes();
+        night.countDelivered(fetch.sizeBytes());
+        fetchMore();
+    }
+}

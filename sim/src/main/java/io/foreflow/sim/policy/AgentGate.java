@@ -1,0 +1,200 @@
+package io.foreflow.sim.policy;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.Shuffle;
+import io.foreflow.core.model.Steering;
+import io.foreflow.scheduler.Fetch;
+import io.foreflow.scheduler.HostScheduler;
+import io.foreflow.scheduler.SchedulerCounts;
+import io.foreflow.sim.clock.Chore;
+import io.foreflow.sim.clock.Clock;
+import io.foreflow.sim.clock.DelayLine;
+import io.foreflow.sim.clock.Timer;
+import io.foreflow.sim.fetch.BlockFetch;
+import io.foreflow.sim.fetch.Gate;
+import io.foreflow.sim.fetch.Output;
+import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.flow.Flow;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Plays one host's agent around the production {@link HostScheduler}, and tells it only what an agent would see. */
+final class AgentGate implements Gate {
+    /** An agent takes about this long to be sure that a stream's window has filled, or emptied. */
+    private static final long HELD_BACK_NANOS = 20_000_000;
+
+    private static final long PROGRESS_NANOS = 200_000_000;
+
+    private final Clock clock;
+    private final Transport transport;
+    private final int host;
+    private final Function<HostScheduler.Actions, HostScheduler> schedulers;
+    private final DelayLine<BlockFetch> doubts;
+    private final Chore advancing;
+    private final Timer wakeUp;
+    private final Timer progress;
+    private final Consumer<Flow> progressReport = this::reportProgress;
+    private HostScheduler scheduler;
+    private SchedulerCounts earlierCounts = SchedulerCounts.ZERO;
+    private int running;
+
+    AgentGate(
+            Clock clock,
+            Transport transport,
+            int host,
+            DelayLine<BlockFetch> doubts,
+            Function<HostScheduler.Actions, HostScheduler> schedulers) {
+        this.clock = clock;
+        this.transport = transport;
+        this.host = host;
+        this.doubts = doubts;
+        this.schedulers = schedulers;
+        this.scheduler = schedulers.apply(new Hands());
+        this.advancing = clock.decision(this::advance);
+        this.wakeUp = clock.timer(advancing::request);
+        this.progress = clock.timer(this::reportAllProgress);
+    }
+
+    /** One line serves all hosts: it brings each fetch back to its gate when a change in it would be noticed. */
+    static DelayLine<BlockFetch> doubts(Clock clock, List<AgentGate> gates) {
+        return new DelayLine<>(
+                clock,
+                HELD_BACK_NANOS,
+                fetches -> fetches.forEach(fetch -> gates.get(fetch.output().host()).resolveDoubt(fetch)));
+    }
+
+    /** For passing one event on. The scheduler is advanced afterwards. */
+    HostScheduler scheduler() {
+        advancing.request();
+        return scheduler;
+    }
+
+    SchedulerCounts counts() {
+        return earlierCounts.plus(scheduler.counts());
+    }
+
+    @Override
+    public void requested(BlockFetch fetch) {
+        // Each open fetch has a connection of its own, so nothing is ever ahead of it.
+        scheduler().requested(fetch, clock.nowNanos());
+        scheduler.ready(fetch, clock.nowNanos());
+    }
+
+    @Override
+    public void ended(BlockFetch fetch, boolean complete) {
+        if (complete) {
+            report(fetch, fetch.sizeBytes());
+            transport.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
+        }
+        scheduler().ended(fetch, complete, clock.nowNanos());
+    }
+
+    @Override
+    public void heldBackChanged(BlockFetch fetch) {
+        if (!fetch.heldBackInDoubt) {
+            fetch.heldBackInDoubt = true;
+            doubts.send(fetch);
+        }
+    }
+
+    @Override
+    public void outputWritten(Output output) {
+        scheduler().outputWritten(output, clock.nowNanos());
+    }
+
+    @Override
+    public void outputRemoved(Output output) {
+        scheduler().outputRemoved(output, clock.nowNanos());
+    }
+
+    @Override
+    public void reducerLaunched(Shuffle shuffle, int partition) {
+        scheduler().reducerSeen(shuffle, partition, partition + 1, clock.nowNanos());
+    }
+
+    @Override
+    public void restarted() {
+        earlierCounts = counts();
+        scheduler = schedulers.apply(new Hands());
+    }
+
+    private void advance() {
+        long delayNanos = scheduler.advance(clock.nowNanos());
+        // Waking early does no harm, and leaving the timer alone is cheaper than moving it.
+        if (delayNanos < wakeUp.remainingNanos()) {
+            wakeUp.setIn(Math.max(1, delayNanos));
+        }
+    }
+
+    private void resolveDoubt(BlockFetch fetch) {
+        fetch.heldBackInDoubt = false;
+        Flow flow = fetch.flow();
+        if (flow != null && flow.isHeldBack() != fetch.reportedHeldBack) {
+            fetch.reportedHeldBack = flow.isHeldBack();
+            flow.disk().forEachFlow(progressReport);
+            scheduler().heldBack(fetch, fetch.reportedHeldBack, clock.nowNanos());
+        }
+    }
+
+    private void reportAllProgress() {
+        running = 0;
+        for (int disk = 0; disk < transport.network().cluster().disksPerHost(); disk++) {
+            transport.network().disk(host, disk).forEachFlow(progressReport);
+        }
+        transport.network().memory(host).forEachFlow(progressReport);
+        if (running > 0) {
+            progress.setIn(PROGRESS_NANOS);
+        }
+    }
+
+    private void reportProgress(Flow flow) {
+        if (flow.listener() instanceof BlockFetch fetch) {
+            running++;
+            report(fetch, flow.sentBytes());
+        }
+    }
+
+    private void report(BlockFetch fetch, long sentBytes) {
+        if (sentBytes > fetch.reportedBytes) {
+            scheduler().progressed(fetch, sentBytes - fetch.reportedBytes, clock.nowNanos());
+            fetch.reportedBytes = sentBytes;
+        }
+    }
+
+    private final class Hands implements HostScheduler.Actions {
+        @Override
+        public void release(Fetch fetch) {
+            transport.start((BlockFetch) fetch);
+            if (!progress.isSet()) {
+                progress.setIn(PROGRESS_NANOS);
+            }
+        }
+
+        @Override
+        public void steer(Fetch fetch, Steering steering) {
+            transport.steer((BlockFetch) fetch, steering);
+        }
+
+        @Override
+        public void rehash(Fetch fetch) {
+            transport.rehash((BlockFetch) fetch);
+        }
+
+        @Override
+        public void readAhead(Block range) {
+            if (!transport.cache(host).read(range, () -> readAheadEnded(range, true))) {
+                clock.after(0, () -> readAheadEnded(range, false));
+            }
+        }
+
+        @Override
+        public void drop(Block range) {
+            transport.cache(host).drop(range);
+        }
+
+        private void readAheadEnded(Block range, boolean complete) {
+            scheduler().readAheadEnded(range, complete, clock.nowNanos());
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.foreflow.sim.policy;
+
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.plan.Reports;
+import io.foreflow.core.settings.Size;
+import io.foreflow.report.RunReport;
+import io.foreflow.scenario.Cluster;
+import io.foreflow.scenario.Effect;
+import io.foreflow.scenario.Policy;
+import io.foreflow.scenario.Workload;
+import io.foreflow.scheduler.PredictiveScheduler;
+import io.foreflow.scheduler.SchedulerCounts;
+import io.foreflow.scheduler.SchedulerSettings;
+import io.foreflow.sim.clock.Clock;
+import io.foreflow.sim.clock.DelayLine;
+import io.foreflow.sim.fetch.BlockFetch;
+import io.foreflow.sim.fetch.Gate;
+import io.foreflow.sim.fetch.Transport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What one policy installs on the simulated cluster: a gate on each host, and perhaps a controller. */
+public final class Deployment {
+    private final Clock clock;
+    private final Transport transport;
+    private final Cluster cluster;
+    private final Topology topology;
+    private final List<AgentGate> agents = new ArrayList<>();
+    private final List<? extends Gate> gates;
+    private @Nullable Controller controller;
+
+    public Deployment(Policy policy, Tuning tuning, Workload workload, Clock clock, Transport transport) {
+        this.clock = clock;
+        this.transport = transport;
+        this.cluster = workload.scenario().cluster();
+        this.topology = cluster.topology(1);
+        Size memory = cluster.agentMemory();
+        int knee = cluster.disk().knee();
+        gates = switch (policy) {
+            case STOCK -> everywhere(transport::start);
+            case LOCAL, LOCAL_READAHEAD -> alone(SchedulerSettings.local(memory, knee));
+            case LOCAL_ADAPTIVE -> alone(SchedulerSettings.localAdaptive(memory, knee));
+            case VARYS -> everywhere(new Varys(clock, transport, workload.jobs().size()).gate());
+            case HEDERA -> {
+                controller = new HederaLoop(clock, transport);
+                yield alone(SchedulerSettings.local(memory, knee));
+            }
+            case FOREFLOW -> {
+                boolean faults =
+                        workload.scenario().events().stream().anyMatch(event -> event.effect() instanceof Effect.Fault);
+                ControlPlane plane = new ControlPlane(
+                        clock,
+                        transport,
+                        agents,
+                        () -> tuning.planner().apply(topology),
+                        tuning.controllerLatency(),
+                        faults);
+                controller = plane;
+                yield agents(tuning.scheduler().apply(memory), plane::connect);
+            }
+        };
+    }
+
+    /** By host. */
+    public List<? extends Gate> gates() {
+        return gates;
+    }
+
+    public Optional<Controller> controller() {
+        return Optional.ofNullable(controller);
+    }
+
+    public RunReport.Prediction prediction() {
+        SchedulerCounts counts = agents.stream().map(AgentGate::counts).reduce(SchedulerCounts.ZERO, SchedulerCounts::plus);
+        return new RunReport.Prediction(counts.predictedShare(), counts.predictedPrecision());
+    }
+
+    /** Empty for a policy that announces nothing. */
+    public OptionalLong liveTransfersPeak() {
+        return controller instanceof ControlPlane plane
+                ? OptionalLong.of(plane.liveTransfersPeak())
+                : OptionalLong.empty();
+    }
+
+    private List<Gate> everywhere(Gate gate) {
+        return Collections.nCopies(cluster.hosts(), gate);
+    }
+
+    private List<AgentGate> alone(SchedulerSettings settings) {
+        return agents(settings, host -> Reports.NONE);
+    }
+
+    private List<AgentGate> agents(SchedulerSettings settings, IntFunction<Reports> reports) {
+        DelayLine<BlockFetch> doubts = AgentGate.doubts(clock, agents);
+        for (int index = 0; index < cluster.hosts(); index++) {
+            int host = index;
+            agents.add(new AgentGate(
+                    clock,
+                    transport,
+                    host,
+                    doubts,
+                    actions -> new PredictiveScheduler(settings, topology, host, actions, reports.apply(host))));
+        }
+        return agents;
+    }
+}

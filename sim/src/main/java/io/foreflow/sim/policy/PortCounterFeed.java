@@ -1,0 +1,68 @@
+package io.foreflow.sim.policy;
+
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.model.NodeId.Role;
+import io.foreflow.scenario.Cluster;
+import io.foreflow.sim.clock.Clock;
+import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.flow.Link;
+import io.foreflow.wire.Counters;
+import io.foreflow.wire.PortCounters;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+
+/** Reads every switch's port counters, and hands them over {@code stats_delay} later. */
+final class PortCounterFeed {
+    private static final long PERIOD_NANOS = 250_000_000;
+    /** A flow that a link holds back has about its sender's window queued there. */
+    private static final long WINDOW_BYTES = 2_000_000;
+
+    private final Clock clock;
+    private final Transport transport;
+    private final Cluster cluster;
+    private final BiConsumer<NodeId, Counters> receiver;
+
+    PortCounterFeed(Clock clock, Transport transport, BiConsumer<NodeId, Counters> receiver) {
+        this.clock = clock;
+        this.transport = transport;
+        this.cluster = transport.network().cluster();
+        this.receiver = receiver;
+    }
+
+    void start() {
+        clock.every(PERIOD_NANOS, this::sample);
+    }
+
+    private void sample() {
+        Map<NodeId, Counters> samples = new LinkedHashMap<>();
+        for (int index = 0; index < cluster.racks(); index++) {
+            int rack = index;
+            Counters.Builder leaf = read(cluster.spines(), spine -> transport.network().uplink(rack, spine));
+            samples.put(
+                    new NodeId(Role.LEAF, rack),
+                    leaf.setRulesInstalled(transport.rulesInstalled(rack)).build());
+        }
+        for (int index = 0; index < cluster.spines(); index++) {
+            int spine = index;
+            samples.put(
+                    new NodeId(Role.SPINE, spine),
+                    read(cluster.racks(), rack -> transport.network().downlink(rack, spine))
+                            .build());
+        }
+        clock.after(cluster.statsDelay().toNanos(), () -> samples.forEach(receiver));
+    }
+
+    private Counters.Builder read(int ports, IntFunction<Link> links) {
+        Counters.Builder counters = Counters.newBuilder().setSampledNanos(clock.nowNanos());
+        for (int port = 0; port < ports; port++) {
+            Link link = links.apply(port);
+            counters.addPorts(PortCounters.newBuilder()
+                    .setBytes(Math.round(link.bytesCarried()))
+                    .setQueuedBytes(WINDOW_BYTES * link.flowsHeldBack())
+                    .setUp(link.isUp()));
+        }
+        return counters;
+    }
+}
