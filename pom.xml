@@ -28,6 +28,7 @@
     <module>scenario</module>
     <module>report</module>
     <module>check</module>
+    <module>baselines</module>
     <module>fabric</module>
     <module>sim</module>
     <module>replay</module>

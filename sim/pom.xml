@@ -32,5 +32,10 @@
       <artifactId>foreflow-scheduler</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-baselines</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

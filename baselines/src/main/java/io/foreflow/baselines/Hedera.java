@@ -48,7 +48,8 @@ public final class Hedera {
         int[] rules = new int[racks];
         List<Pin> pins = new ArrayList<>();
         Comparator<Integer> largestFirst = Comparator.comparingDouble(i -> -demands[i]);
-        for (int i : IntStream.range(0, demands.length).boxed().sorted(largestFirst).toList()) {
+        for (int i :
+                IntStream.range(0, demands.length).boxed().sorted(largestFirst).toList()) {
             Reading flow = large.get(i);
             int rack = topology.rackOf(flow.source());
             if (rules[rack] < topology.ruleCapacity()) {

@@ -73,14 +73,19 @@ final class LoadRecorder {
         for (int first = 0; first < cluster.spines(); first += width) {
             String name = "rack" + rack + (each ? "/spine" + first : "");
             List<Integer> spines = IntStream.range(first, first + width).boxed().toList();
-            addLinkRow(name + " up", spines.stream().map(spine -> network.uplink(rack, spine)).toList());
-            addLinkRow(name + " down", spines.stream().map(spine -> network.downlink(rack, spine)).toList());
+            addLinkRow(
+                    name + " up",
+                    spines.stream().map(spine -> network.uplink(rack, spine)).toList());
+            addLinkRow(
+                    name + " down",
+                    spines.stream().map(spine -> network.downlink(rack, spine)).toList());
         }
     }
 
     private void addLinkRow(String name, List<Link> group) {
         double rate = group.size() * (double) cluster.uplink().bytesPerSecond();
-        links.add(new Row(name, () -> group.stream().mapToDouble(Link::bytesCarried).sum() / rate));
+        links.add(new Row(
+                name, () -> group.stream().mapToDouble(Link::bytesCarried).sum() / rate));
     }
 
     /** A row for each disk, each host or each rack: the finest that fits. */
@@ -96,7 +101,8 @@ final class LoadRecorder {
                     .mapToObj(disk -> network.disk(cluster.host(rack, disk / perHost), disk % perHost))
                     .toList();
             double rate = width * (double) cluster.disk().rate().bytesPerSecond();
-            disks.add(new Row(name, () -> group.stream().mapToDouble(Disk::bytesRead).sum() / rate));
+            disks.add(new Row(
+                    name, () -> group.stream().mapToDouble(Disk::bytesRead).sum() / rate));
         }
     }
 

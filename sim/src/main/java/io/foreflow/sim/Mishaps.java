@@ -111,8 +111,8 @@ final class Mishaps {
                 Target link = new Target(Kind.LINK, rack, spine, 0);
                 boolean dead = isOut(Kind.SPINE, 0, spine) || isOut(Kind.LEAF, rack, 0);
                 double capacity = dead ? 0 : capacityShare(link);
-                double background = on(link)
-                        .mapToDouble(effect -> effect instanceof Effect.Background unseen ? unseen.share() : 0)
+                double background = on(link).mapToDouble(
+                                effect -> effect instanceof Effect.Background unseen ? unseen.share() : 0)
                         .sum();
                 network.uplink(rack, spine).setCondition(capacity, background);
                 network.downlink(rack, spine).setCondition(capacity, background);

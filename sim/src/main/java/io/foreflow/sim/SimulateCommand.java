@@ -61,7 +61,11 @@ public final class SimulateCommand implements Callable<Integer> {
         String progress() {
             Simulation.Progress progress = simulation.progress();
             return String.format(
-                    Locale.ROOT, "%s %.0f%% at %.0f s", policy, 100 * progress.deliveredShare(), progress.simulatedSeconds());
+                    Locale.ROOT,
+                    "%s %.0f%% at %.0f s",
+                    policy,
+                    100 * progress.deliveredShare(),
+                    progress.simulatedSeconds());
         }
     }
 
@@ -88,7 +92,8 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private List<RunReport> runAll(List<Run> runs) throws InterruptedException {
-        ExecutorService threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+        ExecutorService threads =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
         List<Future<RunReport>> pending =
                 runs.stream().map(run -> threads.submit(() -> complete(run))).toList();
         threads.shutdown();

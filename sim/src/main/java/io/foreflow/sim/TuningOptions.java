@@ -10,8 +10,6 @@ import io.foreflow.sim.policy.Tuning;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** Options that change the {@code foreflow} policy, to show what each of its parts earns. */
@@ -43,14 +41,11 @@ final class TuningOptions {
             throw new BadInputException("--controller-latency may be an hour at most");
         }
         PlannerSettings plannerSettings = parse(planner, PlannerSettings.class, "--planner");
-        return new Tuning(
-                controllerLatency,
-                topology -> new ClusterPlanner(plannerSettings, topology),
-                memory -> {
-                    Map<String, String> keys = new LinkedHashMap<>(scheduler);
-                    keys.putIfAbsent("memory", memory.toString());
-                    return parse(keys, SchedulerSettings.class, "--scheduler");
-                });
+        return new Tuning(controllerLatency, topology -> new ClusterPlanner(plannerSettings, topology), memory -> {
+            Map<String, String> keys = new LinkedHashMap<>(scheduler);
+            keys.putIfAbsent("memory", memory.toString());
+            return parse(keys, SchedulerSettings.class, "--scheduler");
+        });
     }
 
     /** Goes through YAML, so that an option takes exactly the keys and values that a settings file does. */

@@ -26,7 +26,9 @@ public final class DelayLine<T> {
         long dueNanos = (clock.nowNanos() + delayNanos + BATCH_NANOS - 1) / BATCH_NANOS * BATCH_NANOS;
         if (batches.isEmpty() || batches.getLast().dueNanos() != dueNanos) {
             batches.add(new Batch<>(dueNanos, new ArrayList<>()));
-            clock.after(dueNanos - clock.nowNanos(), () -> receiver.accept(batches.remove().items()));
+            clock.after(
+                    dueNanos - clock.nowNanos(),
+                    () -> receiver.accept(batches.remove().items()));
         }
         batches.getLast().items().add(item);
     }

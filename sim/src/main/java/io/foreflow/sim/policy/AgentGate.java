@@ -61,7 +61,8 @@ final class AgentGate implements Gate {
         return new DelayLine<>(
                 clock,
                 HELD_BACK_NANOS,
-                fetches -> fetches.forEach(fetch -> gates.get(fetch.output().host()).resolveDoubt(fetch)));
+                fetches -> fetches.forEach(
+                        fetch -> gates.get(fetch.output().host()).resolveDoubt(fetch)));
     }
 
     /** For passing one event on. The scheduler is advanced afterwards. */

@@ -76,7 +76,8 @@ public final class Deployment {
     }
 
     public RunReport.Prediction prediction() {
-        SchedulerCounts counts = agents.stream().map(AgentGate::counts).reduce(SchedulerCounts.ZERO, SchedulerCounts::plus);
+        SchedulerCounts counts =
+                agents.stream().map(AgentGate::counts).reduce(SchedulerCounts.ZERO, SchedulerCounts::plus);
         return new RunReport.Prediction(counts.predictedShare(), counts.predictedPrecision());
     }
 

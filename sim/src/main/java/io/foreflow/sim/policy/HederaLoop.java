@@ -58,8 +58,8 @@ final class HederaLoop implements Controller {
             return;
         }
         int[] rules = new int[cluster.racks()];
-        for (Hedera.Pin pin :
-                hedera.place(readings, (rack, spine) -> network.uplink(rack, spine).isUp())) {
+        for (Hedera.Pin pin : hedera.place(
+                readings, (rack, spine) -> network.uplink(rack, spine).isUp())) {
             int rack = cluster.rackOf(pin.flow().source());
             transport.pin(fetches.get(pin.flow().flowKey()), pin.spine(), ++rules[rack]);
         }

@@ -39,7 +39,8 @@ final class PortCounterFeed {
         Map<NodeId, Counters> samples = new LinkedHashMap<>();
         for (int index = 0; index < cluster.racks(); index++) {
             int rack = index;
-            Counters.Builder leaf = read(cluster.spines(), spine -> transport.network().uplink(rack, spine));
+            Counters.Builder leaf =
+                    read(cluster.spines(), spine -> transport.network().uplink(rack, spine));
             samples.put(
                     new NodeId(Role.LEAF, rack),
                     leaf.setRulesInstalled(transport.rulesInstalled(rack)).build());

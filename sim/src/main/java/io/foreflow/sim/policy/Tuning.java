@@ -8,7 +8,6 @@ import io.foreflow.planner.PlannerSettings;
 import io.foreflow.scheduler.SchedulerSettings;
 import java.time.Duration;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /**
  * How an experiment departs from the product's defaults. It affects the {@code foreflow} policy alone.

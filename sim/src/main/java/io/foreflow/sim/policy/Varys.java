@@ -67,7 +67,9 @@ final class Varys {
             @Override
             public void ended(BlockFetch fetch, boolean complete) {
                 if (complete) {
-                    coflowOf(fetch).load.delivered(fetch.output().map(), fetch.block().firstPartition());
+                    coflowOf(fetch)
+                            .load
+                            .delivered(fetch.output().map(), fetch.block().firstPartition());
                 }
                 queueOf(fetch).remove(fetch);
             }
@@ -87,7 +89,8 @@ final class Varys {
     }
 
     private DiskQueue queueOf(BlockFetch fetch) {
-        return queues.get(fetch.output().host() * cluster.disksPerHost() + fetch.output().disk());
+        return queues.get(
+                fetch.output().host() * cluster.disksPerHost() + fetch.output().disk());
     }
 
     private int rankOf(BlockFetch fetch) {
