@@ -12,6 +12,7 @@ import io.foreflow.fabric.disk.DisksCommand;
 import io.foreflow.fabric.forwarder.ForwarderCommand;
 import io.foreflow.fabric.switches.SwitchCommand;
 import io.foreflow.lab.run.RunCommand;
+import io.foreflow.sim.SimulateCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -39,6 +40,7 @@ public final class Main {
             ModeCommand.class,
             DrainCommand.class,
             ForwarderCommand.class,
+            SimulateCommand.class,
             CertsCommand.class,
             SwitchCommand.class,
             BenchCommand.class,

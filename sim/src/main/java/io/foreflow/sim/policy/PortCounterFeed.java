@@ -56,7 +56,9 @@ final class PortCounterFeed {
     }
 
     private Counters.Builder read(int ports, IntFunction<Link> links) {
-        Counters.Builder counters = Counters.newBuilder().setSampledNanos(clock.nowNanos());
+        Counters.Builder counters = Counters.newBuilder()
+                .setSampledNanos(clock.nowNanos())
+                .setAgeNanos(cluster.statsDelay().toNanos());
         for (int port = 0; port < ports; port++) {
             Link link = links.apply(port);
             counters.addPorts(PortCounters.newBuilder()
