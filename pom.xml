@@ -26,6 +26,7 @@
     <module>tunnel</module>
     <module>agent</module>
     <module>scenario</module>
+    <module>traces</module>
     <module>report</module>
     <module>check</module>
     <module>baselines</module>

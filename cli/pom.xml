@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-traces</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
       <artifactId>foreflow-controller</artifactId>
       <version>${project.version}</version>
     </dependency>

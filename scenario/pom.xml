@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>foreflow-scenario</artifactId>
-  <description>Scenario files, the workload they describe, and trace import.</description>
+  <description>Scenario files and the workload they describe.</description>
 
   <dependencies>
     <dependency>

@@ -13,6 +13,7 @@ import io.foreflow.fabric.forwarder.ForwarderCommand;
 import io.foreflow.fabric.switches.SwitchCommand;
 import io.foreflow.lab.run.RunCommand;
 import io.foreflow.sim.SimulateCommand;
+import io.foreflow.traces.ImportCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ public final class Main {
             DrainCommand.class,
             ForwarderCommand.class,
             SimulateCommand.class,
+            ImportCommand.class,
             CertsCommand.class,
             SwitchCommand.class,
             BenchCommand.class,

@@ -27,13 +27,13 @@ public final class Job {
         Cluster cluster = scenario.cluster();
         Draws draws = new Draws(scenario.seed(), index);
         maps = new Tasks(
-                Tasks.spread(spec.maps(), spec.mapRacks(), cluster, draws),
-                Tasks.zipf(spec.maps(), spec.mapSkew(), draws),
+                Tasks.hosts(spec.maps(), spec.mapHosts(), spec.mapRacks(), cluster, draws),
+                Tasks.weights(spec.maps(), spec.mapWeights(), spec.mapSkew(), draws),
                 spec.mapTime(),
                 draws);
         reducers = new Tasks(
-                Tasks.spread(spec.reducers(), spec.reduceRacks(), cluster, draws),
-                Tasks.zipf(spec.reducers(), spec.partitionSkew(), draws),
+                Tasks.hosts(spec.reducers(), spec.reduceHosts(), spec.reduceRacks(), cluster, draws),
+                Tasks.weights(spec.reducers(), spec.partitionWeights(), spec.partitionSkew(), draws),
                 spec.reduceTime(),
                 draws);
         orderSeed = draws.next();

@@ -42,6 +42,18 @@ public record JobSpec(
         @Setting(value = "Racks that hold its reducers; empty means all.", byDefault = "[]")
         List<Integer> reduceRacks,
 
+        @Setting(value = "Each map's host, counted across racks, in place of `map_racks`.", byDefault = "[]")
+        List<Integer> mapHosts,
+
+        @Setting(value = "Each reducer's host, counted across racks, in place of `reduce_racks`.", byDefault = "[]")
+        List<Integer> reduceHosts,
+
+        @Setting(value = "Each map's relative size, in place of `map_skew`.", byDefault = "[]")
+        List<Double> mapWeights,
+
+        @Setting(value = "Each reducer's relative size, in place of `partition_skew`.", byDefault = "[]")
+        List<Double> partitionWeights,
+
         @Setting(value = "Copies, named NAME-0, NAME-1 and so on.", byDefault = "1", min = 1, max = 1_000_000)
         int count,
 
@@ -51,6 +63,30 @@ public record JobSpec(
     static final int TASKS_MAX = 1_000_000;
     /** Under 2^53, so that a double holds any offset exactly. */
     static final long SHUFFLE_BYTES_MAX = 9_000_000_000_000_000L;
+
+    public JobSpec {
+        requireOneEach("map_hosts", mapHosts, maps, "map_racks", !mapRacks.isEmpty());
+        requireOneEach("reduce_hosts", reduceHosts, reducers, "reduce_racks", !reduceRacks.isEmpty());
+        requireOneEach("map_weights", mapWeights, maps, "map_skew", mapSkew != 0);
+        requireOneEach("partition_weights", partitionWeights, reducers, "partition_skew", partitionSkew != 0);
+        for (List<Double> weights : List.of(mapWeights, partitionWeights)) {
+            double sum = weights.stream()
+                    .mapToDouble(weight -> weight < 0 ? Double.NaN : weight)
+                    .sum();
+            if (!weights.isEmpty() && !(sum > 0 && Double.isFinite(sum))) {
+                throw new IllegalArgumentException("weights must not be negative, and at least one must be above 0");
+            }
+        }
+    }
+
+    private static void requireOneEach(String key, List<?> list, int tasks, String rival, boolean hasRival) {
+        if (!list.isEmpty() && hasRival) {
+            throw new IllegalArgumentException("give " + key + " or " + rival + ", not both");
+        }
+        if (!list.isEmpty() && list.size() != tasks) {
+            throw new IllegalArgumentException(key + " has " + list.size() + " items for " + tasks + " tasks");
+        }
+    }
 
     String nameOfCopy(int copy) {
         return count == 1 ? name : name + "-" + copy;

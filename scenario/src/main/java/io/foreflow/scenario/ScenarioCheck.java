@@ -78,6 +78,8 @@ final class ScenarioCheck {
         checkTime(job.reduceTime(), "jobs", position, "reduce_time");
         job.mapRacks().forEach(rack -> exists("rack", rack, cluster.racks(), "jobs", position, "map_racks"));
         job.reduceRacks().forEach(rack -> exists("rack", rack, cluster.racks(), "jobs", position, "reduce_racks"));
+        job.mapHosts().forEach(host -> exists("host", host, cluster.hosts(), "jobs", position, "map_hosts"));
+        job.reduceHosts().forEach(host -> exists("host", host, cluster.hosts(), "jobs", position, "reduce_hosts"));
     }
 
     private void claim(String name, int position, Set<String> names) {

@@ -28,14 +28,24 @@ final class Tasks {
         }
     }
 
-    static double[] zipf(int tasks, double exponent, Draws draws) {
+    /** The given weights or, without any, Zipf's in a random order. */
+    static double[] weights(int tasks, List<Double> given, double exponent, Draws draws) {
+        if (!given.isEmpty()) {
+            return given.stream().mapToDouble(weight -> weight).toArray();
+        }
         return IntStream.of(draws.permutation(tasks))
                 .mapToDouble(rank -> StrictMath.pow(rank + 1, -exponent))
                 .toArray();
     }
 
+    static int[] hosts(int tasks, List<Integer> given, List<Integer> allowedRacks, Cluster cluster, Draws draws) {
+        return given.isEmpty()
+                ? spread(tasks, allowedRacks, cluster, draws)
+                : given.stream().mapToInt(host -> host).toArray();
+    }
+
     /** Deals tasks out to the hosts of the allowed racks in a random order, so that no host gets two more than another. */
-    static int[] spread(int tasks, List<Integer> allowedRacks, Cluster cluster, Draws draws) {
+    private static int[] spread(int tasks, List<Integer> allowedRacks, Cluster cluster, Draws draws) {
         int[] racks = allowedRacks.isEmpty()
                 ? IntStream.range(0, cluster.racks()).toArray()
                 : allowedRacks.stream().mapToInt(rack -> rack).distinct().toArray();

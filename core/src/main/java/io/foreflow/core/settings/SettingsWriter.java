@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.common.FlowStyle;
 
 /** Writes what {@link SettingsFile} reads: a settings record, or a map of just the keys that matter. */
 public final class SettingsWriter {
@@ -19,7 +20,11 @@ public final class SettingsWriter {
     }
 
     public static String toYaml(Object settings) {
-        return new Dump(DumpSettings.builder().setSplitLines(false).build()).dumpToString(plain(settings));
+        return new Dump(DumpSettings.builder()
+                        .setDefaultFlowStyle(FlowStyle.AUTO)
+                        .setSplitLines(false)
+                        .build())
+                .dumpToString(plain(settings));
     }
 
     private static Object plain(Object value) {
