@@ -1,5 +1,6 @@
 package io.foreflow.adapters;
 
+import io.foreflow.adapters.hadoop.HadoopAdapter;
 import io.foreflow.adapters.spark.SparkAdapter;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
@@ -29,6 +30,7 @@ public final class Adapters {
     public static Adapter open(FrameworkSettings settings, Executor loop, Observer observer) {
         return switch (settings.name()) {
             case SPARK -> new SparkAdapter(settings, loop, observer);
+            case HADOOP -> new HadoopAdapter(settings, loop, observer);
         };
     }
 

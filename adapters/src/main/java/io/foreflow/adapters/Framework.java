@@ -2,5 +2,6 @@ package io.foreflow.adapters;
 
 /** The frameworks that have an adapter. */
 public enum Framework {
-    SPARK
+    SPARK,
+    HADOOP
 }

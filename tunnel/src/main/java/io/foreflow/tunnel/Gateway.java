@@ -4,6 +4,7 @@ import io.foreflow.core.BadInputException;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
+import io.foreflow.tunnel.GatewayConfig.Proxy;
 import io.foreflow.tunnel.GatewayConfig.Route;
 import io.foreflow.tunnel.GatewayConfig.Service;
 import io.micrometer.core.instrument.Gauge;
@@ -23,11 +24,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +76,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private final @Nullable LeafLink link;
     private final Map<Integer, Server> serversByPort = new HashMap<>();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
+    private final Map<String, Integer> hostsByName = new HashMap<>();
+    private final List<Topology.Host> hosts;
     private final List<Channel> listeners = new ArrayList<>();
     private final Set<Relay> relays = new HashSet<>();
 
@@ -106,8 +111,10 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         for (Service service : config.services()) {
             serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
         }
-        for (int i = 0; i < topology.hosts().size(); i++) {
-            hostsByAddress.put(topology.hosts().get(i).address(), i);
+        this.hosts = topology.hosts();
+        for (int i = 0; i < hosts.size(); i++) {
+            hostsByAddress.put(hosts.get(i).address(), i);
+            hostsByName.put(hosts.get(i).name().toLowerCase(Locale.ROOT), i);
         }
         this.link = config.leaf()
                 .map(leaf -> new LeafLink(
@@ -137,8 +144,13 @@ public final class Gateway implements AutoCloseable, MeterBinder {
             service.listen().ifPresent(address -> listen(address, channel -> arrive(channel, service.port())));
         }
         for (Route route : config.routes()) {
-            listen(route.listen(), channel -> depart(channel, route));
+            listen(route.listen(), channel -> depart(departing(channel), route.host(), route.port()));
         }
+        config.proxy()
+                .ifPresent(proxy -> listen(
+                        proxy.listen(),
+                        channel -> HttpProxy.serve(
+                                departing(channel), (client, name, port) -> departByName(proxy, client, name, port))));
     }
 
     /** Whether the link to the leaf is up, if there should be one. Safe from any thread. */
@@ -209,13 +221,37 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         serve(SocketDuplex.on(channel), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
     }
 
-    private void depart(Channel channel, Route route) {
-        Duplex client = SocketDuplex.on(channel, interceptor.departing());
-        if (route.host() == host || link == null) {
-            serve(client, host, route.port());
+    private Duplex departing(Channel channel) {
+        return SocketDuplex.on(channel, interceptor.departing());
+    }
+
+    private void depart(Duplex client, int serverHost, int port) {
+        if (serverHost == host || link == null) {
+            serve(client, host, port);
         } else {
-            run(new Relay(client, link.tunnel().open(route.host(), route.port(), System.nanoTime())));
+            run(new Relay(client, link.tunnel().open(serverHost, port, System.nanoTime())));
         }
+    }
+
+    private boolean departByName(Proxy proxy, Duplex client, String name, int port) {
+        Integer serverHost = hostsByName.get(name.toLowerCase(Locale.ROOT));
+        if (serverHost == null || !proxy.ports().contains(port)) {
+            LOG.debug("A client asked for {}:{}, which is not a shuffle port of this cluster", name, port);
+            return false;
+        }
+        if (serverHost == host || proxy.agentPort().isEmpty()) {
+            depart(client, serverHost, port);
+        } else {
+            // The other agent knows this host by the address that the connection comes from.
+            ChannelFuture connecting =
+                    connector.connect(addressOf(serverHost, proxy.agentPort().get()), addressOf(host, 0));
+            join(client, connecting, server -> new Relay(client, server));
+        }
+        return true;
+    }
+
+    private InetSocketAddress addressOf(int number, int port) {
+        return new InetSocketAddress(hosts.get(number).address(), port);
     }
 
     private void serve(Duplex client, int clientHost, int port) {
@@ -225,18 +261,21 @@ public final class Gateway implements AutoCloseable, MeterBinder {
             client.abort();
             return;
         }
-        ChannelFuture connecting = connector.connect(target.address());
+        join(
+                client,
+                connector.connect(target.address()),
+                server ->
+                        target.shuffle() ? interceptor.serving(client, clientHost, server) : new Relay(client, server));
+    }
+
+    private void join(Duplex client, ChannelFuture connecting, Function<Duplex, Relay> relayTo) {
         connecting.addListener(done -> {
-            if (!done.isSuccess()) {
-                LOG.debug(
-                        "The server at {} is down: {}",
-                        target.address(),
-                        done.cause().toString());
+            if (done.isSuccess()) {
+                run(relayTo.apply(SocketDuplex.on(connecting.channel())));
+            } else {
+                LOG.debug("A server is down: {}", done.cause().toString());
                 client.abort();
-                return;
             }
-            Duplex server = SocketDuplex.on(connecting.channel());
-            run(target.shuffle() ? interceptor.serving(client, clientHost, server) : new Relay(client, server));
         });
     }
 

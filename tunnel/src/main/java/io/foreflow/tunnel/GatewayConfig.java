@@ -17,6 +17,9 @@ public record GatewayConfig(
         @Setting(value = "Where this host's clients connect to reach a service.", byDefault = "[]")
         List<Route> routes,
 
+        @Setting("An HTTP proxy for this host's clients, which is how Hadoop's reducers come in.")
+        Optional<Proxy> proxy,
+
         @Setting(value = "The most bytes in one chunk, or in one read.", byDefault = "512kB", min = 256, max = 1000000)
         Size chunk,
 
@@ -56,7 +59,23 @@ public record GatewayConfig(
             @Setting(value = "The service's port on that host.", min = 1, max = 65535)
             int port) {}
 
+    /** Takes requests for the topology's hosts, by name, and refuses all others. */
+    public record Proxy(
+            @Setting("Where clients connect.") Address listen,
+
+            @Setting(value = "The shuffle ports that a URL may name.", min = 1)
+            List<Integer> ports,
+
+            @Setting(
+                    value = "Without a leaf: the port of the service's 'listen' on every other host.",
+                    min = 1,
+                    max = 65535)
+            Optional<Integer> agentPort) {}
+
     public GatewayConfig {
+        if (proxy.isPresent() && proxy.get().agentPort().isPresent() == leaf.isPresent()) {
+            throw new IllegalArgumentException("a proxy needs either the gateway's 'leaf' or its own 'agent_port'");
+        }
         if (window.bytes() < chunk.bytes()) {
             throw new IllegalArgumentException("window must be at least as large as chunk");
         }

@@ -8,6 +8,7 @@ import io.foreflow.adapters.Adapters;
 import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Framework;
 import io.foreflow.adapters.FrameworkSettings;
+import io.foreflow.adapters.Transcript;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.plan.Observer;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Departure;
+import io.foreflow.adapters.Transcript;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.netty.buffer.ByteBuf;

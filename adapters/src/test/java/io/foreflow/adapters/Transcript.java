@@ -1,7 +1,5 @@
-package io.foreflow.adapters.spark;
+package io.foreflow.adapters;
 
-import io.foreflow.adapters.Conversation;
-import io.foreflow.adapters.Request;
 import io.foreflow.core.model.Block;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -10,11 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes down what a conversation says, and releases every piece. */
-final class Transcript implements Conversation.Listener {
-    final ByteArrayOutputStream toServer = new ByteArrayOutputStream();
-    final ByteArrayOutputStream toClient = new ByteArrayOutputStream();
-    final List<String> events = new ArrayList<>();
-    final List<Request> requests = new ArrayList<>();
+public final class Transcript implements Conversation.Listener {
+    public final ByteArrayOutputStream toServer = new ByteArrayOutputStream();
+    public final ByteArrayOutputStream toClient = new ByteArrayOutputStream();
+    public final List<String> events = new ArrayList<>();
+    public final List<Request> requests = new ArrayList<>();
     private long payloadBytes;
 
     @Override

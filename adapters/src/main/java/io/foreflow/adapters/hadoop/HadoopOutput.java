@@ -1,0 +1,38 @@
+package io.foreflow.adapters.hadoop;
+
+import io.foreflow.adapters.files.IndexedOutput;
+import io.foreflow.adapters.files.OffsetCache;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** A map's {@code file.out} and its index, which are often on different disks. */
+final class HadoopOutput extends IndexedOutput {
+    private final Path index;
+    private final Path data;
+
+    HadoopOutput(LocalDirs.Finished map, OffsetCache cache) {
+        super(
+                map.attempt().shuffle(),
+                (long) map.attempt().task() << Integer.SIZE | map.attempt().number(),
+                map.disk(),
+                map.offsets(),
+                cache);
+        index = map.index();
+        data = map.data();
+    }
+
+    @Override
+    protected long[] readOffsets(int firstPartition, int endPartition) throws IOException {
+        long[] offsets = SpillIndex.read(index);
+        if (offsets == null || offsets.length != partitions() + 1) {
+            throw new IOException(index + " has gone or changed");
+        }
+        return Arrays.copyOfRange(offsets, firstPartition, endPartition);
+    }
+
+    @Override
+    public Path dataFile() {
+        return data;
+    }
+}
