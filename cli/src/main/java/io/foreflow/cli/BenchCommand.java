@@ -4,10 +4,17 @@ import io.foreflow.bench.LayoutCommand;
 import io.foreflow.bench.LoadCommand;
 import io.foreflow.bench.StormCommand;
 import io.foreflow.fabric.bench.EmulationBenchCommand;
+import io.foreflow.lab.bench.DatapathCommand;
 import picocli.CommandLine.Command;
 
 @Command(
         name = "bench",
         description = "Runs a benchmark.",
-        subcommands = {StormCommand.class, LayoutCommand.class, LoadCommand.class, EmulationBenchCommand.class})
+        subcommands = {
+            DatapathCommand.class,
+            StormCommand.class,
+            LayoutCommand.class,
+            LoadCommand.class,
+            EmulationBenchCommand.class
+        })
 final class BenchCommand {}
