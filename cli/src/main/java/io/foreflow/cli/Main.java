@@ -4,6 +4,7 @@ import io.foreflow.agent.AgentCommand;
 import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
 import io.foreflow.agent.supervisor.SupervisorCommand;
+import io.foreflow.consensus.command.ReplicaCommand;
 import io.foreflow.controller.ControllerCommand;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Durations;
@@ -44,6 +45,7 @@ public final class Main {
             SimulateCommand.class,
             ImportCommand.class,
             CertsCommand.class,
+            ReplicaCommand.class,
             SwitchCommand.class,
             BenchCommand.class,
             DisksCommand.class,

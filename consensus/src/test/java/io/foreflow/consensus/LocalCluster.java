@@ -6,7 +6,6 @@ import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Size;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -15,9 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
@@ -25,6 +26,8 @@ import org.awaitility.core.ConditionFactory;
 /** Replicas in this process, with real sockets and files. */
 final class LocalCluster implements AutoCloseable {
     record Member(int id, Replica replica, Notebook notebook, CompletableFuture<Throwable> failure) {}
+
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(10_000, 19_000));
 
     private final Path root;
     private final IntFunction<Network> networks;
@@ -43,11 +46,15 @@ final class LocalCluster implements AutoCloseable {
         return await().pollInterval(Duration.ofMillis(5)).atMost(Duration.ofSeconds(60));
     }
 
+    /** Below the ports of outgoing connections, one of which could take it while its replica is down. */
     static Address freeAddress() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return Address.loopback(socket.getLocalPort());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        while (true) {
+            try (ServerSocket socket =
+                    new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+                return Address.loopback(socket.getLocalPort());
+            } catch (IOException taken) {
+                // Try the next.
+            }
         }
     }
 

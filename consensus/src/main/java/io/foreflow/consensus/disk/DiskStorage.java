@@ -31,6 +31,9 @@ import java.util.concurrent.TimeUnit;
 
 /** A replica's directory, locked against other processes. The log has a thread to itself, and snapshots another. */
 public final class DiskStorage implements Storage, AutoCloseable {
+    /** Where the last record ends. The file's length does not say, because it is filled in advance. */
+    public record LogEnd(Path file, int offset) {}
+
     private static final int SEGMENT_BYTES = 16 << 20;
     private static final long MEASURE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -66,6 +69,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
                             + ". If the other replicas are sound, empty it, and it will be filled from them",
                     e);
         }
+    }
+
+    /** As {@link #recover} found it. */
+    public LogEnd logEnd() {
+        return log.end();
     }
 
     /** Gets a file ready, so that the first write is as quick as any. */

@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * sync writes data alone and does not wait for the file system's journal. Owned by one thread.
  */
 final class SegmentLog implements Closeable {
-    static final String LOG = "log";
-
+    private static final String LOG = "log";
     private static final String SPARE = "spare";
     private static final int SPARES_MAX = 8;
     private static final int FILL_STEP_BYTES = 1 << 20;
@@ -80,13 +79,8 @@ final class SegmentLog implements Closeable {
         }
     }
 
-    /** Where the last record ends in the newest file. */
-    int usedBytes() {
-        return usedBytes;
-    }
-
-    long lastSequence() {
-        return lastSequence;
+    DiskStorage.LogEnd end() {
+        return new DiskStorage.LogEnd(directory.file(LOG, lastSequence), usedBytes);
     }
 
     /** Starts making the next file, which the first write would otherwise wait for. */

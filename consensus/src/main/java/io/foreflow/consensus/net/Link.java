@@ -37,6 +37,7 @@ final class Link {
     private Address address;
     private @Nullable Channel channel;
     private long reconnectMillis;
+    private boolean closed;
     private volatile @Nullable Channel verified;
 
     Link(Network network, EventLoop loop, Hello own, int replica, Address address) {
@@ -67,14 +68,24 @@ final class Link {
         });
     }
 
+    void close() {
+        loop.submit(() -> {
+                    closed = true;
+                    if (channel != null) {
+                        channel.close();
+                    }
+                })
+                .awaitUninterruptibly();
+    }
+
     private void connect() {
-        if (loop.isShuttingDown()) {
+        if (closed) {
             return;
         }
         reconnectMillis = RECONNECT_MILLIS;
         try {
             channel = network.connect(loop, address, this::setUp).channel();
-            channel.closeFuture().addListener(closed -> reconnect());
+            channel.closeFuture().addListener(lost -> reconnect());
         } catch (BadInputException e) {
             LOG.warn("Cannot reach replica {}: {}", replica, e.getMessage());
             reconnectMillis = REFUSED_RECONNECT_MILLIS;
@@ -84,7 +95,7 @@ final class Link {
 
     private void reconnect() {
         verified = null;
-        if (!loop.isShuttingDown()) {
+        if (!closed) {
             loop.schedule(this::connect, reconnectMillis, TimeUnit.MILLISECONDS);
         }
     }

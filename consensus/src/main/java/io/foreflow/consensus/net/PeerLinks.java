@@ -56,6 +56,10 @@ public final class PeerLinks implements Peers, AutoCloseable {
 
     @Override
     public void close() {
+        for (Pair pair : links.values()) {
+            pair.pulse().close();
+            pair.bulk().close();
+        }
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

@@ -1,6 +1,5 @@
 package io.foreflow.consensus.net;
 
-import io.foreflow.core.model.NodeId;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.wire.replica.Hello;
@@ -11,6 +10,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -32,10 +33,10 @@ public final class PeerServer implements AutoCloseable {
 
     static final long KEEPALIVE_MILLIS = 250;
 
-    private static final NodeId OPERATOR = new NodeId(NodeId.Role.OPERATOR, 0);
     private static final int UNGREETED_KEEPALIVES_MAX = 40;
 
     private final EventLoopGroup loops = Network.eventLoops("replica-in", 1);
+    private final ChannelGroup channels = new DefaultChannelGroup(loops.next(), true);
     private final Hello own;
     private final Listener listener;
 
@@ -45,14 +46,17 @@ public final class PeerServer implements AutoCloseable {
     }
 
     public void listen(Network network, Address address) {
-        network.listen(loops, address, channel -> {
+        channels.add(network.listen(loops, address, channel -> {
+            channels.add(channel);
             channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 4096, 1 << 20));
             Frames.install(channel, new IdleStateHandler(0, KEEPALIVE_MILLIS, 0, TimeUnit.MILLISECONDS), new Caller());
-        });
+        }));
     }
 
     @Override
     public void close() {
+        // An event loop that is shut down while busy may leave its channels open.
+        channels.close().awaitUninterruptibly();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -85,7 +89,7 @@ public final class PeerServer implements AutoCloseable {
 
         private void serveOperator(ChannelHandlerContext context, Hello hello) throws IOException {
             Frames.require(hello.getVersion() == Frames.VERSION, "it speaks version " + hello.getVersion());
-            Frames.require(Network.isFrom(context.channel(), OPERATOR), "it may not speak as " + OPERATOR);
+            Frames.require(Network.isFrom(context.channel(), OperatorClient.OPERATOR), "it is not the operator");
             if (hello.hasMove()) {
                 listener.move(
                         hello.getMove().getReplica(),

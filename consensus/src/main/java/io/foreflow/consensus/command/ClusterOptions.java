@@ -1,0 +1,52 @@
+package io.foreflow.consensus.command;
+
+import io.foreflow.consensus.net.OperatorClient;
+import io.foreflow.core.net.Authority;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** How an operator reaches the replicas. */
+final class ClusterOptions {
+    @Option(
+            names = "--peers",
+            paramLabel = "ADDRESS",
+            split = ",",
+            required = true,
+            converter = AddressConverter.class,
+            description = "Every replica's address, in order of number, as in 'replica.peers'.")
+    private List<Address> peers;
+
+    @Option(
+            names = "--certs",
+            paramLabel = "DIR",
+            description = "Holds authority.pem, operator0.pem and operator0.key. Needed beyond loopback.")
+    private @Nullable Path certificates;
+
+    List<Address> peers() {
+        return peers;
+    }
+
+    OperatorClient connect() {
+        String operator = OperatorClient.OPERATOR.toString();
+        return new OperatorClient(
+                Network.of(Optional.ofNullable(certificates).map(directory -> Authority.filesOf(directory, operator))));
+    }
+
+    static final class AddressConverter implements ITypeConverter<Address> {
+        @Override
+        public Address convert(String text) {
+            try {
+                return Address.parse(text);
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException(e.getMessage());
+            }
+        }
+    }
+}
