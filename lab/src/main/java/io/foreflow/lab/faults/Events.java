@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 public final class Events implements AutoCloseable {
     private static final Set<Fault.Kind> CUTS = EnumSet.of(Fault.Kind.ISOLATE, Fault.Kind.MUTE, Fault.Kind.DEAFEN);
 
+    /** A leader may go on working under these, so they have no moment from which to time a fallback. */
+    private static final Set<Fault.Kind> GRADUAL = EnumSet.of(Fault.Kind.SLOW, Fault.Kind.FILL);
+
     /** How old the copy is that a rewound controller comes back with. */
     private static final Duration BACKUP_AGE = Duration.ofSeconds(5);
 
@@ -42,6 +45,7 @@ public final class Events implements AutoCloseable {
     private final History history;
     private final BiConsumer<Duration, String> narrator;
     private final Holds<NodeId> struck = new Holds<>();
+    private final Holds<NodeId> silenced = new Holds<>();
     private final Processes processes = new Processes();
     private final Victims victims;
     private final Partitions partitions;
@@ -116,6 +120,8 @@ public final class Events implements AutoCloseable {
         }
         nodes.forEach(cluster.agentCounts()::remember);
         struck.take(nodes);
+        List<NodeId> quiet = GRADUAL.contains(fault.kind()) ? List.of() : nodes;
+        silenced.take(quiet);
         Strike strike = prepare(number, fault, lasts, nodes);
         Instant began = Instant.now();
         Runnable undo = strike.begin();
@@ -134,9 +140,12 @@ public final class Events implements AutoCloseable {
                 "leader",
                 leader.map(found -> found.node().toString()).orElse(""),
                 "term",
-                leader.map(Leader::term).orElse(0L));
+                leader.map(Leader::term).orElse(0L),
+                "removes_controller",
+                !quiet.isEmpty() && removesController(fault, nodes, leader));
         narrator.accept(elapsed(), fault.kind() + " " + fault.target() + " " + nodes);
         return () -> {
+            silenced.release(quiet);
             history.record("fault_ended", "fault", number);
             undo.run();
             struck.release(nodes);
@@ -144,6 +153,14 @@ public final class Events implements AutoCloseable {
                 nodes.forEach(node -> cluster.fabric().excusePause(node, began, Instant.now()));
             }
         };
+    }
+
+    private boolean removesController(Fault fault, List<NodeId> nodes, Optional<Leader> leader) {
+        if (nodes.get(0).role() == NodeId.Role.AGENT) {
+            return CUTS.contains(fault.kind()) && !victims.controllers().isEmpty();
+        }
+        long lost = victims.controllers().stream().filter(silenced::has).count();
+        return leader.isPresent() && (nodes.contains(leader.get().node()) || lost > Blueprint.CONTROLLERS / 2);
     }
 
     /** A fault whose slow preparations, such as listing processes, are behind it. */

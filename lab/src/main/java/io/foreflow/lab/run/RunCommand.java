@@ -40,7 +40,7 @@ public final class RunCommand implements Callable<Integer> {
         boolean whole = true;
         for (Policy policy : policies) {
             try {
-                runs.add(new Replay(scenario, capacity, policy, options.out(), System.err).run());
+                runs.add(new Replay(scenario, capacity, options.out()).run(policy, new Progress(policy, System.err)));
             } catch (LabFailure e) {
                 System.err.println("foreflow: the run of " + policy + " broke off: " + e.getMessage());
                 whole = false;

@@ -1,0 +1,111 @@
+package io.foreflow.lab.run;
+
+import io.foreflow.core.history.History;
+import io.foreflow.lab.cluster.Cluster;
+import io.foreflow.lab.cluster.Figures;
+import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.faults.Events;
+import io.foreflow.lab.faults.Relays;
+import io.foreflow.lab.launch.Child;
+import io.foreflow.lab.launch.FileTrees;
+import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.report.RunReport;
+import io.foreflow.report.RunReport.Delivery;
+import io.foreflow.report.RunReport.JobSpan;
+import io.foreflow.scenario.Policy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One policy's measured run of any workload: a cluster, the scenario's events played on it, the history's audit and the
+ * report. Wait for the {@link #cluster} to be ready, {@link #begin}, run the jobs, then {@link #finish}.
+ */
+public final class Trial implements AutoCloseable {
+    private final Sandbox sandbox;
+    private final Layout layout;
+    private final Policy policy;
+    private final Optional<Path> keptIn;
+    private final Progress progress;
+    private final Relays relays;
+    private final Cluster cluster;
+    private final History history;
+    private @Nullable Events events;
+
+    /** Starts the nodes and returns at once. Their history and logs end up in {@code out/POLICY}. */
+    public Trial(Sandbox sandbox, Layout layout, Policy policy, Optional<Path> out, Progress progress)
+            throws IOException {
+        this.sandbox = sandbox;
+        this.layout = layout;
+        this.policy = policy;
+        this.keptIn = out.map(directory -> directory.resolve(policy.toString()));
+        this.progress = progress;
+        this.relays = new Relays(sandbox::address);
+        this.cluster = new Cluster(sandbox, layout, policy, Events.wiring(layout.scenario(), relays));
+        this.history = History.open(Optional.of(cluster.files().history()), "lab");
+    }
+
+    public Cluster cluster() {
+        return cluster;
+    }
+
+    /** For what the workload's driver records. */
+    public History history() {
+        return history;
+    }
+
+    /**
+     * Now is time 0, and the events start.
+     *
+     * @param hosts the workload's own process on each machine, which a fault of the whole machine strikes too
+     */
+    public Instant begin(List<Child> hosts) {
+        history.record("night_began", "policy", policy.toString());
+        events = new Events(layout.scenario(), cluster, hosts, relays, history, progress::say);
+        return cluster.begin();
+    }
+
+    public Duration elapsed() {
+        return Objects.requireNonNull(events).elapsed();
+    }
+
+    /** Call it often. Throws if an event went wrong, or if a process has ended that no event accounts for. */
+    public void requireSound() {
+        Objects.requireNonNull(events).requireSound();
+    }
+
+    /** Call as soon as the last job has ended. Stops the cluster. */
+    public RunReport finish(List<JobSpan> jobs, Delivery delivery, @Nullable Double boundS, Figures.Findings workload)
+            throws IOException {
+        history.record("night_ended");
+        requireSound();
+        Objects.requireNonNull(events).close();
+        Figures figures = cluster.figures();
+        cluster.close();
+        return figures.report(jobs, delivery, boundS, Audit.of(cluster.files().history(), workload));
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (events != null) {
+            events.close();
+        }
+        cluster.close();
+        relays.close();
+        keep("logs", sandbox.logs());
+        keep("history", cluster.files().history());
+    }
+
+    private void keep(String name, Path directory) throws IOException {
+        if (keptIn.isPresent()) {
+            Path kept = keptIn.get().resolve(name);
+            FileTrees.delete(kept);
+            FileTrees.copy(directory, kept);
+        }
+    }
+}
