@@ -77,7 +77,12 @@ final class LocalCluster {
     private static Jvm forLatency(Jvm jvm, int heapMegabytes, int cores) {
         return jvm.optimising()
                 .heapMegabytes(heapMegabytes)
-                .options("-XX:-UseSerialGC", "-XX:+UseZGC", "-XX:ActiveProcessorCount=" + cores);
+                .options(
+                        "-XX:-UseSerialGC",
+                        "-XX:+UseZGC",
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:GuaranteedSafepointInterval=0",
+                        "-XX:ActiveProcessorCount=" + cores);
     }
 
     private static void requireFiles(long needed) {

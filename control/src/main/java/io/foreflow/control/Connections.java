@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class Connections implements Wire {
     private static final long RETRY_MIN_MILLIS = 50;
     private static final long RETRY_MAX_MILLIS = 800;
+
+    /** Receivers on one loop wake together. Netty spins through the last half millisecond before each deadline. */
+    private static final long TICK_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private static final SecureRandom SEEDS = new SecureRandom();
 
     private final EventLoop loop;
@@ -129,6 +133,7 @@ final class Connections implements Wire {
             try {
                 delayNanos = receiver.tick(System.nanoTime());
             } finally {
+                delayNanos += Math.floorMod(-(System.nanoTime() + delayNanos), TICK_GRID_NANOS);
                 loop.schedule(() -> tick(receiver), delayNanos, TimeUnit.NANOSECONDS);
             }
         }

@@ -29,6 +29,7 @@ final class Members implements Planner.Output {
     private final Roster roster;
     private final Seat[] seats;
     private final Map<Lane, List<Lane.Outgoing>> outbox = new LinkedHashMap<>();
+    private long sent;
     private int fenced;
     private int agentsLeased;
     private int switchesLeased;
@@ -92,6 +93,11 @@ final class Members implements Planner.Output {
         return fenced == seats.length;
     }
 
+    /** How many messages have been queued in this term. */
+    long sent() {
+        return sent;
+    }
+
     int agentsLeased() {
         return agentsLeased;
     }
@@ -116,6 +122,7 @@ final class Members implements Planner.Output {
     }
 
     void send(Session session, FromController.Builder message) {
+        sent++;
         outbox.computeIfAbsent(session.peer.lane, lane -> new ArrayList<>()).add(new Lane.Outgoing(session, message));
     }
 

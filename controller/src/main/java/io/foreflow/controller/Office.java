@@ -35,6 +35,11 @@ final class Office {
     /** What a call costs the planner apart from its rows. */
     private static final int CALL_ROWS = 32;
 
+    /** With a round's idling on top, still within the 50 ms that the planner asks for. */
+    private static final long ADVANCE_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final long FAN_OUT_NANOS_PER_MESSAGE = 10_000;
+
     /** A report that has not been acknowledged. */
     private static final class Owed {
         final Request.Reported report;
@@ -70,6 +75,8 @@ final class Office {
     private boolean inOffice;
     private @Nullable PlanView view;
     private long viewedNanos;
+    private long advancedNanos;
+    private long fanOut;
 
     Office(Term term, Ledger ledger, Proposals proposals, Meters meters, Controller.Parts parts) {
         this.term = term;
@@ -84,6 +91,7 @@ final class Office {
         this.electedNanos = clockNanos.getAsLong();
         this.silence = new SilenceWatch(roster.hosts(), electedNanos);
         this.planner = planners.get();
+        this.advancedNanos = electedNanos;
     }
 
     /** Does a bounded piece of work, and returns whether more is ready. */
@@ -196,9 +204,23 @@ final class Office {
             for (boolean first = true; !resuming.isEmpty() && (first || rows < SLICE_ROWS); first = false) {
                 rows += CALL_ROWS + resume(resuming.remove(), nowNanos);
             }
-            planner.advance(nowNanos, members);
+            advanceIfDue(nowNanos);
         } catch (RuntimeException e) {
             replacePlanner(e);
+        }
+    }
+
+    /**
+     * One new reducer can mean a message to every host. So advice waits while reports do, and after a large fan-out
+     * until the lanes have had time to send it. What piles up meanwhile leaves in fewer messages.
+     */
+    private void advanceIfDue(long nowNanos) {
+        long sinceNanos = nowNanos - advancedNanos;
+        if (sinceNanos >= ADVANCE_MAX_NANOS || (tasks.isEmpty() && sinceNanos >= fanOut * FAN_OUT_NANOS_PER_MESSAGE)) {
+            long before = members.sent();
+            planner.advance(nowNanos, members);
+            fanOut = members.sent() - before;
+            advancedNanos = nowNanos;
         }
     }
 
