@@ -12,6 +12,10 @@ import io.foreflow.core.settings.Size;
 import io.foreflow.fabric.disk.DisksCommand;
 import io.foreflow.fabric.forwarder.ForwarderCommand;
 import io.foreflow.fabric.switches.SwitchCommand;
+import io.foreflow.lab.framework.DemoCommand;
+import io.foreflow.lab.framework.DownCommand;
+import io.foreflow.lab.framework.StatusCommand;
+import io.foreflow.lab.framework.UpCommand;
 import io.foreflow.lab.run.RunCommand;
 import io.foreflow.sim.SimulateCommand;
 import io.foreflow.traces.ImportCommand;
@@ -35,6 +39,10 @@ public final class Main {
 
     private static final List<Class<?>> COMMANDS = List.of(
             // One command to a line.
+            DemoCommand.class,
+            UpCommand.class,
+            StatusCommand.class,
+            DownCommand.class,
             RunCommand.class,
             ControllerCommand.class,
             AgentCommand.class,

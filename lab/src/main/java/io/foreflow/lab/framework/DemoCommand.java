@@ -1,0 +1,122 @@
+package io.foreflow.lab.framework;
+
+import io.foreflow.lab.cluster.Blueprint;
+import io.foreflow.lab.cluster.Cluster;
+import io.foreflow.lab.cluster.Figures;
+import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.launch.FileTrees;
+import io.foreflow.lab.launch.LabFailure;
+import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.report.Comparison;
+import io.foreflow.report.ReportFiles;
+import io.foreflow.report.RunReport;
+import io.foreflow.scenario.Policy;
+import io.foreflow.scenario.RunOptions;
+import io.foreflow.scenario.Scenario;
+import io.foreflow.scenario.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs the same real jobs under each policy, on one installation of the framework. */
+@Command(name = "demo", description = "Compares policies on real jobs of an unmodified framework, in a lab cluster.")
+public final class DemoCommand implements Callable<Integer> {
+    @Mixin
+    private FrameworkOptions options;
+
+    @Mixin
+    private RunOptions run;
+
+    @Override
+    public Integer call() throws IOException {
+        Scenario scenario = run.read(options.file());
+        run.policies().forEach(Blueprint::requireRunnable);
+        run.out().ifPresent(ReportFiles::prepare);
+        Workload workload = Workload.scaled(scenario);
+        List<RunReport> reports;
+        // The last policy's files may still be there when the next one writes its own.
+        try (Sandbox sandbox = Sandbox.open(3 * workload.bytes())) {
+            Layout layout = options.layOut(sandbox, scenario);
+            try {
+                reports = compare(sandbox, layout, workload);
+            } finally {
+                sandbox.killAll();
+                keepLogs(sandbox, layout);
+            }
+        } catch (LabFailure e) {
+            System.err.println("foreflow: the demo broke off: " + e.getMessage());
+            return 1;
+        }
+        System.out.print(jobTable(reports));
+        return Comparison.publish(scenario.name() + " on " + options.framework(), reports, run.out(), System.out);
+    }
+
+    private List<RunReport> compare(Sandbox sandbox, Layout layout, Workload workload) {
+        System.err.println("Starting " + options.framework() + " on " + layout.hosts() + " emulated hosts");
+        Installation installation = options.install(sandbox, layout);
+        try (Cluster unmeasured = Cluster.start(sandbox, layout, Policy.STOCK)) {
+            installation.awaitReady();
+            System.err.println("Warming up");
+            installation.warmUp(workload);
+        }
+        List<RunReport> reports = new ArrayList<>();
+        for (Policy policy : run.policies()) {
+            System.err.println(policy + ": starting its nodes");
+            try (Cluster cluster = Cluster.start(sandbox, layout, policy)) {
+                reports.add(measure(policy, cluster, installation, workload));
+            }
+        }
+        return reports;
+    }
+
+    private void keepLogs(Sandbox sandbox, Layout layout) throws IOException {
+        if (run.out().isPresent()) {
+            Path kept = run.out().get().resolve("logs");
+            FileTrees.delete(kept);
+            FileTrees.copy(sandbox.logs(), kept);
+            for (int host = 0; host < layout.hosts(); host++) {
+                FileTrees.copy(layout.logs(host), kept.resolve(layout.name(host)));
+            }
+        }
+    }
+
+    private static RunReport measure(Policy policy, Cluster cluster, Installation installation, Workload workload) {
+        System.err.println(policy + ": running " + workload.jobs().size() + " jobs");
+        Instant zero = cluster.begin();
+        List<JobOutcome> jobs = installation.run(
+                workload,
+                job -> System.err.println(policy + ": " + job + " ended after "
+                        + Duration.between(zero, Instant.now()).toSeconds() + " s"));
+        Outcomes outcomes = new Outcomes(jobs, workload.scenario().scale());
+        jobs.stream()
+                .filter(JobOutcome::failed)
+                .forEach(job -> System.err.println(policy + ": " + job.name() + " " + job.problem()));
+        System.err.println(policy + ": " + outcomes.summary());
+        return cluster.figures()
+                .report(
+                        outcomes.spans(),
+                        outcomes.delivery(),
+                        null,
+                        new Figures.Findings(null, List.of(), outcomes.counts()));
+    }
+
+    private static String jobTable(List<RunReport> reports) {
+        StringBuilder table = new StringBuilder("%n%-16s".formatted("job"));
+        reports.forEach(report -> table.append("%11s".formatted(report.policy())));
+        for (int job = 0; job < reports.get(0).jobs().size(); job++) {
+            table.append("%n%-16s".formatted(reports.get(0).jobs().get(job).name()));
+            for (RunReport report : reports) {
+                RunReport.JobSpan span = report.jobs().get(job);
+                table.append(String.format(Locale.ROOT, "%9.1f s", span.endS() - span.startS()));
+            }
+        }
+        return table.append('\n').toString();
+    }
+}

@@ -1,0 +1,89 @@
+package io.foreflow.lab.framework;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Size;
+import io.foreflow.lab.cluster.Cluster;
+import io.foreflow.lab.cluster.Node;
+import io.foreflow.lab.cluster.Statuses;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Asks each node of the kept cluster how it is. Exits with 1 if there is no cluster, or a node does not answer. */
+@Command(name = "status", description = "Shows the cluster that 'foreflow up' started.")
+public final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    private StateDirectory state;
+
+    @Override
+    public Integer call() throws IOException {
+        if (state.keeper().isEmpty()) {
+            System.out.println("No cluster is up. Start one with 'foreflow up'.");
+            return 1;
+        }
+        Optional<StateDirectory.Description> description = state.description();
+        if (description.isEmpty()) {
+            System.out.println("The cluster is starting.");
+            return 1;
+        }
+        return show(description.get()) ? 0 : 1;
+    }
+
+    private static boolean show(StateDirectory.Description cluster) {
+        System.out.println(cluster.title() + "\n");
+        boolean allAnswer = true;
+        Set<String> blindSpots = new LinkedHashSet<>();
+        try (Statuses statuses = new Statuses(Network.PLAIN)) {
+            for (StateDirectory.Member member : cluster.nodes()) {
+                JsonNode status = statuses.of(new Node(member.name(), member.kind(), Map.of(), member.status()))
+                        .join();
+                allAnswer &= !status.isMissingNode();
+                String summary = status.isMissingNode() ? "DOES NOT ANSWER" : summary(member.kind(), status);
+                System.out.printf("%-12s %-24s %s%n", member.name(), "http://" + member.status(), summary);
+                blindSpots.addAll(blindSpots(member.name(), status.path("sight")));
+            }
+        }
+        System.out.println();
+        blindSpots.forEach(System.out::println);
+        System.out.println("Logs: " + cluster.logs() + "\n" + cluster.howToSubmit());
+        return allAnswer;
+    }
+
+    private static String summary(Node.Kind kind, JsonNode status) {
+        return switch (kind) {
+            case CONTROLLER ->
+                status.path("role").asText() + " in term " + status.path("term")
+                        + (Cluster.leads(status)
+                                ? ": " + status.path("agents_leased") + " agents, " + status.path("switches_leased")
+                                        + " switches, " + status.path("live_transfers") + " live transfers"
+                                : "");
+            case AGENT ->
+                status.path("sight").path("outputs") + " map outputs, " + status.path("held_requests")
+                        + " requests held, "
+                        + status.path("fetches_completed") + " fetches and "
+                        + new Size(status.path("served_bytes").asLong()).rounded() + " served";
+            default -> "up";
+        };
+    }
+
+    private static List<String> blindSpots(String agent, JsonNode sight) {
+        List<String> spots = new ArrayList<>();
+        if (sight.path("opaque_connections").asLong() > 0) {
+            spots.add(agent + " cannot read " + sight.path("opaque_connections") + " connections, as when they are"
+                    + " encrypted: it passes them on untouched, and sees neither their blocks nor their disks.");
+        }
+        if (sight.path("unresolved_blocks").asLong() > 0) {
+            spots.add(
+                    agent + " found no file for " + sight.path("unresolved_blocks") + " blocks, which passed ungated.");
+        }
+        return spots;
+    }
+}

@@ -1,0 +1,101 @@
+package io.foreflow.lab.framework.spark;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.core.Json;
+import io.foreflow.lab.framework.JobOutcome;
+import io.foreflow.lab.launch.Child;
+import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.scenario.Workload;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Gives batches of jobs to the lab's Spark application, which is in {@code spark-jobs}. */
+final class SparkDriver {
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final String ENDED = "ended ";
+
+    private record Order(String name, long submitMillis, List<Integer> after, int maps, double[] shares, long bytes) {}
+
+    private record Batch(String resultFile, long seed, boolean rehearsal, List<Order> jobs) {}
+
+    private final Sandbox sandbox;
+    private final Child child;
+    private int batches;
+    private int jobsEnded;
+
+    SparkDriver(Sandbox sandbox, SparkHome home, int cores) {
+        this.sandbox = sandbox;
+        child = sandbox.start(
+                "spark-driver",
+                home.outside(SparkInstallation.SUBMIT)
+                        .heapMegabytes(2048)
+                        .options("-XX:ActiveProcessorCount=4")
+                        // Starts no job until every executor is there.
+                        .arguments("--conf", "spark.cores.max=" + cores)
+                        .arguments("--conf", "spark.scheduler.minRegisteredResourcesRatio=1")
+                        .arguments("--conf", "spark.scheduler.maxRegisteredResourcesWaitingTime=150s")
+                        .arguments(
+                                "--class",
+                                "io.foreflow.jobs.Driver",
+                                "spark-internal",
+                                sandbox.directory("spark/scratch")));
+        child.await("start its executors", () -> child.readLog().contains("driver ready"));
+    }
+
+    void warmUp(Workload workload) {
+        for (JobOutcome job : run(workload, true, name -> {})) {
+            if (job.failed()) {
+                throw child.failure("failed to warm up: " + job.name() + " " + job.problem());
+            }
+        }
+    }
+
+    List<JobOutcome> run(Workload workload, boolean rehearsal, Consumer<String> ended) {
+        List<Order> orders = workload.jobs().stream()
+                .map(job -> new Order(
+                        job.name(),
+                        TimeUnit.NANOSECONDS.toMillis(job.submitNanos()),
+                        job.after(),
+                        job.maps(),
+                        IntStream.range(0, job.reducers())
+                                .mapToDouble(job::reducerShare)
+                                .toArray(),
+                        job.shuffleBytes()))
+                .toList();
+
+        Path results = sandbox.directory("spark/results").resolve(++batches + ".json");
+        try {
+            OutputStream input = child.process().getOutputStream();
+            input.write(Json.MAPPER.writeValueAsBytes(
+                    new Batch(results.toString(), workload.scenario().seed(), rehearsal, orders)));
+            input.write('\n');
+            input.flush();
+            boolean done;
+            do {
+                LockSupport.parkNanos(POLL_NANOS);
+                done = Files.exists(results);
+                if (!child.isAlive()) {
+                    throw child.failure("ended before its jobs did");
+                }
+                reportEndings(ended);
+            } while (!done);
+            return Json.MAPPER.readValue(results.toFile(), new TypeReference<List<JobOutcome>>() {});
+        } catch (IOException e) {
+            throw child.failure("cannot be talked to (" + e + ")");
+        }
+    }
+
+    private void reportEndings(Consumer<String> ended) {
+        List<String> lines =
+                child.readLog().lines().filter(line -> line.startsWith(ENDED)).toList();
+        lines.subList(jobsEnded, lines.size()).forEach(line -> ended.accept(line.substring(ENDED.length())));
+        jobsEnded = lines.size();
+    }
+}

@@ -1,0 +1,12 @@
+# What `foreflow demo` runs, and the cluster that `foreflow up` starts.
+#
+# Spark reads one block at a time on each connection, so a disk passes its knee of four streams only if more than
+# four other executors fetch from it: hence eight hosts. Each executor has reduce_slots cores.
+# A job's name says what it is: a sort, a SQL join, or else a grouping. See docs/spark.md.
+name: demo
+scale: 48
+cluster: {racks: 2, hosts_per_rack: 4, spines: 2, disks_per_host: 1, reduce_slots: 4}
+jobs:
+  - {name: sort, maps: 24, reducers: 32, shuffle: 7GB}
+  - {name: skewed-join, maps: 16, reducers: 24, shuffle: 3GB, partition_skew: 1}
+  - {name: group, maps: 16, reducers: 16, shuffle: 2GB, partition_skew: 0.3}

@@ -1,0 +1,56 @@
+package io.foreflow.jobs;
+
+import java.io.Serializable;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+
+/**
+ * Joins orders to customers in SQL, where some customers have far more orders than others. The checksum spans both
+ * sides of each row, so the optimiser cannot leave a payload out of the shuffle.
+ */
+record JoinJob(Batch.Order order, Records records) implements Job, Serializable {
+    private static final int REGIONS = 5;
+    private static final int ORDERS_PER_CUSTOMER = 16;
+
+    /** Half of the orders are from a few regulars, one for each reducer, in the reducers' shares. */
+    private long customerOf(long id) {
+        return id % 2 == 0 ? records.group(id) : Math.floorMod(records.key(id), customers());
+    }
+
+    private long customers() {
+        return Math.max(order.reducers(), records.count() / ORDERS_PER_CUSTOMER);
+    }
+
+    @Override
+    public Object expected() {
+        Map<Long, Long> sums = new TreeMap<>();
+        records.ids().forEach(id -> {
+            long customer = customerOf(id);
+            sums.merge(
+                    customer % REGIONS, Records.checksum(records.payload(id), records.payload(~customer)), Long::sum);
+        });
+        return sums;
+    }
+
+    @Override
+    public Object run(SparkSession spark) {
+        SparkSession session = spark.newSession();
+        session.conf().set("spark.sql.shuffle.partitions", order.reducers());
+        session.udf().register("customer_of", (UDF1<Long, Long>) this::customerOf, DataTypes.LongType);
+        session.udf().register("payload", (UDF1<Long, byte[]>) records::payload, DataTypes.BinaryType);
+        String query =
+                """
+                WITH orders AS (SELECT customer_of(id) AS customer, payload(id) AS note FROM range(0, %d, 1, %d)),
+                     customers AS (SELECT id, id %% %d AS region, payload(~id) AS profile FROM range(0, %d, 1, %d))
+                SELECT /*+ MERGE(customers) */ region, sum(crc32(concat(note, profile)))
+                FROM orders JOIN customers ON customer = customers.id
+                GROUP BY region
+                """.formatted(records.count(), order.maps(), REGIONS, customers(), Math.max(1, order.maps() / 4));
+        Map<Long, Long> sums = new TreeMap<>();
+        session.sql(query).collectAsList().forEach(row -> sums.put(row.getLong(0), row.getLong(1)));
+        return sums;
+    }
+}
