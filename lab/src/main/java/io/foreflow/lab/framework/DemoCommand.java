@@ -7,6 +7,8 @@ import io.foreflow.lab.cluster.Layout;
 import io.foreflow.lab.launch.FileTrees;
 import io.foreflow.lab.launch.LabFailure;
 import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.lab.run.Progress;
+import io.foreflow.lab.run.Trial;
 import io.foreflow.report.Comparison;
 import io.foreflow.report.ReportFiles;
 import io.foreflow.report.RunReport;
@@ -16,8 +18,6 @@ import io.foreflow.scenario.Scenario;
 import io.foreflow.scenario.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +58,7 @@ public final class DemoCommand implements Callable<Integer> {
         return Comparison.publish(scenario.name() + " on " + options.framework(), reports, run.out(), System.out);
     }
 
-    private List<RunReport> compare(Sandbox sandbox, Layout layout, Workload workload) {
+    private List<RunReport> compare(Sandbox sandbox, Layout layout, Workload workload) throws IOException {
         System.err.println("Starting " + options.framework() + " on " + layout.hosts() + " emulated hosts");
         Installation installation = options.install(sandbox, layout);
         try (Cluster unmeasured = Cluster.start(sandbox, layout, Policy.STOCK)) {
@@ -68,9 +68,10 @@ public final class DemoCommand implements Callable<Integer> {
         }
         List<RunReport> reports = new ArrayList<>();
         for (Policy policy : run.policies()) {
-            System.err.println(policy + ": starting its nodes");
-            try (Cluster cluster = Cluster.start(sandbox, layout, policy)) {
-                reports.add(measure(policy, cluster, installation, workload));
+            Progress progress = new Progress(policy, System.err);
+            progress.say("starting its nodes");
+            try (Trial trial = new Trial(sandbox, layout, policy, run.out(), progress)) {
+                reports.add(measure(trial, installation, workload, progress));
             }
         }
         return reports;
@@ -87,24 +88,17 @@ public final class DemoCommand implements Callable<Integer> {
         }
     }
 
-    private static RunReport measure(Policy policy, Cluster cluster, Installation installation, Workload workload) {
-        System.err.println(policy + ": running " + workload.jobs().size() + " jobs");
-        Instant zero = cluster.begin();
-        List<JobOutcome> jobs = installation.run(
-                workload,
-                job -> System.err.println(policy + ": " + job + " ended after "
-                        + Duration.between(zero, Instant.now()).toSeconds() + " s"));
+    private static RunReport measure(Trial trial, Installation installation, Workload workload, Progress progress)
+            throws IOException {
+        trial.cluster().awaitReady();
+        progress.say("running " + workload.jobs().size() + " jobs");
+        trial.begin(installation.hosts());
+        List<JobOutcome> jobs = installation.run(workload, job -> progress.say(trial.elapsed(), job + " ended"));
         Outcomes outcomes = new Outcomes(jobs, workload.scenario().scale());
-        jobs.stream()
-                .filter(JobOutcome::failed)
-                .forEach(job -> System.err.println(policy + ": " + job.name() + " " + job.problem()));
-        System.err.println(policy + ": " + outcomes.summary());
-        return cluster.figures()
-                .report(
-                        outcomes.spans(),
-                        outcomes.delivery(),
-                        null,
-                        new Figures.Findings(null, List.of(), outcomes.counts()));
+        jobs.stream().filter(JobOutcome::failed).forEach(job -> progress.say(job.name() + " " + job.problem()));
+        progress.say(outcomes.summary());
+        return trial.finish(
+                outcomes.spans(), outcomes.delivery(), null, new Figures.Findings(null, List.of(), outcomes.counts()));
     }
 
     private static String jobTable(List<RunReport> reports) {

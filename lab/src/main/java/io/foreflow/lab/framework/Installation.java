@@ -1,5 +1,6 @@
 package io.foreflow.lab.framework;
 
+import io.foreflow.lab.launch.Child;
 import io.foreflow.scenario.Workload;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,6 +15,9 @@ public interface Installation {
 
     /** Runs the jobs from now as time 0, and checks their answers. Reports each job's name as it ends. */
     List<JobOutcome> run(Workload workload, Consumer<String> ended);
+
+    /** The process on each host that stands for its machine when a fault strikes. */
+    List<Child> hosts();
 
     /** Tells a user how to run a job of their own. */
     String howToSubmit();

@@ -73,6 +73,11 @@ public final class SparkInstallation implements Installation {
     }
 
     @Override
+    public List<Child> hosts() {
+        return List.copyOf(workers);
+    }
+
+    @Override
     public String howToSubmit() {
         try {
             return "Submit a job with:\n  " + home.writeSubmitScript() + " --class MAIN_CLASS YOUR.jar";
