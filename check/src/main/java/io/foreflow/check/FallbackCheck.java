@@ -1,0 +1,151 @@
+package io.foreflow.check;
+
+import io.foreflow.check.Transfers.Source;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Looks for a steered chunk more than 200 ms after its agent lost a prompt controller, and for a job left waiting. */
+final class FallbackCheck {
+    private static final long LIMIT_US = 200_000;
+
+    private final Recording recording;
+    private final Transfers transfers;
+    private final long skewUs;
+    private final Findings findings;
+    private final List<Fault> faults;
+
+    FallbackCheck(Recording recording, Transfers transfers, long skewUs, Findings findings) {
+        this.recording = recording;
+        this.transfers = transfers;
+        this.skewUs = skewUs;
+        this.findings = findings;
+        this.faults = Fault.allIn(recording);
+    }
+
+    void run() {
+        findings.counted("faults", faults.size());
+        findings.counted(
+                "chunks_steered",
+                recording.all("steered").stream()
+                        .mapToLong(steered -> steered.number("chunks"))
+                        .sum());
+        faults.stream().filter(Fault::removesController).forEach(fault -> {
+            checkFault(fault);
+            measureResumption(fault);
+        });
+        recording.all("steered").forEach(this::checkHeardLately);
+        recording.all("announced").forEach(this::checkAnswered);
+        checkJobsEnded();
+    }
+
+    /** The figure counts from the earliest that the fault can have struck, and a violation from the latest. */
+    private void checkFault(Fault fault) {
+        findings.fellBackAfter(0);
+        boolean everyone = fault.strikesControllers();
+        for (String agent : everyone ? recording.nodesWith("steered") : fault.nodes()) {
+            long leaderTerm = everyone ? fault.began().term() : Long.MAX_VALUE;
+            for (Event steered : recording.between(agent, "steered", fault.earliestUs(), Long.MAX_VALUE)) {
+                if (steered.term() > leaderTerm || steered.number("first_us") >= fault.endUs() - skewUs) {
+                    break;
+                }
+                long lastUs = Math.min(steered.number("last_us"), fault.endUs());
+                findings.fellBackAfter(awakeUs(agent, fault.earliestUs(), lastUs));
+                if (isLate(
+                        steered,
+                        fault.latestUs() + skewUs,
+                        lastUs,
+                        "fault " + fault.began().number("fault"))) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /** Holds whatever the cause, so it covers a leader that is merely slow. */
+    private void checkHeardLately(Event steered) {
+        for (long atUs : new long[] {steered.number("first_us"), steered.number("last_us")}) {
+            List<Event> heard = recording.between(steered.node(), "epoch_accepted", Long.MIN_VALUE, atUs);
+            if (heard.isEmpty()) {
+                findings.violation(
+                        Promise.FALLBACK, steered, steered.node() + " steered a chunk before it had heard a leader");
+                return;
+            }
+            Event last = heard.get(heard.size() - 1);
+            if (isLate(
+                    steered,
+                    last.atUs() - last.number("nonce_age_us"),
+                    atUs,
+                    "it sent the last nonce to be answered")) {
+                return;
+            }
+        }
+    }
+
+    /** A leader whose planner is stuck may still renew leases. */
+    private void checkAnswered(Event announced) {
+        LongSummaryStatistics answeredUs = new LongSummaryStatistics();
+        transfers.update(
+                Source.ofAgent(announced),
+                announced,
+                life -> answeredUs.accept(Math.min(life.acknowledgedUs, life.endedUs)));
+        String agent = announced.node();
+        long untilUs = recording.between(agent, "lease_began", announced.atUs(), answeredUs.getMax()).stream()
+                .mapToLong(Event::atUs)
+                .findFirst()
+                .orElse(answeredUs.getMax());
+        for (Event steered : recording.between(agent, "steered", announced.atUs() + LIMIT_US, untilUs)) {
+            if (isLate(steered, announced.atUs(), steered.number("last_us"), "an announcement that had no answer")) {
+                return;
+            }
+        }
+    }
+
+    private void measureResumption(Fault fault) {
+        boolean leaderAlone = fault.nodes().equals(List.of(fault.began().text("leader")))
+                && faults.stream()
+                                .filter(Fault::strikesControllers)
+                                .filter(other -> other.overlapUs(fault.earliestUs(), fault.endUs()) > 0)
+                                .count()
+                        == 1;
+        if (leaderAlone) {
+            recording.all("lease_began").stream()
+                    .filter(lease -> lease.term() > fault.began().term() && lease.atUs() > fault.earliestUs())
+                    .findFirst()
+                    .ifPresent(lease -> findings.longest("placement_gap_max_ms", lease.atUs() - fault.earliestUs()));
+        }
+    }
+
+    private void checkJobsEnded() {
+        Set<Long> ended = Stream.of("job_finished", "job_failed")
+                .flatMap(name -> recording.all(name).stream())
+                .map(job -> job.number("shuffle"))
+                .collect(Collectors.toSet());
+        recording.all("job_started").stream()
+                .filter(job -> !ended.contains(job.number("shuffle")))
+                .forEach(job -> findings.violation(Promise.FALLBACK, job, "job " + job.text("job") + " never ended"));
+    }
+
+    private boolean isLate(Event steered, long sinceUs, long sentUs, String since) {
+        long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered.node(), sinceUs, sentUs);
+        if (lateUs > LIMIT_US) {
+            findings.violation(
+                    Promise.FALLBACK,
+                    steered,
+                    "%s steered a chunk %d ms after %s".formatted(steered.node(), lateUs / 1000, since));
+        }
+        return lateUs > LIMIT_US;
+    }
+
+    /** The time between two instants, less the sender's own pauses. */
+    private long awakeUs(String agent, long fromUs, long toUs) {
+        return toUs
+                - fromUs
+                - faults.stream()
+                        .filter(fault -> fault.pauses(agent))
+                        .mapToLong(fault -> fault.overlapUs(fromUs, toUs))
+                        .sum();
+    }
+}

@@ -1,0 +1,90 @@
+package io.foreflow.check;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.foreflow.core.BadInputException;
+import io.foreflow.core.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Every process's history of one run, in order of time. */
+final class Recording {
+    private final Map<String, List<Event>> byName;
+    private final Map<String, Map<String, List<Event>>> byNodeAndName;
+
+    private Recording(List<Event> events) {
+        byName = events.stream().collect(Collectors.groupingBy(Event::name));
+        byNodeAndName = events.stream().collect(Collectors.groupingBy(Event::node, Collectors.groupingBy(Event::name)));
+    }
+
+    static boolean isHistory(Path file) {
+        return file.toString().endsWith(".jsonl");
+    }
+
+    static Recording read(Path directory) {
+        try (Stream<Path> files = Files.list(directory)) {
+            return new Recording(files.filter(Recording::isHistory).sorted().toList().parallelStream()
+                    .flatMap(file -> eventsOf(file).stream())
+                    .sorted(Comparator.comparingLong(Event::atUs))
+                    .toList());
+        } catch (IOException e) {
+            throw new BadInputException(directory + ": cannot be read: " + e, e);
+        }
+    }
+
+    List<Event> all(String name) {
+        return byName.getOrDefault(name, List.of());
+    }
+
+    /** Across the node's restarts. */
+    List<Event> of(String node, String name) {
+        return byNodeAndName.getOrDefault(node, Map.of()).getOrDefault(name, List.of());
+    }
+
+    /** The nodes that wrote such an event. */
+    List<String> nodesWith(String name) {
+        return all(name).stream().map(Event::node).distinct().toList();
+    }
+
+    /** A node's events after {@code fromUs}, up to and including {@code toUs}. */
+    List<Event> between(String node, String name, long fromUs, long toUs) {
+        List<Event> events = of(node, name);
+        int first = countUpTo(events, fromUs);
+        return events.subList(first, Math.max(first, countUpTo(events, toUs)));
+    }
+
+    private static int countUpTo(List<Event> events, long atUs) {
+        int low = 0;
+        for (int high = events.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (events.get(middle).atUs() <= atUs) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private static List<Event> eventsOf(Path file) {
+        List<Event> events = new ArrayList<>();
+        try {
+            String[] lines = Files.readString(file).split("\n", -1);
+            // What follows the last newline is empty, or was being written when the process died.
+            for (int line = 1; line < lines.length; line++) {
+                events.add(new Event(file, line, Json.MAPPER.readTree(lines[line - 1])));
+            }
+            return events;
+        } catch (JsonProcessingException e) {
+            throw new BadInputException(file + ":" + (events.size() + 1) + ": not a line of JSON", e);
+        } catch (IOException e) {
+            throw new BadInputException(file + ": cannot be read: " + e, e);
+        }
+    }
+}
