@@ -37,5 +37,10 @@
       <artifactId>foreflow-report</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-baselines</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,7 @@ import io.foreflow.core.settings.Durations;
 import io.foreflow.core.settings.Size;
 import io.foreflow.fabric.disk.DisksCommand;
 import io.foreflow.fabric.forwarder.ForwarderCommand;
+import io.foreflow.fabric.hedera.HederaCommand;
 import io.foreflow.fabric.switches.SwitchCommand;
 import io.foreflow.lab.framework.DemoCommand;
 import io.foreflow.lab.framework.DownCommand;
@@ -57,6 +58,7 @@ public final class Main {
             SwitchCommand.class,
             BenchCommand.class,
             DisksCommand.class,
+            HederaCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

@@ -33,6 +33,7 @@ public record Reading(String node, long atMillis, List<Usage> usages, Tally tall
      * @param standingPlanBytes those of them that followed a rule, under the standing plan alone
      * @param rulesPeak the fullest table; the one figure that is a maximum and not a sum
      * @param droppedPackets lost to a full port
+     * @param flowMoves changes of spine, counted only while a flow scheduler watches
      * @param readAheadBytes read from a disk into its cache
      * @param readAheadServedBytes those of them that a fetch then used
      */
@@ -43,12 +44,13 @@ public record Reading(String node, long atMillis, List<Usage> usages, Tally tall
             int rulesPeak,
             long ruleOverflows,
             long droppedPackets,
+            long flowMoves,
             long readAheadBytes,
             long readAheadServedBytes) {
         public static final Tally ZERO = ofCache(0, 0);
 
         public static Tally ofCache(long readAheadBytes, long readAheadServedBytes) {
-            return new Tally(0, 0, 0, 0, 0, 0, readAheadBytes, readAheadServedBytes);
+            return new Tally(0, 0, 0, 0, 0, 0, 0, readAheadBytes, readAheadServedBytes);
         }
 
         public Tally plus(Tally other) {
@@ -59,6 +61,7 @@ public record Reading(String node, long atMillis, List<Usage> usages, Tally tall
                     Math.max(rulesPeak, other.rulesPeak),
                     ruleOverflows + other.ruleOverflows,
                     droppedPackets + other.droppedPackets,
+                    flowMoves + other.flowMoves,
                     readAheadBytes + other.readAheadBytes,
                     readAheadServedBytes + other.readAheadServedBytes);
         }

@@ -82,6 +82,7 @@ final class LinkRig implements AutoCloseable {
                 Optional.of(lab),
                 Optional.empty(),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
         return SwitchNode.start(config, topology);
     }

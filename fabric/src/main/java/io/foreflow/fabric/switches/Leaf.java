@@ -106,7 +106,7 @@ final class Leaf extends Switch {
         long placed = largeBytesByBasis[Steering.Basis.ASSIGNMENT.ordinal()];
         long planned = largeBytesByBasis[Steering.Basis.STANDING_PLAN.ordinal()];
         long hashed = largeBytesByBasis[Steering.Basis.DEFAULT.ordinal()];
-        return super.tally().plus(new Tally(placed + planned + hashed, placed, planned, 0, 0, 0, 0, 0));
+        return super.tally().plus(new Tally(placed + planned + hashed, placed, planned, 0, 0, 0, 0, 0, 0));
     }
 
     private Nic nic(int host) {
@@ -119,14 +119,15 @@ final class Leaf extends Switch {
             nic(Packet.destination(packet)).toHost.offer(packet, nowNanos);
             return;
         }
-        int spine = rules.lookUp(destinationRack, Packet.label(packet));
+        int pinned = rules.lookUpFlow(FlowKey.of(packet));
+        int spine = pinned != RuleTable.MISS ? pinned : rules.lookUp(destinationRack, Packet.label(packet));
         boolean ruled = spine != RuleTable.MISS && trunks.get(spine).reaches(destinationRack);
         if (Packet.isLarge(packet)) {
             Steering.Basis basis = ruled ? Packet.basis(packet) : Steering.Basis.DEFAULT;
             largeBytesByBasis[basis.ordinal()] += packet.readableBytes() - Packet.HEADER_BYTES;
         }
         if (ruled) {
-            trunks.get(spine).port.offer(packet, nowNanos);
+            sendUp(packet, spine, nowNanos);
         } else {
             sendHashed(packet, nowNanos);
         }
@@ -136,20 +137,25 @@ final class Leaf extends Switch {
     private void sendHashed(ByteBuf packet, long nowNanos) {
         int destinationRack = topology.rackOf(Packet.destination(packet));
         long flowHash = HashCommon.murmurHash3(FlowKey.of(packet));
-        Trunk best = null;
+        int best = RuleTable.MISS;
         long bestScore = Long.MIN_VALUE;
         for (int spine = 0; spine < trunks.size(); spine++) {
             long score = HashCommon.murmurHash3(flowHash + spine);
             if (score >= bestScore && trunks.get(spine).reaches(destinationRack)) {
-                best = trunks.get(spine);
+                best = spine;
                 bestScore = score;
             }
         }
-        if (best == null) {
+        if (best == RuleTable.MISS) {
             packet.release();
         } else {
-            best.port.offer(packet, nowNanos);
+            sendUp(packet, best, nowNanos);
         }
+    }
+
+    private void sendUp(ByteBuf packet, int spine, long nowNanos) {
+        flows.count(packet, spine);
+        trunks.get(spine).port.offer(packet, nowNanos);
     }
 
     /** A host's link. The queue of {@link #fromHost} stands for the host's own, so it pushes back and does not drop. */

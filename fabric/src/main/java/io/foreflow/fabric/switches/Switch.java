@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Switch permits Leaf, Spine {
     final Topology topology;
     final RuleTable rules;
+    final FlowCounters flows = new FlowCounters();
 
     /** By spine on a leaf, and by rack on a spine. */
     final List<Trunk> trunks = new ArrayList<>();
@@ -66,10 +67,15 @@ abstract sealed class Switch permits Leaf, Spine {
         return counters.build();
     }
 
+    FlowPort.Sample sampleFlows() {
+        return new FlowPort.Sample(
+                flows.sample(), trunks.stream().map(Trunk::isUp).toList());
+    }
+
     /** Since the start. */
     Tally tally() {
         long dropped = ports.stream().mapToLong(Port::droppedPackets).sum();
-        return new Tally(0, 0, 0, rules.peak(), rules.refused(), dropped, 0, 0);
+        return new Tally(0, 0, 0, rules.peak(), rules.refused(), dropped, flows.moves(), 0, 0);
     }
 
     final void addTrunk(NodeId near, NodeId far, long bufferBytes, long nowNanos) {

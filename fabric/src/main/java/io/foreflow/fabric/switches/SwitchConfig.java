@@ -36,6 +36,10 @@ public record SwitchConfig(
         @Setting("The directory through which a lab sets link conditions and collects meter readings.")
         Optional<Path> lab,
 
+        @Setting(
+                "Where a flow scheduler, such as the Hedera baseline, reads flow counters and sets exact rules. On loopback.")
+        Optional<Address> flowPort,
+
         @Setting("Certificates, needed beyond loopback.") Optional<TlsFiles> tls,
 
         @Setting("A directory for this node's history.") Optional<Path> history,

@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,7 @@ public final class SwitchNode implements AutoCloseable {
         for (int spine = 0; spine < config.spines().size(); spine++) {
             dial(new NodeId(NodeId.Role.SPINE, spine), config.spines().get(spine));
         }
+        config.flowPort().ifPresent(address -> Network.PLAIN.listen(loops, address, this::serveFlows));
         loop.scheduleWithFixedDelay(this::beat, 0, Hello.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         loop.scheduleWithFixedDelay(this::count, 0, COUNT_MILLIS, TimeUnit.MILLISECONDS);
         status.health(loop, plane::isReady)
@@ -126,7 +128,7 @@ public final class SwitchNode implements AutoCloseable {
     /** The time to switch packets at. A switch that wakes from a pause loses its lapsed rules before it uses them. */
     private long leasedNow() {
         long nowNanos = System.nanoTime();
-        if (plane.rules.size() > 0 && !controller.isLeased(nowNanos)) {
+        if (plane.rules.hasLabelRules() && !controller.isLeased(nowNanos)) {
             install(Rules.getDefaultInstance());
         }
         return nowNanos;
@@ -153,6 +155,20 @@ public final class SwitchNode implements AutoCloseable {
         Counters counters = plane.count(System.nanoTime());
         view.update(counters);
         loop.schedule(() -> report(counters), config.statsDelay().toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void serveFlows(Channel scheduler) {
+        FlowPort.receive(scheduler, FlowPort.Pins.class, table -> plane.rules.pin(table.pins()));
+        Runnable sample = () -> {
+            FlowPort.Sample flows = plane.sampleFlows();
+            loop.schedule(
+                    () -> FlowPort.send(scheduler, flows), config.statsDelay().toNanos(), TimeUnit.NANOSECONDS);
+        };
+        Future<?> sampling = loop.scheduleWithFixedDelay(sample, 0, COUNT_MILLIS, TimeUnit.MILLISECONDS);
+        scheduler.closeFuture().addListener(closed -> {
+            sampling.cancel(false);
+            plane.rules.pin(List.of());
+        });
     }
 
     private void report(Counters counters) {

@@ -11,6 +11,7 @@ import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import net.jqwik.api.Example;
@@ -53,6 +54,25 @@ class FabricTest {
         Tally tally = fabric.leaf(0).tally();
         assertThat(tally.placedShare()).isEqualTo(0.25);
         assertThat(tally.standingPlanShare()).isEqualTo(0.25);
+    }
+
+    @Example
+    void countsEachFlowAndMovesThoseThatArePinnedWithinCapacity() {
+        fabric.leaf(0).sampleFlows();
+        int[] hashed = send(Steering.DEFAULT);
+        List<FlowPort.Flow> flows = fabric.leaf(0).sampleFlows().flows();
+        assertThat(flows).hasSize(FLOWS).allMatch(flow -> flow.bytes() == 100 && flow.destination() == 2);
+        assertThat(fabric.leaf(0).sampleFlows().flows()).isEmpty();
+
+        fabric.leaf(0)
+                .rules
+                .pin(flows.stream()
+                        .filter(flow -> flow.spine() == 0)
+                        .map(flow -> new FlowPort.Pin(flow.key(), 1))
+                        .toList());
+        assertThat(send(Steering.DEFAULT)).containsExactly(hashed[0] - 2, hashed[1] + 2, hashed[2]);
+        assertThat(fabric.leaf(0).tally().flowMoves()).isEqualTo(2);
+        assertThat(fabric.leaf(0).tally().ruleOverflows()).isEqualTo(hashed[0] - 2);
     }
 
     @Example

@@ -6,6 +6,7 @@ import io.foreflow.core.model.NodeId.Role;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Size;
+import io.foreflow.fabric.hedera.HederaConfig;
 import io.foreflow.scenario.Policy;
 import io.foreflow.scheduler.SchedulerSettings;
 import java.nio.file.Path;
@@ -29,6 +30,8 @@ public final class Blueprint {
     private static final long WINDOW_MIN_BYTES = 16_000;
     private static final long SOCKET_BUFFER_BYTES = 1_000_000;
     private static final long SOCKET_BUFFER_MIN_BYTES = 4_000;
+
+    private static final long HEDERA_LARGE_BYTES = 1_000_000;
 
     /** Windows bound what the fabric holds. The model has no loss, so a port must hold all that they let in. */
     private static final Size PORT_BUFFER = new Size(1_000_000_000);
@@ -63,10 +66,13 @@ public final class Blueprint {
         IntStream.range(0, hardware.racks()).forEach(rack -> addSwitch(new NodeId(Role.LEAF, rack)));
         IntStream.range(0, hardware.hosts()).forEach(this::addDisks);
         IntStream.range(0, hardware.hosts()).forEach(this::addGateway);
+        if (policy == Policy.HEDERA) {
+            addHedera();
+        }
     }
 
     public static Policy requireRunnable(Policy policy) {
-        if (policy == Policy.VARYS || policy == Policy.HEDERA || policy == Policy.LOCAL_READAHEAD) {
+        if (policy == Policy.VARYS || policy == Policy.LOCAL_READAHEAD) {
             throw new BadInputException(
                     "--policy: " + policy + " exists only in the simulator; use 'foreflow simulate'");
         }
@@ -125,10 +131,23 @@ public final class Blueprint {
                             .toList());
         }
         settings.put("controllers", controllersFrom(id, "listen"));
+        if (policy == Policy.HEDERA && id.role() == Role.LEAF) {
+            settings.put("flow_port", local(id.index(), "flows"));
+        }
         settings.put("stats_delay", hardware.statsDelay());
         settings.put("port_buffer", PORT_BUFFER);
         settings.put("lab", files.fabric());
         add(id, Node.Kind.SWITCH, settings);
+    }
+
+    /** It is no target for faults, which can only favour it. */
+    private void addHedera() {
+        List<Address> leaves = IntStream.range(0, hardware.racks())
+                .mapToObj(rack -> local(rack, "flows"))
+                .toList();
+        Address status = local(0, "hedera");
+        HederaConfig settings = new HederaConfig(files.topology(), leaves, scaled(HEDERA_LARGE_BYTES, 1), status);
+        nodes.add(new Node("hedera", Node.Kind.HEDERA, settings, status));
     }
 
     private void addDisks(int host) {
@@ -172,6 +191,24 @@ public final class Blueprint {
     }
 
     private Map<String, Object> gateway(int host) {
+        Map<String, Object> gateway = new LinkedHashMap<>(layout.usesProxy() ? proxy(host) : routes(host));
+        gateway.put("leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"));
+        gateway.put("chunk", scaled(CHUNK_BYTES, CHUNK_MIN_BYTES));
+        gateway.put("window", scaled(WINDOW_BYTES, WINDOW_MIN_BYTES));
+        gateway.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
+        return gateway;
+    }
+
+    private Map<String, Object> proxy(int host) {
+        List<Integer> ports = IntStream.range(0, hardware.hosts())
+                .mapToObj(to -> layout.server(to).port())
+                .toList();
+        return Map.of(
+                "services", List.of(Map.of("port", ports.get(host), "server", local(host, "disks"))),
+                "proxy", Map.of("listen", layout.proxy(host), "ports", ports));
+    }
+
+    private Map<String, Object> routes(int host) {
         List<Object> services = new ArrayList<>();
         List<Object> routes = new ArrayList<>();
         services.add(Map.of("port", layout.shufflePort(), "server", local(host, "disks")));
@@ -184,13 +221,7 @@ public final class Blueprint {
                 routes.add(route(host, to, port));
             }
         }
-        return Map.of(
-                "leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"),
-                "services", services,
-                "routes", routes,
-                "chunk", scaled(CHUNK_BYTES, CHUNK_MIN_BYTES),
-                "window", scaled(WINDOW_BYTES, WINDOW_MIN_BYTES),
-                "socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
+        return Map.of("services", services, "routes", routes);
     }
 
     private Map<String, Object> route(int from, int to, int port) {

@@ -43,7 +43,7 @@ public record Figures(Policy policy, int scale, FabricReport fabric, SchedulerCo
                         findings.fallbackMaxMs(),
                         tally.rulesPeak(),
                         tally.ruleOverflows(),
-                        agents.moves()),
+                        agents.moves() + tally.flowMoves()),
                 findings.violations(),
                 fabric.emulationValid(),
                 counts,

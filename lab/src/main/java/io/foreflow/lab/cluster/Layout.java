@@ -96,6 +96,16 @@ public final class Layout {
         return shufflePort;
     }
 
+    /** Whether clients name each {@link #server}'s own port and go through a {@link #proxy}, in place of routes. */
+    public boolean usesProxy() {
+        return framework.equals("hadoop");
+    }
+
+    /** The HTTP proxy of a host's clients. */
+    public Address proxy(int host) {
+        return new Address(address(host), shufflePort);
+    }
+
     /** Carried from {@link #routeAddress} to the same port of the other host's {@link #address}. */
     public List<Integer> plainPorts() {
         return plainPorts;
