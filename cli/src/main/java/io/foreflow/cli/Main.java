@@ -4,6 +4,7 @@ import io.foreflow.agent.AgentCommand;
 import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
 import io.foreflow.agent.supervisor.SupervisorCommand;
+import io.foreflow.check.CheckCommand;
 import io.foreflow.consensus.command.ReplicaCommand;
 import io.foreflow.controller.ControllerCommand;
 import io.foreflow.core.BadInputException;
@@ -59,6 +60,7 @@ public final class Main {
             BenchCommand.class,
             DisksCommand.class,
             HederaCommand.class,
+            CheckCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}
