@@ -9,13 +9,11 @@ import io.foreflow.wire.Demand;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
-import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Plays one host's part in the storms, through the agent's own client. Its event loop owns it. */
@@ -28,25 +26,19 @@ final class LoadAgent implements Guidance {
 
     private static final int COMPLETION_STEPS = 8;
 
-    /** Something to do, some time after the storm's start. It is told when it was due. */
-    private record Step(long offsetNanos, LongConsumer action) {}
-
     private final int host;
 
-    private final EventLoop loop;
     private final AgentClient client;
     private final Deque<Wave> live = new ArrayDeque<>();
     private final List<Step> steps = new ArrayList<>();
     private long nextSequence;
-    private int stepsLeft;
     private int malformed;
     private boolean replacing;
     private @Nullable Long firstLapsedNanos;
     private @Nullable Long placedAgainNanos;
 
-    LoadAgent(int host, EventLoop loop, AgentClient client) {
+    LoadAgent(int host, AgentClient client) {
         this.host = host;
-        this.loop = loop;
         this.client = client;
     }
 
@@ -55,7 +47,7 @@ final class LoadAgent implements Guidance {
     }
 
     /** Makes every message ahead of time, so that the storm times the product and not the generator. */
-    void prepare(Storm storm) {
+    List<Step> prepare(Storm storm) {
         List<Storm.Output> outputs = storm.outputsOf(host, nextSequence);
         Wave wave = new Wave(nextSequence, outputs);
         nextSequence = wave.endSequence();
@@ -72,19 +64,7 @@ final class LoadAgent implements Guidance {
         }
         planAnnouncements(wave, outputs, !storm.spec().sizesFirst());
         planObservation(0, List.of(), storm.reducersOn(host));
-        stepsLeft = steps.size();
-    }
-
-    void begin(long startNanos) {
-        for (Step step : steps) {
-            long dueNanos = startNanos + step.offsetNanos();
-            Runnable task = () -> {
-                step.action().accept(dueNanos);
-                stepsLeft--;
-            };
-            loop.schedule(task, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        }
-        steps.clear();
+        return List.copyOf(steps);
     }
 
     boolean isLeased() {
@@ -92,7 +72,7 @@ final class LoadAgent implements Guidance {
     }
 
     boolean isSettled() {
-        return stepsLeft == 0 && isLeased() && live.stream().allMatch(Wave::isAnswered);
+        return isLeased() && live.stream().allMatch(Wave::isAnswered);
     }
 
     void addTo(Tally tally) {

@@ -89,7 +89,7 @@ public final class LoadCommand implements Callable<Integer> {
     private Reply begin(Map<String, String> query) {
         long atNanos = Query.number(query, "start_ns");
         startNanos = atNanos;
-        all(group -> group.begin(atNanos)).join();
+        groups.forEach(group -> group.begin(atNanos));
         return Reply.json(true);
     }
 

@@ -13,10 +13,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +37,7 @@ final class LoadGroup {
     private final MeterRegistry noMeters = new CompositeMeterRegistry();
     private final List<LoadAgent> agents = new ArrayList<>();
     private final List<LoadSwitch> switches = new ArrayList<>();
+    private final Queue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::offsetNanos));
     private final Map<Integer, RuleTable> tableByRack = new HashMap<>();
 
     LoadGroup(EventLoop loop, Topology topology, List<Address> controllers, Function<NodeId, Network> networks) {
@@ -49,7 +53,7 @@ final class LoadGroup {
             if (topology.rackOf(host) == rack) {
                 Network network = networks.apply(new NodeId(Role.AGENT, host));
                 AgentClient client = new AgentClient(loop, network, controllers, host, History.NONE, noMeters);
-                LoadAgent agent = new LoadAgent(host, loop, client);
+                LoadAgent agent = new LoadAgent(host, client);
                 agents.add(agent);
                 agent.start();
             }
@@ -61,17 +65,18 @@ final class LoadGroup {
     }
 
     CompletableFuture<Void> prepare(Storm storm) {
-        return forEachAgent(agent -> agent.prepare(storm));
+        return forEachAgent(agent -> steps.addAll(agent.prepare(storm)));
     }
 
-    CompletableFuture<Void> begin(long startNanos) {
-        return forEachAgent(agent -> agent.begin(startNanos));
+    void begin(long startNanos) {
+        loop.execute(() -> takeNextStep(startNanos));
     }
 
     /** Whether every node holds a lease, and every live transfer both its answers. */
     CompletableFuture<Boolean> isSettled() {
         return CompletableFuture.supplyAsync(
-                () -> agents.stream().allMatch(LoadAgent::isSettled)
+                () -> steps.isEmpty()
+                        && agents.stream().allMatch(LoadAgent::isSettled)
                         && switches.stream()
                                 .allMatch(each -> each.client().status().leased()),
                 loop);
@@ -86,6 +91,21 @@ final class LoadGroup {
                             return tally.outcome();
                         },
                         loop);
+    }
+
+    /** One step to a task, so that the first agent's report is on the wire before the last agent has begun. */
+    private void takeNextStep(long startNanos) {
+        if (steps.isEmpty()) {
+            return;
+        }
+        long dueNanos = startNanos + steps.element().offsetNanos();
+        long waitNanos = dueNanos - System.nanoTime();
+        if (waitNanos > 0) {
+            loop.schedule(() -> takeNextStep(startNanos), waitNanos, TimeUnit.NANOSECONDS);
+        } else {
+            steps.remove().action().accept(dueNanos);
+            loop.execute(() -> takeNextStep(startNanos));
+        }
     }
 
     private RuleTable addSwitch(NodeId node, int ports) {

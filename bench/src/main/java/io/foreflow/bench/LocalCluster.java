@@ -16,10 +16,9 @@ import java.util.stream.Stream;
 /** Three controllers and the load processes, on this machine. */
 final class LocalCluster {
     private static final int CONTROLLERS = 3;
-    private static final int CONTROLLER_HEAP_MEGABYTES = 4096;
-    private static final int LOAD_HEAP_MEGABYTES = 4096;
     private static final int HOSTS_PER_LOAD = 2500;
     private static final int SPARE_FILES = 1000;
+    private static final String OPTIONS_FILE = "controller/jvm.options";
 
     private final Path directory;
     private final List<Child> controllers = new ArrayList<>();
@@ -42,12 +41,12 @@ final class LocalCluster {
         layout.write(directory);
         for (int id = 0; id < CONTROLLERS; id++) {
             Jvm jvm = Jvm.foreflow("controller", "--config", directory.resolve(Layout.controllerFile(id)));
-            controllers.add(sandbox.start("controller" + id, forLatency(jvm, CONTROLLER_HEAP_MEGABYTES, cores)));
+            controllers.add(sandbox.start("controller" + id, forLatency(jvm, cores)));
         }
         children.addAll(controllers);
         for (int index = 0; index < loads; index++) {
             Jvm jvm = Jvm.foreflow("bench", "load", "--config", directory.resolve(Layout.loadFile(index)));
-            children.add(sandbox.start("load" + index, forLatency(jvm, LOAD_HEAP_MEGABYTES, cores)));
+            children.add(sandbox.start("load" + index, forLatency(jvm, cores)));
         }
     }
 
@@ -74,15 +73,14 @@ final class LocalCluster {
     }
 
     /** As {@code ./foreflow controller} runs, in place of the lab's lean defaults. */
-    private static Jvm forLatency(Jvm jvm, int heapMegabytes, int cores) {
+    private static Jvm forLatency(Jvm jvm, int cores) {
+        String chosen = System.getenv().getOrDefault("FOREFLOW_JAVA_OPTS", "").strip();
         return jvm.optimising()
-                .heapMegabytes(heapMegabytes)
+                .options("-XX:-UseSerialGC", "-XX:ActiveProcessorCount=" + cores)
                 .options(
-                        "-XX:-UseSerialGC",
-                        "-XX:+UseZGC",
-                        "-XX:+UnlockDiagnosticVMOptions",
-                        "-XX:GuaranteedSafepointInterval=0",
-                        "-XX:ActiveProcessorCount=" + cores);
+                        chosen.isEmpty()
+                                ? new String[] {"@" + Jvm.home().resolve(OPTIONS_FILE)}
+                                : chosen.split(" +", -1));
     }
 
     private static void requireFiles(long needed) {

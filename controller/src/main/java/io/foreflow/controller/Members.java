@@ -71,6 +71,14 @@ final class Members implements Planner.Output {
         return wasLeased;
     }
 
+    void dismissAll() {
+        for (Seat seat : seats) {
+            if (seat.session != null) {
+                dismiss(seat.session);
+            }
+        }
+    }
+
     @Nullable
     Session at(int slot) {
         return seats[slot].session;
