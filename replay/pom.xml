@@ -27,6 +27,17 @@
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-network-shuffle_2.13</artifactId>
       <version>${spark.version}</version>
+      <exclusions>
+        <!-- The service keeps no database here, and logs through the same SLF4J provider as everything else. -->
+        <exclusion>
+          <groupId>org.rocksdb</groupId>
+          <artifactId>rocksdbjni</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>org.apache.logging.log4j</groupId>
+          <artifactId>log4j-slf4j2-impl</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 </project>

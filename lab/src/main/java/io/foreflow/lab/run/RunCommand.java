@@ -1,5 +1,7 @@
 package io.foreflow.lab.run;
 
+import io.foreflow.lab.faults.RandomFaults;
+import picocli.CommandLine.Option;
 import io.foreflow.lab.cluster.Blueprint;
 import io.foreflow.lab.launch.LabFailure;
 import io.foreflow.lab.launch.Machine;
@@ -28,6 +30,9 @@ public final class RunCommand implements Callable<Integer> {
     @Mixin
     private RunOptions options;
 
+    @Option(names = "--faults", paramLabel = "N", description = "Adds N random faults, drawn from the seed.")
+    private int faults;
+
     @Override
     public Integer call() throws IOException {
         Scenario scenario = options.read(file);
@@ -35,12 +40,13 @@ public final class RunCommand implements Callable<Integer> {
         policies.forEach(Blueprint::requireRunnable);
         Capacity capacity = new Capacity(scenario, file.toString());
         capacity.require(Machine.availableMemoryBytes(), Sandbox.bulkSpaceBytes());
+        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), capacity, options.out());
         options.out().ifPresent(ReportFiles::prepare);
         List<RunReport> runs = new ArrayList<>();
         boolean whole = true;
         for (Policy policy : policies) {
             try {
-                runs.add(new Replay(scenario, capacity, options.out()).run(policy, new Progress(policy, System.err)));
+                runs.add(replay.run(policy, new Progress(policy, System.err)));
             } catch (LabFailure e) {
                 System.err.println("foreflow: the run of " + policy + " broke off: " + e.getMessage());
                 whole = false;
