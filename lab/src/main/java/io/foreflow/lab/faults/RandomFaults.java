@@ -22,7 +22,7 @@ import java.util.Optional;
 public final class RandomFaults {
     private static final long DRAWS_KEY = -1;
     private static final long GAP_MIN_MILLIS = 200;
-    private static final int LENGTH_MIN_MILLIS = 100;
+    private static final long LENGTH_MIN_MILLIS = 100;
     private static final int LENGTH_SPREAD_MILLIS = 2900;
 
     /** For a controller to start and catch up, after its own fault has ended. */
@@ -80,7 +80,8 @@ public final class RandomFaults {
                 default -> Optional.of(pick(ANY_NODE) + ": " + aSwitch());
             };
         }
-        return SettingsFile.parse("{at: %sms, for: %sms, %s}".formatted(atMillis, lengthMillis, fault.get()), Event.class);
+        return SettingsFile.parse(
+                "{at: %sms, for: %sms, %s}".formatted(atMillis, lengthMillis, fault.get()), Event.class);
     }
 
     private Optional<String> onControllers(long atMillis, long endMillis) {

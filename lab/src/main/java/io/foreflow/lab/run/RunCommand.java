@@ -1,8 +1,7 @@
 package io.foreflow.lab.run;
 
-import io.foreflow.lab.faults.RandomFaults;
-import picocli.CommandLine.Option;
 import io.foreflow.lab.cluster.Blueprint;
+import io.foreflow.lab.faults.RandomFaults;
 import io.foreflow.lab.launch.LabFailure;
 import io.foreflow.lab.launch.Machine;
 import io.foreflow.lab.launch.Sandbox;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foreflow run}. */
