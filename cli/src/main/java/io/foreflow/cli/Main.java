@@ -8,6 +8,7 @@ import io.foreflow.check.CheckCommand;
 import io.foreflow.consensus.command.ReplicaCommand;
 import io.foreflow.controller.ControllerCommand;
 import io.foreflow.core.BadInputException;
+import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Durations;
 import io.foreflow.core.settings.Size;
 import io.foreflow.fabric.disk.DisksCommand;
@@ -61,6 +62,7 @@ public final class Main {
             DisksCommand.class,
             HederaCommand.class,
             CheckCommand.class,
+            ExplainCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}
@@ -79,6 +81,7 @@ public final class Main {
                 .toList();
         (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
         return root.registerConverter(Duration.class, converter(Durations::parse))
+                .registerConverter(Address.class, converter(Address::parse))
                 .registerConverter(Size.class, converter(Size::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((exception, command, parsed) -> {

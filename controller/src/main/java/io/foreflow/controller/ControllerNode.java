@@ -3,6 +3,7 @@ package io.foreflow.controller;
 import io.foreflow.consensus.ReplicaConfig;
 import io.foreflow.consensus.ReplicatedLog;
 import io.foreflow.consensus.StateMachine;
+import io.foreflow.controller.watch.Watch;
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.Topology;
@@ -11,7 +12,6 @@ import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.status.StatusServer;
 import io.foreflow.planner.ClusterPlanner;
 import io.micrometer.core.instrument.Gauge;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,6 +30,7 @@ public final class ControllerNode implements AutoCloseable {
     private final int id;
     private final ControllerServer server;
     private final ReplicatedLog log;
+    private final Watch watch;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
         Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
@@ -47,9 +48,12 @@ public final class ControllerNode implements AutoCloseable {
         log = logs.start(config.replica(), network, server.controller(), failure::complete);
         server.plan(log, failure::complete);
         registerGauges();
+        watch = new Watch(
+                status,
+                topology,
+                () -> CompletableFuture.supplyAsync(server.controller()::viewPlan, server::onPlanningThread));
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)
-                .json("/api/plan", server::onPlanningThread, this::plan)
                 .listen(config.status(), network, Optional.empty());
     }
 
@@ -65,13 +69,9 @@ public final class ControllerNode implements AutoCloseable {
     @Override
     public void close() {
         status.close();
+        watch.close();
         log.close();
         server.close();
-    }
-
-    /** Empty on a replica that does not lead. */
-    private Object plan() {
-        return server.controller().viewPlan().map(Object.class::cast).orElse(Map.of());
     }
 
     private void registerGauges() {

@@ -3,10 +3,7 @@ package io.foreflow.agent.admin;
 import io.foreflow.agent.AgentConfig;
 import io.foreflow.agent.StateDirectory;
 import io.foreflow.core.BadInputException;
-import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.Topology;
-import io.foreflow.core.net.Authority;
-import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.status.StatusClient;
@@ -43,9 +40,7 @@ final class Targets {
     private @Nullable Path certificates;
 
     StatusClient newClient() {
-        NodeId operator = new NodeId(NodeId.Role.OPERATOR, 0);
-        return new StatusClient(Network.of(
-                Optional.ofNullable(certificates).map(directory -> Authority.filesOf(directory, operator.toString()))));
+        return StatusClient.asOperator(Optional.ofNullable(certificates));
     }
 
     List<RemoteAgent> resolve(StatusClient client) {

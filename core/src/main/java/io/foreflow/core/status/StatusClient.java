@@ -2,6 +2,8 @@ package io.foreflow.core.status;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.foreflow.core.model.NodeId;
+import io.foreflow.core.net.Authority;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.netty.channel.ChannelFuture;
@@ -32,6 +34,12 @@ public final class StatusClient implements AutoCloseable {
 
     public StatusClient(Network network) {
         this.network = network;
+    }
+
+    /** With the operator's certificate from a directory that {@code foreflow certs} wrote, or without TLS. */
+    public static StatusClient asOperator(Optional<Path> certificates) {
+        String operator = new NodeId(NodeId.Role.OPERATOR, 0).toString();
+        return new StatusClient(Network.of(certificates.map(directory -> Authority.filesOf(directory, operator))));
     }
 
     public CompletableFuture<Reply> get(Address node, String uri) {

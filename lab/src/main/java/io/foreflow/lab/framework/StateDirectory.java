@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
  * How {@code up}, {@code status} and {@code down} find the process that keeps a cluster, as a picocli mixin. The keeper
  * holds a lock, so files that a crash left behind are never taken for a running cluster, nor a reused process id.
  */
-final class StateDirectory {
+public final class StateDirectory {
     /** What the keeper says of its cluster once it is ready. */
     record Description(String title, List<Member> nodes, String logs, String howToSubmit) {}
 
@@ -89,6 +89,17 @@ final class StateDirectory {
         return Files.exists(descriptionFile())
                 ? Optional.of(Json.MAPPER.readValue(descriptionFile().toFile(), Description.class))
                 : Optional.empty();
+    }
+
+    /** The status ports of the controllers, if a cluster that has them is up. */
+    public List<Address> controllers() throws IOException {
+        return keeper().isEmpty()
+                ? List.of()
+                : description().stream()
+                        .flatMap(cluster -> cluster.nodes().stream())
+                        .filter(member -> member.kind() == Node.Kind.CONTROLLER)
+                        .map(Member::status)
+                        .toList();
     }
 
     void clear() throws IOException {
