@@ -1,6 +1,7 @@
 package io.foreflow.agent;
 
 import io.foreflow.adapters.Adapters;
+import io.foreflow.adapters.FrameworkSettings;
 import io.foreflow.control.AgentClient;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.history.History;
@@ -50,6 +51,7 @@ public final class Agent implements AutoCloseable {
     private final StatusServer statusServer = new StatusServer();
     private final AgentConfig config;
     private final Optional<StateDirectory> state;
+    private final FrameworkSettings framework;
     private final Network network;
     private final History history;
     private final Cache cache;
@@ -64,6 +66,7 @@ public final class Agent implements AutoCloseable {
         Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
         this.config = config;
         this.state = config.state().map(StateDirectory::new);
+        this.framework = config.findFramework();
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
         this.history = History.open(config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
@@ -77,11 +80,11 @@ public final class Agent implements AutoCloseable {
                 new Dispatcher.Limits(
                         config.gateway().chunk().bytes(),
                         config.scheduler().largeFetch().bytes(),
-                        config.framework().disks().size()
+                        framework.disks().size()
                                 * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK)),
                 cache,
                 actions -> new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control),
-                observer -> Adapters.open(config.framework(), timers, observer));
+                observer -> Adapters.open(framework, timers, observer));
     }
 
     /** Blocks until every address is bound. */
@@ -125,8 +128,8 @@ public final class Agent implements AutoCloseable {
         control.start(new Leases());
         dispatcher.start();
         gateway.bindTo(statusServer.metrics());
-        AgentMetrics metrics = new AgentMetrics(
-                statusServer.metrics(), config.framework().disks().size(), status());
+        AgentMetrics metrics =
+                new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
         timers.every(METRICS_NANOS, () -> metrics.update(status()));
         if (history.isKept() && !config.controllers().isEmpty()) {
             timers.every(HISTORY_NANOS, this::recordSteered);

@@ -19,7 +19,11 @@ public record AgentConfig(
 
         @Setting("Where connections come from and go to.") GatewayConfig gateway,
 
-        @Setting("The framework to watch.") FrameworkSettings framework,
+        @Setting("The framework's configuration directory, from which its disks and logs are found.")
+        Optional<Path> frameworkConf,
+
+        @Setting("The framework's disks and logs, where 'framework_conf' does not give them.")
+        Optional<FrameworkSettings> framework,
 
         @Setting(value = "What to do until an operator sets another mode.", byDefault = "active")
         Mode mode,
@@ -43,4 +47,17 @@ public record AgentConfig(
         Optional<Path> history,
 
         @Setting("Where to serve metrics, health and status.")
-        Optional<Address> status) {}
+        Optional<Address> status) {
+
+    public AgentConfig {
+        if (framework.isEmpty() && frameworkConf.isEmpty()) {
+            throw new IllegalArgumentException("the file needs the key 'framework_conf' or 'framework'");
+        }
+    }
+
+    /** May read the framework's files. */
+    public FrameworkSettings findFramework() {
+        return framework.orElseGet(
+                () -> FrameworkConf.read(frameworkConf.orElseThrow()).toSettings());
+    }
+}

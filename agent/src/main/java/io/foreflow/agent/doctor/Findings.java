@@ -1,0 +1,31 @@
+package io.foreflow.agent.doctor;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the checks have found, in order. */
+final class Findings {
+    enum Level {
+        OK,
+        /** Jobs run, but gain less or are less safe. */
+        WARN,
+        /** The agent will not start, or fetches will fail. */
+        FAIL
+    }
+
+    record Finding(Level level, String text) {}
+
+    private final List<Finding> all = new ArrayList<>();
+
+    void ok(String fact) {
+        all.add(new Finding(Level.OK, fact));
+    }
+
+    void add(Level level, String problem, String fix) {
+        all.add(new Finding(level, problem + ". Fix: " + fix));
+    }
+
+    List<Finding> all() {
+        return all;
+    }
+}
