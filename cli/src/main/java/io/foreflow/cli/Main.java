@@ -3,6 +3,7 @@ package io.foreflow.cli;
 import io.foreflow.agent.AgentCommand;
 import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
+import io.foreflow.agent.doctor.DoctorCommand;
 import io.foreflow.agent.supervisor.SupervisorCommand;
 import io.foreflow.check.CheckCommand;
 import io.foreflow.consensus.command.ReplicaCommand;
@@ -50,6 +51,7 @@ public final class Main {
             ControllerCommand.class,
             AgentCommand.class,
             SupervisorCommand.class,
+            DoctorCommand.class,
             ModeCommand.class,
             DrainCommand.class,
             ForwarderCommand.class,

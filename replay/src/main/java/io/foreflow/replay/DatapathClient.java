@@ -31,27 +31,37 @@ public final class DatapathClient {
             new TransportContext(conf, new NoOpRpcHandler(), true, true).createClientFactory();
     private final FetchLoad load;
     private final long durationNanos;
+    private final ProcessHandle agent;
 
-    private DatapathClient(FetchLoad load, long durationNanos) {
+    private DatapathClient(FetchLoad load, long durationNanos, ProcessHandle agent) {
+        this.agent = agent;
         this.load = load;
         this.durationNanos = durationNanos;
     }
 
-    /** Takes the load, the milliseconds for each address, a file for the results, and the addresses. */
+    /** Takes the load, the milliseconds for each address, the agent's process id, a file for the results, and the addresses. */
     public static void main(String[] args) throws IOException, InterruptedException {
-        DatapathClient client = new DatapathClient(FetchLoad.valueOf(args[0]), Long.parseLong(args[1]) * 1_000_000);
+        DatapathClient client = new DatapathClient(
+                FetchLoad.valueOf(args[0]),
+                Long.parseLong(args[1]) * 1_000_000,
+                ProcessHandle.of(Long.parseLong(args[2])).orElseThrow());
         List<FetchLoad.Result> results = new ArrayList<>();
-        for (int i = 3; i < args.length; i++) {
+        for (int i = 4; i < args.length; i++) {
             // The warm-up checks every byte, which would otherwise make the client the limit.
             client.new Stretch(true).run(Address.parse(args[i]));
             results.add(client.new Stretch(false).run(Address.parse(args[i])));
         }
-        Json.MAPPER.writeValue(Path.of(args[2]).toFile(), results);
+        Json.MAPPER.writeValue(Path.of(args[3]).toFile(), results);
+    }
+
+    private double agentCpuSeconds() {
+        return agent.info().totalCpuDuration().orElseThrow().toNanos() / 1e9;
     }
 
     private final class Stretch {
         private final boolean checksBytes;
         private final long startedNanos = System.nanoTime();
+        private final double startedCpuSeconds = agentCpuSeconds();
         private final LongAdder bytes = new LongAdder();
         private final Histogram requestNanos = new ConcurrentHistogram(3);
 
@@ -72,7 +82,8 @@ public final class DatapathClient {
                     bytes.doubleValue() / seconds,
                     requestNanos.getTotalCount() / seconds * load.blocksPerRequest,
                     requestNanos.getValueAtPercentile(50) / 1e6,
-                    requestNanos.getValueAtPercentile(99) / 1e6);
+                    requestNanos.getValueAtPercentile(99) / 1e6,
+                    (agentCpuSeconds() - startedCpuSeconds) / seconds);
         }
 
         /** Keeps one request open on one connection: for one partition of several maps, as a reducer would. */

@@ -59,7 +59,9 @@ final class DatapathBench {
             confine(agent, cores);
             Path results = sandbox.directory("results").resolve("load.json");
             Child client = sandbox.start(
-                    "client", spark("DatapathClient").arguments(load, time.toMillis(), results, server, gateway));
+                    "client",
+                    spark("DatapathClient")
+                            .arguments(load, time.toMillis(), agent.process().pid(), results, server, gateway));
             if (client.process().waitFor() != 0) {
                 throw client.failure("failed");
             }

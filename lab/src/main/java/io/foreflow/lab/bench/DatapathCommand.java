@@ -51,8 +51,8 @@ public final class DatapathCommand implements Callable<Integer> {
         try (Sandbox sandbox = Sandbox.open(DatapathBench.bulkBytes())) {
             DatapathBench bench = new DatapathBench(sandbox);
             System.out.printf(
-                    "%-7s %-16s %7s %10s %8s %8s %12s%n",
-                    "load", "route", "GB/s", "fetches/s", "p50 ms", "p99 ms", "resident MB");
+                    "%-7s %-16s %7s %10s %8s %8s %10s %12s%n",
+                    "load", "route", "GB/s", "fetches/s", "p50 ms", "p99 ms", "cores used", "resident MB");
             for (int i = 0; i < repeat * loads.size(); i++) {
                 Round round = bench.measure(loads.get(i % loads.size()), each);
                 rounds.add(round);
@@ -72,13 +72,14 @@ public final class DatapathCommand implements Callable<Integer> {
 
     private static void print(Round round, String route, FetchLoad.Result result, Object resident) {
         System.out.printf(
-                "%-7s %-16s %7.2f %10.0f %8.3f %8.3f %12s%n",
+                "%-7s %-16s %7.2f %10.0f %8.3f %8.3f %10.2f %12s%n",
                 round.load().name().toLowerCase(Locale.ROOT),
                 route,
                 result.bytesPerSecond() / 1e9,
                 result.fetchesPerSecond(),
                 result.p50Ms(),
                 result.p99Ms(),
+                result.agentCoresUsed(),
                 resident);
     }
 }

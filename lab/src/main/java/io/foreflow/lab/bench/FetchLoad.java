@@ -24,7 +24,8 @@ public enum FetchLoad {
     }
 
     /** What one stretch of a load achieved. The times are of whole requests. */
-    public record Result(double bytesPerSecond, double fetchesPerSecond, double p50Ms, double p99Ms) {}
+    public record Result(
+            double bytesPerSecond, double fetchesPerSecond, double p50Ms, double p99Ms, double agentCoresUsed) {}
 
     public long totalBytes() {
         return (long) meanBlockBytes * maps * partitions;
