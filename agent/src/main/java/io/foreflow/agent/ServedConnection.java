@@ -11,11 +11,14 @@ import io.foreflow.tunnel.Relay;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection to the shuffle server. It holds requests, in the order they came, until the scheduler releases them,
+ * One connection to the shuffle server. It holds requests, in each stream's order, until the scheduler releases them,
  * and never holds anything else.
  *
  * <p>The server answers one request at a time, so a request is offered to the scheduler only once those before it have
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ServedConnection extends Relay implements Conversation.Listener {
     /** Beyond this, the client is not read. */
     static final int REQUESTS_MAX = 20_000;
+
+    /** How far back in the queue a more urgent stream is looked for. */
+    private static final int OVERTAKING_REACH = 64;
 
     private final Dispatcher dispatcher;
     private final HostScheduler scheduler;
@@ -40,6 +46,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     private @Nullable ServedFetch streaming;
     private OpaqueTurns.@Nullable Pass opaque;
     private boolean paused;
+    private boolean mayReorder;
 
     ServedConnection(Duplex client, int clientHost, Duplex server, Dispatcher dispatcher) {
         super(client, server);
@@ -62,6 +69,10 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             fetches.add(new ServedFetch(block, clientHost, this));
         }
         held.add(new Ticket(request, fetches));
+        mayReorder = true;
+        if (streaming != null && streaming.steering.rateCapBytesPerSecond() > 0) {
+            setCap(0);
+        }
         dispatcher.counts().requested += fetches.size();
         for (ServedFetch fetch : fetches) {
             scheduler.requested(fetch, dispatcher.nowNanos());
@@ -122,6 +133,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     /** Offers the scheduler whatever the server could start on next. */
     void takeTurn() {
+        if (mayReorder && owedBytes <= dispatcher.pipelineBytes()) {
+            bringMostUrgentForward();
+        }
         while (!held.isEmpty()) {
             ServedFetch next = held.getFirst().first();
             if (!dispatcher.isActive()) {
@@ -158,7 +172,8 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         if (streaming != null) {
             Steering steering = dispatcher.isActive() ? streaming.steering : Steering.DEFAULT;
             client.steer(steering, dispatcher.isLarge(streaming));
-            setCap(steering.rateCapBytesPerSecond());
+            // A cap would also slow whatever waits behind it on this connection, which may be more urgent.
+            setCap(held.isEmpty() && unanswered.size() == 1 ? steering.rateCapBytesPerSecond() : 0);
         }
     }
 
@@ -256,7 +271,30 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         }
     }
 
+    /** All the tasks of a Spark executor share a connection, so one job's large block can stand before another's. */
+    private void bringMostUrgentForward() {
+        mayReorder = false;
+        Ticket best = held.peekFirst();
+        if (held.size() < 2 || best == null || !dispatcher.isActive() || !dispatcher.isLarge(best.first())) {
+            return;
+        }
+        Set<Long> streams = new HashSet<>();
+        Iterator<Ticket> queue = held.iterator();
+        for (int seen = 0; seen < OVERTAKING_REACH && queue.hasNext(); seen++) {
+            Ticket ticket = queue.next();
+            if (streams.add(ticket.request().stream())
+                    && seen > 0
+                    && scheduler.givesWay(best.first(), ticket.first())) {
+                best.first().stage = Stage.QUEUED;
+                best = ticket;
+            }
+        }
+        held.remove(best);
+        held.addFirst(best);
+    }
+
     private void send() {
+        mayReorder = true;
         Ticket ticket = held.removeFirst();
         unanswered.add(ticket);
         owedBytes += ticket.sizeBytes();

@@ -6,7 +6,7 @@ import io.foreflow.scheduler.Fetch;
 
 /** A fetch, with the connection that it came on and what the scheduler has said of it. */
 final class ServedFetch extends Fetch {
-    /** It only moves forward, and may skip stages. */
+    /** It may skip stages, and moves back only when a ready fetch gives way to another. */
     enum Stage {
         QUEUED,
         READY,

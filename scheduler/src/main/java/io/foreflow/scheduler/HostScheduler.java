@@ -37,6 +37,12 @@ public interface HostScheduler extends Observer, Guidance {
     /** The server would start on it as soon as it is released. */
     void ready(Fetch fetch, long nowNanos);
 
+    /**
+     * Whether an unreleased fetch should let one behind it on its connection go first. If so, the first is no longer
+     * {@link #ready}, until it is said to be again.
+     */
+    boolean givesWay(Fetch ahead, Fetch behind);
+
     /** The server has begun a requested fetch unasked. It counts as running, and is never released. */
     void started(Fetch fetch, long nowNanos);
 

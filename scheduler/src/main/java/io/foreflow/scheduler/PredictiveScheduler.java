@@ -141,6 +141,25 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public boolean givesWay(Fetch ahead, Fetch behind) {
+        Read first = ahead.read;
+        Read second = behind.read;
+        if (first == null || second == null || first.overdue || settings.alone() == Alone.PLAIN) {
+            return false;
+        }
+        guide.apply(first);
+        guide.apply(second);
+        if (second.rank >= first.rank) {
+            return false;
+        }
+        if (first.stage == Read.Stage.WAITING) {
+            touch(gateOf(first)).remove(first);
+            first.stage = Read.Stage.REQUESTED;
+        }
+        return true;
+    }
+
+    @Override
     public void started(Fetch fetch, long nowNanos) {
         Read read = fetch.read;
         if (read != null && read.stage != Read.Stage.RUNNING) {

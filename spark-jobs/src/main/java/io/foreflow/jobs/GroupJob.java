@@ -25,7 +25,7 @@ record GroupJob(Batch.Order order, Records records, Mishap mishap) implements Jo
     @Override
     public Object run(SparkSession spark) {
         LongAccumulator reducersDone = spark.sparkContext().longAccumulator();
-        JavaRDD<Long> sums = records.ids(spark, order.maps())
+        JavaRDD<Long> sums = Records.ids(spark, records.count(), order.mapHosts())
                 .mapToPair(id -> new Tuple2<>(records.group(id), records.payload(id)))
                 .partitionBy(new HashPartitioner(order.reducers()))
                 .mapPartitions(group -> {

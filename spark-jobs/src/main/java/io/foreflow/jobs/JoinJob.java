@@ -3,6 +3,7 @@ package io.foreflow.jobs;
 import java.io.Serializable;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -41,16 +42,22 @@ record JoinJob(Batch.Order order, Records records) implements Job, Serializable 
         session.conf().set("spark.sql.shuffle.partitions", order.reducers());
         session.udf().register("customer_of", (UDF1<Long, Long>) this::customerOf, DataTypes.LongType);
         session.udf().register("payload", (UDF1<Long, byte[]>) records::payload, DataTypes.BinaryType);
-        String query =
-                """
-                WITH orders AS (SELECT customer_of(id) AS customer, payload(id) AS note FROM range(0, %d, 1, %d)),
-                     customers AS (SELECT id, id %% %d AS region, payload(~id) AS profile FROM range(0, %d, 1, %d))
-                SELECT /*+ MERGE(customers) */ region, sum(crc32(concat(note, profile)))
-                FROM orders JOIN customers ON customer = customers.id
+        view(session, "order_ids", records.count());
+        view(session, "customer_ids", customers());
+        String query = """
+                WITH orders AS (SELECT customer_of(value) AS customer, payload(value) AS note FROM order_ids),
+                     customers AS (SELECT value AS id, payload(~value) AS profile FROM customer_ids)
+                SELECT /*+ MERGE(customers) */ id %% %d AS region, sum(crc32(concat(note, profile)))
+                FROM orders JOIN customers ON customer = id
                 GROUP BY region
-                """.formatted(records.count(), order.maps(), REGIONS, customers(), Math.max(1, order.maps() / 4));
+                """.formatted(REGIONS);
         Map<Long, Long> sums = new TreeMap<>();
         session.sql(query).collectAsList().forEach(row -> sums.put(row.getLong(0), row.getLong(1)));
         return sums;
+    }
+
+    private void view(SparkSession session, String name, long rows) {
+        session.createDataset(Records.ids(session, rows, order.mapHosts()).rdd(), Encoders.LONG())
+                .createOrReplaceTempView(name);
     }
 }

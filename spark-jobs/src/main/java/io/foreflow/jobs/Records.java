@@ -2,13 +2,17 @@ package io.foreflow.jobs;
 
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import org.apache.spark.api.java.JavaRDD;
-import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
+import scala.Tuple2;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag;
 
 /**
  * A job's input, made from its seed wherever it is needed. Payloads do not compress, so the shuffle is as large as was
@@ -54,12 +58,23 @@ record Records(long seed, long count, double[] sharesUpTo) implements Serializab
         return payload;
     }
 
-    /** The ids, in as many partitions as there are maps. */
-    JavaRDD<Long> ids(SparkSession spark, int maps) {
-        long total = count;
-        return JavaSparkContext.fromSparkContext(spark.sparkContext())
-                .parallelize(IntStream.range(0, maps).boxed().toList(), maps)
+    /**
+     * The ids below {@code total}, in one partition for each of these hosts. Each prefers its host, as a file's block
+     * would, so every policy finds the same map outputs on the same disks.
+     */
+    static JavaRDD<Long> ids(SparkSession spark, long total, List<String> hosts) {
+        int maps = hosts.size();
+        List<Tuple2<Integer, Seq<String>>> placed = IntStream.range(0, maps)
+                .mapToObj(map -> new Tuple2<>(map, seq(List.of(hosts.get(map)))))
+                .toList();
+        return spark.sparkContext()
+                .makeRDD(seq(placed), ClassTag.apply(Integer.class))
+                .toJavaRDD()
                 .flatMap(map -> LongStream.range(total * map / maps, total * (map + 1) / maps)
                         .iterator());
+    }
+
+    private static <T> Seq<T> seq(List<T> items) {
+        return CollectionConverters.asScala(items).toList();
     }
 }

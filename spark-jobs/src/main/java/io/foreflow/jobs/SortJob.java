@@ -32,8 +32,7 @@ record SortJob(Batch.Order order, Records records) implements Job, Serializable 
 
     @Override
     public Object run(SparkSession spark) {
-        return records
-                .ids(spark, order.maps())
+        return Records.ids(spark, records.count(), order.mapHosts())
                 .mapToPair(id -> new Tuple2<>(records.key(id), records.payload(id)))
                 .sortByKey(true, order.reducers())
                 .mapPartitions(sorted -> {

@@ -2,6 +2,7 @@ package io.foreflow.lab.framework.spark;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.foreflow.core.Json;
+import io.foreflow.lab.cluster.Layout;
 import io.foreflow.lab.framework.JobOutcome;
 import io.foreflow.lab.launch.Child;
 import io.foreflow.lab.launch.Sandbox;
@@ -21,16 +22,19 @@ final class SparkDriver {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final String ENDED = "ended ";
 
-    private record Order(String name, long submitMillis, List<Integer> after, int maps, double[] shares, long bytes) {}
+    private record Order(
+            String name, long submitMillis, List<Integer> after, List<String> mapHosts, double[] shares, long bytes) {}
 
     private record Batch(String resultFile, long seed, boolean rehearsal, List<Order> jobs) {}
 
     private final Sandbox sandbox;
+    private final Layout layout;
     private final Child child;
     private int batches;
     private int jobsEnded;
 
-    SparkDriver(Sandbox sandbox, SparkHome home, int cores) {
+    SparkDriver(Sandbox sandbox, Layout layout, SparkHome home, int cores) {
+        this.layout = layout;
         this.sandbox = sandbox;
         child = sandbox.start(
                 "spark-driver",
@@ -63,7 +67,9 @@ final class SparkDriver {
                         job.name(),
                         TimeUnit.NANOSECONDS.toMillis(job.submitNanos()),
                         job.after(),
-                        job.maps(),
+                        IntStream.range(0, job.maps())
+                                .mapToObj(map -> layout.name(job.mapHost(map)))
+                                .toList(),
                         IntStream.range(0, job.reducers())
                                 .mapToDouble(job::reducerShare)
                                 .toArray(),

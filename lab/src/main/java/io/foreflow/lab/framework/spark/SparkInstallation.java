@@ -102,7 +102,7 @@ public final class SparkInstallation implements Installation {
 
     private SparkDriver driver() {
         if (driver == null) {
-            driver = new SparkDriver(sandbox, home, cores());
+            driver = new SparkDriver(sandbox, layout, home, cores());
         }
         return driver;
     }
