@@ -24,7 +24,8 @@ final class AgentGate implements Gate {
     /** An agent takes about this long to be sure that a stream's window has filled, or emptied. */
     private static final long HELD_BACK_NANOS = 20_000_000;
 
-    private static final long PROGRESS_NANOS = 200_000_000;
+    /** Progress is told when the scheduler would look at it: at a disk's events, and at its own timers this far apart. */
+    private static final long PROGRESS_NANOS = 100_000_000;
 
     private final Clock clock;
     private final Transport transport;
@@ -33,11 +34,10 @@ final class AgentGate implements Gate {
     private final DelayLine<BlockFetch> doubts;
     private final Chore advancing;
     private final Timer wakeUp;
-    private final Timer progress;
     private final Consumer<Flow> progressReport = this::reportProgress;
     private HostScheduler scheduler;
     private SchedulerCounts earlierCounts = SchedulerCounts.ZERO;
-    private int running;
+    private long progressNanos;
 
     AgentGate(
             Clock clock,
@@ -52,8 +52,7 @@ final class AgentGate implements Gate {
         this.schedulers = schedulers;
         this.scheduler = schedulers.apply(new Hands());
         this.advancing = clock.decision(this::advance);
-        this.wakeUp = clock.timer(advancing::request);
-        this.progress = clock.timer(this::reportAllProgress);
+        this.wakeUp = clock.timer(this::wakeUp);
     }
 
     /** One line serves all hosts: it brings each fetch back to its gate when a change in it would be noticed. */
@@ -77,6 +76,7 @@ final class AgentGate implements Gate {
 
     @Override
     public void requested(BlockFetch fetch) {
+        transport.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
         // Each open fetch has a connection of its own, so nothing is ever ahead of it.
         scheduler().requested(fetch, clock.nowNanos());
         scheduler.ready(fetch, clock.nowNanos());
@@ -138,20 +138,20 @@ final class AgentGate implements Gate {
         }
     }
 
-    private void reportAllProgress() {
-        running = 0;
+    private void wakeUp() {
+        advancing.request();
+        if (clock.nowNanos() - progressNanos < PROGRESS_NANOS) {
+            return;
+        }
+        progressNanos = clock.nowNanos();
         for (int disk = 0; disk < transport.network().cluster().disksPerHost(); disk++) {
             transport.network().disk(host, disk).forEachFlow(progressReport);
         }
         transport.network().memory(host).forEachFlow(progressReport);
-        if (running > 0) {
-            progress.setIn(PROGRESS_NANOS);
-        }
     }
 
     private void reportProgress(Flow flow) {
         if (flow.listener() instanceof BlockFetch fetch) {
-            running++;
             report(fetch, flow.sentBytes());
         }
     }
@@ -167,9 +167,6 @@ final class AgentGate implements Gate {
         @Override
         public void release(Fetch fetch) {
             transport.start((BlockFetch) fetch);
-            if (!progress.isSet()) {
-                progress.setIn(PROGRESS_NANOS);
-            }
         }
 
         @Override
