@@ -9,7 +9,8 @@ import io.foreflow.scenario.Event;
 import io.foreflow.scenario.Target;
 import io.foreflow.scenario.Target.Kind;
 import io.foreflow.sim.clock.Clock;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Rack;
+import io.foreflow.sim.fetch.Racks;
 import io.foreflow.sim.flow.Network;
 import io.foreflow.sim.jobs.Night;
 import io.foreflow.sim.policy.Controller;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mishaps {
     private final Clock clock;
-    private final Transport transport;
+    private final Racks racks;
     private final Network network;
     private final Cluster cluster;
     private final Night night;
@@ -34,10 +35,10 @@ final class Mishaps {
     private final List<Effect> active = new ArrayList<>();
     private int changesToCome;
 
-    Mishaps(Clock clock, Transport transport, Night night, Optional<Controller> controller, List<Event> events) {
+    Mishaps(Clock clock, Racks racks, Night night, Optional<Controller> controller, List<Event> events) {
         this.clock = clock;
-        this.transport = transport;
-        this.network = transport.network();
+        this.racks = racks;
+        this.network = racks.network();
         this.cluster = network.cluster();
         this.night = night;
         this.controller = controller;
@@ -118,9 +119,7 @@ final class Mishaps {
                 network.downlink(rack, spine).setCondition(capacity, background);
             }
         }
-        for (int rack = 0; rack < cluster.racks(); rack++) {
-            transport.reroute(rack);
-        }
+        racks.all().forEach(Rack::reroute);
     }
 
     private void applyToHost(int rack, int index) {

@@ -29,7 +29,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code foreflow simulate}. Each policy runs on a thread of its own, and they share nothing. */
+/** {@code foreflow simulate}. Policies run side by side, and share nothing. */
 @Command(name = "simulate", description = "Runs a scenario in the flow-level simulator and compares policies.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final long PROGRESS_SECONDS = 5;
@@ -49,7 +49,20 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--tolerance",
             paramLabel = "TIME",
             description = "How far a link may stray from the exact model. More is faster. Default: 1ms.")
-    private Duration tolerance = Simulation.TOLERANCE;
+    private Duration tolerance = Precision.TOLERANCE;
+
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description =
+                    "Groups of racks that run side by side in 5 ms windows. Default: 1, or up to 12 for a very large night.")
+    private @Nullable Integer zones;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "The most threads to use. It never changes a result. Default: one for each core.")
+    private int threads = Runtime.getRuntime().availableProcessors();
 
     @Option(
             names = "--timeline",
@@ -75,12 +88,18 @@ public final class SimulateCommand implements Callable<Integer> {
             throw new BadInputException("--tolerance must be from 0.001ms to 1s");
         }
         Scenario scenario = options.read(file);
+        if (threads < 1
+                || (zones != null && (zones < 1 || zones > scenario.cluster().racks()))) {
+            throw new BadInputException("--threads must be at least 1, and --zones from 1 to the number of racks");
+        }
+        Precision precision =
+                new Precision(tolerance, zones == null ? Precision.of(scenario).zones() : zones);
         Tuning tuning = tuningOptions.tuning();
         List<Policy> policies = options.policies();
         options.out().ifPresent(ReportFiles::prepare);
         try {
             List<RunReport> reports = runAll(policies.stream()
-                    .map(policy -> new Run(policy, new Simulation(scenario, policy, tuning, tolerance)))
+                    .map(policy -> new Run(policy, new Simulation(scenario, policy, tuning, precision)))
                     .toList());
             return Comparison.publish(scenario.name() + ", simulated", reports, options.out(), System.out);
         } catch (OutOfMemoryError e) {
@@ -92,12 +111,13 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private List<RunReport> runAll(List<Run> runs) throws InterruptedException {
-        ExecutorService threads =
-                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
-        List<Future<RunReport>> pending =
-                runs.stream().map(run -> threads.submit(() -> complete(run))).toList();
-        threads.shutdown();
-        while (!threads.awaitTermination(PROGRESS_SECONDS, TimeUnit.SECONDS)) {
+        ExecutorService pool = Executors.newFixedThreadPool(Math.min(threads, runs.size()));
+        int threadsEach = Math.max(1, threads / runs.size());
+        List<Future<RunReport>> pending = runs.stream()
+                .map(run -> pool.submit(() -> complete(run, threadsEach)))
+                .toList();
+        pool.shutdown();
+        while (!pool.awaitTermination(PROGRESS_SECONDS, TimeUnit.SECONDS)) {
             System.err.println(runs.stream().map(Run::progress).collect(Collectors.joining(", ", "Delivered: ", "")));
         }
         List<RunReport> reports = new ArrayList<>();
@@ -114,14 +134,14 @@ public final class SimulateCommand implements Callable<Integer> {
         return reports;
     }
 
-    private RunReport complete(Run run) {
+    private RunReport complete(Run run, int threadsEach) {
         if (timeline == null) {
-            return run.simulation().run();
+            return run.simulation().run(threadsEach);
         }
         Path csv = ReportFiles.prepare(timeline).resolve(run.policy() + ".csv");
         try (PrintWriter out = new PrintWriter(Files.newBufferedWriter(csv))) {
             run.simulation().writeTimelineTo(out);
-            return run.simulation().run();
+            return run.simulation().run(threadsEach);
         } catch (IOException e) {
             throw new BadInputException(csv + ": cannot be written: " + e, e);
         }

@@ -2,7 +2,7 @@ package io.foreflow.sim;
 
 import io.foreflow.scenario.Cluster;
 import io.foreflow.sim.clock.Clock;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Racks;
 import io.foreflow.sim.flow.Link;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -13,22 +13,22 @@ final class Timeline {
     private static final long STEP_NANOS = 250_000_000;
 
     private final Clock clock;
-    private final Transport transport;
+    private final Racks racks;
     private final PrintWriter out;
     private final List<Link> links = new ArrayList<>();
     private final double[] lastBytes;
     private long lastMoves;
 
-    Timeline(Clock clock, Transport transport, PrintWriter out) {
+    Timeline(Clock clock, Racks racks, PrintWriter out) {
         this.clock = clock;
-        this.transport = transport;
+        this.racks = racks;
         this.out = out;
-        Cluster cluster = transport.network().cluster();
+        Cluster cluster = racks.cluster();
         out.print("time_s,moves");
         for (int rack = 0; rack < cluster.racks(); rack++) {
             for (int spine = 0; spine < cluster.spines(); spine++) {
-                links.add(transport.network().uplink(rack, spine));
-                links.add(transport.network().downlink(rack, spine));
+                links.add(racks.network().uplink(rack, spine));
+                links.add(racks.network().downlink(rack, spine));
                 out.print(",rack" + rack + "/spine" + spine + "/up,rack" + rack + "/spine" + spine + "/down");
             }
         }
@@ -41,8 +41,8 @@ final class Timeline {
     }
 
     private void writeRow() {
-        out.print(clock.nowSeconds() + "," + (transport.moves() - lastMoves));
-        lastMoves = transport.moves();
+        out.print(clock.nowSeconds() + "," + (racks.moves() - lastMoves));
+        lastMoves = racks.moves();
         for (int i = 0; i < lastBytes.length; i++) {
             double bytes = links.get(i).bytesCarried();
             double share = (bytes - lastBytes[i]) / links.get(i).nominalBytesPerSecond() / (STEP_NANOS / 1e9);

@@ -52,19 +52,36 @@ public final class Clock {
         return new Chore(consequences, action);
     }
 
-    /** Does the pending chores, then moves to the next timer and fires it. Returns false if there is none. */
-    public boolean step() {
+    /** Does the pending chores, then moves to the next timer and fires it. There must be one. */
+    void step() {
+        doChores();
+        fireNext();
+    }
+
+    /** Does all that is due up to a time, and stops there. */
+    void runUntil(long endNanos) {
+        for (doChores(); size > 0 && dueNanos[0] <= endNanos; doChores()) {
+            fireNext();
+        }
+        nowNanos = endNanos;
+    }
+
+    /** Moves on without firing anything, so that timers which were due meanwhile fire late. */
+    void skipTo(long laterNanos) {
+        nowNanos = laterNanos;
+    }
+
+    private void doChores() {
         while (!decisions.isEmpty() || !consequences.isEmpty()) {
             (decisions.isEmpty() ? consequences : decisions).remove().run();
         }
-        if (size == 0) {
-            return false;
-        }
+    }
+
+    private void fireNext() {
         Timer next = timers[0];
-        nowNanos = dueNanos[0];
+        nowNanos = Math.max(nowNanos, dueNanos[0]);
         remove(next);
         next.action.run();
-        return true;
     }
 
     long dueNanos(Timer timer) {

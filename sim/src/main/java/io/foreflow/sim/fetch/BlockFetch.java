@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class BlockFetch extends Fetch implements Flow.Listener {
     static final int NO_SPINE = -1;
 
-    private final Transport transport;
+    private final Rack rack;
     private final Output output;
     private final Consumer<BlockFetch> onDelivery;
-    final Gate gate;
+    private final Gate gate;
     final long sizeBytes;
 
     @Nullable
@@ -38,13 +38,13 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
     public boolean reportedHeldBack;
     public boolean heldBackInDoubt;
 
-    BlockFetch(Transport transport, Gate gate, Output output, int reducer, Consumer<BlockFetch> onDelivery) {
+    BlockFetch(Rack rack, Gate gate, Output output, int reducer, long sizeBytes, Consumer<BlockFetch> onDelivery) {
         super(new Block(output, reducer, reducer + 1), output.job().reducerHost(reducer));
-        this.transport = transport;
+        this.rack = rack;
         this.gate = gate;
         this.output = output;
         this.onDelivery = onDelivery;
-        this.sizeBytes = block().sizeBytes();
+        this.sizeBytes = sizeBytes;
     }
 
     public Output output() {
@@ -70,9 +70,22 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
 
     @Override
     public void finished() {
-        transport.closed(this);
+        rack.closed(this);
         gate.ended(this, true);
-        onDelivery.accept(this);
+        rack.toHub().execute(() -> onDelivery.accept(this));
+    }
+
+    void arrive() {
+        rack.arrived(this);
+        gate.requested(this);
+    }
+
+    void abort() {
+        if (flow != null) {
+            flow.abort();
+        }
+        rack.closed(this);
+        gate.ended(this, false);
     }
 
     @Override
@@ -82,7 +95,7 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
 
     @Override
     public void movingChanged(boolean nowMoving) {
-        transport.noteSilence(this);
+        rack.noteSilence(this);
         moving = nowMoving;
     }
 

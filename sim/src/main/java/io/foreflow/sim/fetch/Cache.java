@@ -59,18 +59,9 @@ public final class Cache {
         return readBytes - servedBytes;
     }
 
-    /** Claims a fetch's block if it is here. It takes memory until {@link #served}. */
-    boolean take(BlockFetch fetch) {
-        boolean hit = fetch.output().cached.get(fetch.block().firstPartition());
-        if (hit) {
-            fetch.output().cached.clear(fetch.block().firstPartition());
-        }
-        return hit;
-    }
-
-    void served(BlockFetch fetch) {
-        usedBytes -= fetch.sizeBytes;
-        servedBytes += fetch.sizeBytes;
+    void served(long bytes) {
+        usedBytes -= bytes;
+        servedBytes += bytes;
     }
 
     private final class Read implements Flow.Listener {

@@ -2,7 +2,7 @@ package io.foreflow.sim.fetch;
 
 import io.foreflow.core.model.Shuffle;
 
-/** Whatever stands before one host's shuffle server. It starts each fetch, sooner or later, with {@link Transport}. */
+/** Whatever stands before one host's shuffle server. It starts each fetch, sooner or later, with its {@link Rack}. */
 public interface Gate {
     void requested(BlockFetch fetch);
 

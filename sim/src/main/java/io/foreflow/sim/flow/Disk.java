@@ -4,13 +4,12 @@ import io.foreflow.scenario.DiskModel;
 import io.foreflow.sim.clock.Chore;
 import io.foreflow.sim.clock.Clock;
 import io.foreflow.sim.clock.Timer;
-import java.util.function.Consumer;
 
 /**
  * The source of flows, simulated exactly from event to event. Its streams share its time fairly, each limited by its
  * cap and its links. A new stream spends its first share on the seek.
  */
-public final class Disk {
+public final class Disk extends FlowList {
     /** Less than this is rounding error. */
     private static final double DONE_BYTES = 1e-3;
 
@@ -20,7 +19,7 @@ public final class Disk {
     private final WaterLine waterLine;
     private final DiskModel model;
     private final double seekSeconds;
-    private final FlowList flows = new FlowList();
+
     private final Timer nextEvent;
     private final Chore settling;
     private double capacityShare = 1;
@@ -41,7 +40,7 @@ public final class Disk {
     public Flow open(long sizeBytes, Flow.Listener listener) {
         advance();
         Flow flow = new Flow(this, sizeBytes, seekSeconds, listener);
-        flows.add(flow);
+        add(flow);
         unsettle();
         return flow;
     }
@@ -49,13 +48,6 @@ public final class Disk {
     public void setCapacityShare(double share) {
         capacityShare = share;
         unsettle();
-    }
-
-    /** The action must not open or close flows. */
-    public void forEachFlow(Consumer<Flow> action) {
-        for (int i = 0; i < flows.size; i++) {
-            action.accept(flows.items[i]);
-        }
     }
 
     public double bytesRead() {
@@ -70,7 +62,7 @@ public final class Disk {
 
     void close(Flow flow) {
         advance();
-        flows.remove(flow);
+        remove(flow);
         flow.leaveLinks();
         unsettle();
     }
@@ -89,8 +81,8 @@ public final class Disk {
         if (seconds == 0 || capacity == 0) {
             return;
         }
-        for (int i = 0; i < flows.size; i++) {
-            Flow flow = flows.items[i];
+        for (int i = 0; i < size; i++) {
+            Flow flow = items[i];
             double bytes = flow.diskRate * seconds;
             if (flow.seekSeconds > 0) {
                 double owed = flow.seekSeconds - bytes / capacity;
@@ -107,8 +99,8 @@ public final class Disk {
         advance();
         unsettle();
         // Backwards, because closing a flow moves the last one into its place and listeners append new ones.
-        for (int i = flows.size - 1; i >= 0; i = Math.min(i, flows.size) - 1) {
-            Flow flow = flows.items[i];
+        for (int i = size - 1; i >= 0; i = Math.min(i, size) - 1) {
+            Flow flow = items[i];
             if (flow.remainingBytes < DONE_BYTES) {
                 flow.remainingBytes = 0;
                 close(flow);
@@ -119,19 +111,19 @@ public final class Disk {
 
     private void settle() {
         advance();
-        capacity = model.bytesPerSecond(flows.size) * capacityShare;
+        capacity = model.bytesPerSecond(size) * capacityShare;
         waterLine.clear();
-        for (int i = 0; i < flows.size; i++) {
-            Flow flow = flows.items[i];
+        for (int i = 0; i < size; i++) {
+            Flow flow = items[i];
             boolean seeking = flow.seekSeconds > 0;
-            flow.linkOffer = seeking ? Double.POSITIVE_INFINITY : flow.offerOfLinksBut(null);
+            flow.linkOffer = seeking ? Double.POSITIVE_INFINITY : flow.offerOfLanesBut(null);
             flow.diskRate = seeking ? capacity : Flow.least(capacity, Flow.least(flow.cap, flow.linkOffer));
             waterLine.add(flow.diskPriority, flow.diskRate);
         }
         waterLine.fill(capacity);
         double nextSeconds = Double.POSITIVE_INFINITY;
-        for (int i = 0; i < flows.size; i++) {
-            nextSeconds = Flow.least(nextSeconds, grant(flows.items[i]));
+        for (int i = 0; i < size; i++) {
+            nextSeconds = Flow.least(nextSeconds, grant(items[i]));
         }
         nextEvent.setIn((long) Math.ceil(nextSeconds * 1e9));
     }

@@ -36,10 +36,10 @@ public final class Flow {
     boolean heldBack;
     private double rate;
 
-    private @Nullable Link nicOut;
-    private @Nullable Link uplink;
-    private @Nullable Link downlink;
-    private @Nullable Link nicIn;
+    private @Nullable Lane nicOut;
+    private @Nullable Lane uplink;
+    private @Nullable Lane downlink;
+    private @Nullable Lane nicIn;
 
     Flow(Disk disk, long sizeBytes, double seekSeconds, Listener listener) {
         this.disk = disk;
@@ -88,12 +88,12 @@ public final class Flow {
         disk.close(this);
     }
 
-    void enterNics(Link out, Link in) {
+    void enterNics(Lane out, Lane in) {
         nicOut = swap(nicOut, out);
         nicIn = swap(nicIn, in);
     }
 
-    void enterFabric(Link up, Link down) {
+    void enterFabric(Lane up, Lane down) {
         uplink = swap(uplink, up);
         downlink = swap(downlink, down);
         disk.unsettle();
@@ -107,7 +107,7 @@ public final class Flow {
         rate = 0;
     }
 
-    private @Nullable Link swap(@Nullable Link from, @Nullable Link to) {
+    private @Nullable Lane swap(@Nullable Lane from, @Nullable Lane to) {
         if (from != null) {
             from.leave(this, rate);
         }
@@ -141,13 +141,13 @@ public final class Flow {
     }
 
     /** The least that its links offer it, leaving one out. */
-    double offerOfLinksBut(@Nullable Link ignored) {
+    double offerOfLanesBut(@Nullable Lane ignored) {
         return least(
                 least(offerOf(nicOut, ignored), offerOf(nicIn, ignored)),
                 least(offerOf(uplink, ignored), offerOf(downlink, ignored)));
     }
 
-    private double offerOf(@Nullable Link link, @Nullable Link ignored) {
+    private double offerOf(@Nullable Lane link, @Nullable Lane ignored) {
         return link == null || link == ignored ? Double.POSITIVE_INFINITY : link.offer(priority);
     }
 

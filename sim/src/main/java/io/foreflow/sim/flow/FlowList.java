@@ -1,20 +1,28 @@
 package io.foreflow.sim.flow;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 
-/** The flows on one resource, in no useful order. The inner loops read the array directly. */
-final class FlowList {
+/** The flows on one resource, in no useful order. Resources extend it, because each hop through memory costs. */
+abstract class FlowList {
     Flow[] items = new Flow[4];
     int size;
 
-    void add(Flow flow) {
+    /** The action must not open, move or close flows. */
+    public final void forEachFlow(Consumer<Flow> action) {
+        for (int i = 0; i < size; i++) {
+            action.accept(items[i]);
+        }
+    }
+
+    final void add(Flow flow) {
         if (size == items.length) {
             items = Arrays.copyOf(items, 2 * size);
         }
         items[size++] = flow;
     }
 
-    void remove(Flow flow) {
+    final void remove(Flow flow) {
         int position = size - 1;
         while (items[position] != flow) {
             position--;

@@ -2,13 +2,15 @@ package io.foreflow.sim.flow;
 
 import io.foreflow.sim.clock.Clock;
 import io.foreflow.sim.clock.Timer;
+import io.foreflow.sim.clock.Zone;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * One direction of a link. It offers each flow a rate from its {@link WaterLine}, and flows take the least of their
  * offers. When every link that limits anyone is exactly full, and none is overfull, the rates are the exact max-min
  * ones. So the link watches only its own surplus of bytes, works the line out again when that has drifted by a small
- * budget, and aims off its capacity until the surplus is paid back. No byte of capacity is made or lost.
+ * budget, and aims off its capacity until the surplus is paid back.
  */
 public final class Link {
     /** A surplus of one budget shifts the aim by the inverse of this. */
@@ -21,55 +23,57 @@ public final class Link {
     private static final double MISMATCH_MIN = 0.01;
     private static final double ROUNDING = 1e-9;
 
+    final Runnable loadChanged = () -> {
+        account();
+        setReview();
+    };
+
     private final Clock clock;
     private final WaterLine waterLine;
     private final double nominal;
     private final double toleranceSeconds;
-    private final FlowList flows = new FlowList();
+    private final Lane[] lanes;
     private final Timer review;
 
     private double capacity;
     private double background;
-    private int marginalClass = WaterLine.NONE;
-    private double level;
+    private boolean limiting;
 
-    private double load;
-    private double loadLow = Double.NEGATIVE_INFINITY;
-    private double loadHigh;
-    /** Flows' bytes so far are {@code carriedBytes + load * (now - accountedNanos)}, whatever the load did between. */
-    private double carriedBytes;
-
+    // As of the last account.
     private long accountedNanos;
-    private double accountedBytes;
+    private int flows;
+    private double load;
+    private double flowBytes;
     private double backgroundBytes;
     /** Bytes carried beyond the capacity; negative when flows were held back though there was room. */
     private double surplusBytes;
 
     private double surplusAtShareBytes;
 
-    Link(Clock clock, WaterLine waterLine, double nominal, double toleranceSeconds) {
-        this.clock = clock;
+    /** {@code home} runs the link, and must be the only sender or else the hub. */
+    Link(Zone home, List<Zone> senders, WaterLine waterLine, double nominal, double toleranceSeconds) {
+        this.clock = home.clock();
         this.waterLine = waterLine;
         this.nominal = nominal;
         this.toleranceSeconds = toleranceSeconds;
         this.capacity = nominal;
-        this.loadHigh = nominal * (1 + ROUNDING);
         this.review = clock.timer(this::review);
+        this.lanes = senders.stream()
+                .map(zone -> new Lane(zone.clock(), this, nominal, home.postFrom(zone), zone.postFrom(home)))
+                .toArray(Lane[]::new);
     }
 
     /** Both are shares of the nominal rate, and background traffic takes its own first. */
     public void setCondition(double capacityShare, double backgroundShare) {
         double newBackground = nominal * Math.min(capacityShare, backgroundShare);
         double newCapacity = nominal * capacityShare - newBackground;
-        if (newCapacity == capacity && newBackground == background) {
-            return;
+        if (newCapacity != capacity || newBackground != background) {
+            account();
+            background = newBackground;
+            capacity = newCapacity;
+            surplusBytes = 0;
+            share();
         }
-        account();
-        background = newBackground;
-        capacity = newCapacity;
-        surplusBytes = 0;
-        share();
-        forEachFlow(flow -> flow.disk.unsettle());
     }
 
     public boolean isUp() {
@@ -82,52 +86,41 @@ public final class Link {
 
     /** Background traffic included. */
     public double bytesCarried() {
-        double seconds = secondsSinceAccount();
-        return carriedBytes + backgroundBytes + (load + background) * seconds;
+        double bytes = backgroundBytes + background * secondsSinceAccount();
+        for (Lane lane : lanes) {
+            bytes += lane.bytesCarried();
+        }
+        return bytes;
     }
 
     /** How many flows would go faster but for this link. */
     public int flowsHeldBack() {
-        if (marginalClass == WaterLine.NONE && load < capacity * (1 - ROUNDING)) {
+        double present = 0;
+        for (Lane lane : lanes) {
+            present += lane.load;
+        }
+        if (!limiting && present < capacity * (1 - ROUNDING)) {
             return 0;
         }
         int held = 0;
-        for (int i = 0; i < flows.size; i++) {
-            Flow flow = flows.items[i];
-            held += flow.heldBack && offer(flow.priority) <= flow.linkOffer ? 1 : 0;
+        for (Lane lane : lanes) {
+            for (int i = 0; i < lane.size; i++) {
+                Flow flow = lane.items[i];
+                held += flow.heldBack && lane.offer(flow.priority) <= flow.linkOffer ? 1 : 0;
+            }
         }
         return held;
     }
 
     /** The action must not open, move or close flows. */
     public void forEachFlow(Consumer<Flow> action) {
-        for (int i = 0; i < flows.size; i++) {
-            action.accept(flows.items[i]);
+        for (Lane lane : lanes) {
+            lane.forEachFlow(action);
         }
     }
 
-    double offer(int priority) {
-        return WaterLine.offer(priority, marginalClass, level, capacity);
-    }
-
-    void join(Flow flow, double rate) {
-        flows.add(flow);
-        addLoad(rate);
-    }
-
-    void leave(Flow flow, double rate) {
-        flows.remove(flow);
-        // Taking the whole load off the last flow clears the rounding errors of all earlier sums.
-        addLoad(flows.size == 0 ? -load : -rate);
-    }
-
-    void addLoad(double change) {
-        load += change;
-        carriedBytes -= change * secondsSinceAccount();
-        if (load > loadHigh || load < loadLow) {
-            account();
-            setReview();
-        }
+    Lane lane(int sender) {
+        return lanes[sender];
     }
 
     private double secondsSinceAccount() {
@@ -137,36 +130,45 @@ public final class Link {
     private void account() {
         double seconds = secondsSinceAccount();
         accountedNanos = clock.nowNanos();
-        carriedBytes += load * seconds;
         backgroundBytes += background * seconds;
-        surplusBytes += carriedBytes - accountedBytes - capacity * seconds;
-        accountedBytes = carriedBytes;
-        if (marginalClass == WaterLine.NONE) {
-            // Room that nobody wanted cannot be used later.
-            surplusBytes = Math.max(0, surplusBytes);
+        surplusBytes -= flowBytes + capacity * seconds;
+        flows = 0;
+        load = 0;
+        flowBytes = 0;
+        for (Lane lane : lanes) {
+            flows += lane.size;
+            load += lane.load;
+            flowBytes += lane.bytesCarried();
         }
+        // Room that nobody wanted cannot be used later.
+        surplusBytes = limiting ? surplusBytes + flowBytes : Math.max(0, surplusBytes + flowBytes);
     }
 
     /** Grows with the flows, because a review costs more and each flow's part of the error is less. */
     private double budgetBytes() {
-        return capacity * toleranceSeconds * Math.sqrt(Math.max(1, flows.size));
+        return capacity * toleranceSeconds * Math.sqrt(Math.max(1, flows));
     }
 
     private double driftBytes() {
-        return marginalClass == WaterLine.NONE ? surplusBytes : Math.abs(surplusBytes - surplusAtShareBytes);
+        return limiting ? Math.abs(surplusBytes - surplusAtShareBytes) : surplusBytes;
     }
 
     private void setReview() {
-        if (capacity == 0 || (marginalClass == WaterLine.NONE && load <= capacity * (1 + ROUNDING))) {
-            loadLow = Double.NEGATIVE_INFINITY;
-            loadHigh = capacity == 0 ? Double.POSITIVE_INFINITY : capacity * (1 + ROUNDING);
+        double room = capacity * (1 + ROUNDING) - load;
+        if (capacity == 0 || (!limiting && room >= 0)) {
+            allow(Double.POSITIVE_INFINITY, capacity == 0 ? Double.POSITIVE_INFINITY : room);
             review.cancel();
             return;
         }
         double mismatch = Math.max(MISMATCH_MARGIN * Math.abs(load - capacity), MISMATCH_MIN * capacity);
-        loadLow = capacity - mismatch;
-        loadHigh = capacity + mismatch;
+        allow(load - (capacity - mismatch), capacity + mismatch - load);
         review.setIn(1 + (long) (1e9 * Math.max(0, budgetBytes() - driftBytes()) / mismatch));
+    }
+
+    private void allow(double fall, double rise) {
+        for (Lane lane : lanes) {
+            lane.allow(fall / lanes.length, rise / lanes.length);
+        }
     }
 
     private void review() {
@@ -180,26 +182,23 @@ public final class Link {
 
     private void share() {
         waterLine.clear();
-        for (int i = 0; i < flows.size; i++) {
-            Flow flow = flows.items[i];
-            waterLine.add(flow.priority, Flow.least(flow.sourceOffer, flow.offerOfLinksBut(this)));
+        for (Lane lane : lanes) {
+            for (int i = 0; i < lane.size; i++) {
+                Flow flow = lane.items[i];
+                waterLine.add(flow.priority, Flow.least(flow.sourceOffer, flow.offerOfLanesBut(lane)));
+            }
         }
         double aimOff = capacity == 0 ? 0 : surplusBytes / (PAYBACK_BUDGETS * budgetBytes());
         waterLine.fill(capacity * (1 - Math.max(-AIM_OFF_MAX, Math.min(AIM_OFF_MAX, aimOff))));
-        int oldClass = marginalClass;
-        double oldLevel = level;
-        marginalClass = waterLine.marginalClass;
-        level = Flow.least(waterLine.level, capacity);
-        surplusAtShareBytes = surplusBytes;
-        for (int i = 0; i < flows.size; i++) {
-            Flow flow = flows.items[i];
-            double before = WaterLine.offer(flow.priority, oldClass, oldLevel, capacity);
-            double after = offer(flow.priority);
-            if (after < flow.rate() || (after > before && before <= flow.rate() && flow.heldBack)) {
-                flow.disk.unsettle();
-            }
+        int marginalClass = waterLine.marginalClass;
+        double level = Flow.least(waterLine.level, capacity);
+        double offered = capacity;
+        for (Lane lane : lanes) {
+            lane.fromLink.execute(() -> lane.follow(marginalClass, level, offered));
         }
-        account();
+        limiting = marginalClass != WaterLine.NONE;
+        surplusBytes = limiting ? surplusBytes : Math.max(0, surplusBytes);
+        surplusAtShareBytes = surplusBytes;
         setReview();
     }
 }

@@ -3,43 +3,59 @@ package io.foreflow.sim.flow;
 import io.foreflow.core.settings.Rate;
 import io.foreflow.scenario.Cluster;
 import io.foreflow.scenario.DiskModel;
-import io.foreflow.sim.clock.Clock;
+import io.foreflow.sim.clock.World;
+import io.foreflow.sim.clock.Zone;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
-/** A cluster's disks and links. It knows nothing of jobs or policies. */
+/**
+ * A cluster's disks and links. It knows nothing of jobs or policies. A flow belongs to its source's zone, as do the
+ * links out of a rack. The links into one carry every zone's flows, so the hub runs them.
+ */
 public final class Network {
     private static final Rate MEMORY_RATE = new Rate(1_000_000_000_000L);
     private static final DiskModel MEMORY = new DiskModel(MEMORY_RATE, Integer.MAX_VALUE, MEMORY_RATE, Duration.ZERO);
 
+    private final World world;
     private final Cluster cluster;
+    private final double toleranceSeconds;
+    private final Map<Zone, WaterLine> scratch = new HashMap<>();
     private final Disk[] disks;
     private final Disk[] memories;
     private final Link[] nicsOut;
     private final Link[] nicsIn;
     private final Link[] uplinks;
     private final Link[] downlinks;
+    /** The lanes of the links above, by link and then by sending zone, to save each new flow a few hops. */
+    private final Lane[] nicOutLanes;
+
+    private final Lane[] nicInLanes;
 
     /** @param tolerance how far a link with one flow may run ahead of the exact model, or behind it */
-    public Network(Clock clock, Cluster cluster, Duration tolerance) {
+    public Network(World world, Cluster cluster, Duration tolerance) {
+        this.world = world;
         this.cluster = cluster;
-        WaterLine scratch = new WaterLine();
-        double seconds = (double) tolerance.toNanos() / 1e9;
-        double nic = (double) cluster.nic().bytesPerSecond();
-        double uplink = (double) cluster.uplink().bytesPerSecond();
+        this.toleranceSeconds = (double) tolerance.toNanos() / 1e9;
         disks = new Disk[cluster.hosts() * cluster.disksPerHost()];
         memories = new Disk[cluster.hosts()];
         nicsOut = new Link[cluster.hosts()];
         nicsIn = new Link[cluster.hosts()];
         uplinks = new Link[cluster.racks() * cluster.spines()];
         downlinks = new Link[uplinks.length];
-        Arrays.setAll(disks, i -> new Disk(clock, scratch, cluster.disk()));
-        Arrays.setAll(memories, i -> new Disk(clock, scratch, MEMORY));
-        Arrays.setAll(nicsOut, i -> new Link(clock, scratch, nic, seconds));
-        Arrays.setAll(nicsIn, i -> new Link(clock, scratch, nic, seconds));
-        Arrays.setAll(uplinks, i -> new Link(clock, scratch, uplink, seconds));
-        Arrays.setAll(downlinks, i -> new Link(clock, scratch, uplink, seconds));
+        Arrays.setAll(disks, disk -> newDisk(disk / cluster.disksPerHost(), cluster.disk()));
+        Arrays.setAll(memories, host -> newDisk(host, MEMORY));
+        Arrays.setAll(nicsOut, host -> newLinkOut(cluster.rackOf(host), cluster.nic()));
+        Arrays.setAll(nicsIn, host -> newLink(world.hub(), world.rackZones(), cluster.nic()));
+        Arrays.setAll(uplinks, link -> newLinkOut(link / cluster.spines(), cluster.uplink()));
+        Arrays.setAll(downlinks, link -> newLink(world.hub(), world.rackZones(), cluster.uplink()));
+        int zones = world.rackZones().size();
+        nicOutLanes = Arrays.stream(nicsOut).map(link -> link.lane(0)).toArray(Lane[]::new);
+        nicInLanes = new Lane[nicsIn.length * zones];
+        Arrays.setAll(nicInLanes, lane -> nicsIn[lane / zones].lane(lane % zones));
     }
 
     public Cluster cluster() {
@@ -78,16 +94,36 @@ public final class Network {
     /** Call once for a new flow. One between racks needs {@link #route} too. */
     public void connect(Flow flow, int fromHost, int toHost) {
         if (fromHost != toHost) {
-            flow.enterNics(nicsOut[fromHost], nicsIn[toHost]);
+            int zone = world.zoneNumber(cluster.rackOf(fromHost));
+            flow.enterNics(
+                    nicOutLanes[fromHost], nicInLanes[toHost * world.rackZones().size() + zone]);
         }
     }
 
     public void route(Flow flow, int fromRack, int spine, int toRack) {
-        flow.enterFabric(uplink(fromRack, spine), downlink(toRack, spine));
+        flow.enterFabric(
+                uplink(fromRack, spine).lane(0), downlink(toRack, spine).lane(world.zoneNumber(fromRack)));
     }
 
     /** Whether any flow will end if nothing changes. */
     public boolean isWorking() {
         return Stream.concat(Arrays.stream(disks), Arrays.stream(memories)).anyMatch(Disk::isWorking);
+    }
+
+    private Disk newDisk(int host, DiskModel model) {
+        Zone zone = world.zoneOf(cluster.rackOf(host));
+        return new Disk(zone.clock(), scratchOf(zone), model);
+    }
+
+    private Link newLinkOut(int rack, Rate rate) {
+        return newLink(world.zoneOf(rack), List.of(world.zoneOf(rack)), rate);
+    }
+
+    private Link newLink(Zone home, List<Zone> senders, Rate rate) {
+        return new Link(home, senders, scratchOf(home), (double) rate.bytesPerSecond(), toleranceSeconds);
+    }
+
+    private WaterLine scratchOf(Zone zone) {
+        return scratch.computeIfAbsent(zone, key -> new WaterLine());
     }
 }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Shares one resource by strict priority between classes and max-min fairly within each. The outcome is two numbers:
  * classes more urgent than {@link #marginalClass} get all that they ask, that class gets up to {@link #level} for each
- * flow, and the rest get nothing. One instance is scratch space for a whole simulation.
+ * flow, and the rest get nothing. One instance is scratch space for a whole zone.
  */
 final class WaterLine {
     /** The marginal class of a resource that has enough for everyone. */

@@ -1,15 +1,12 @@
 package io.foreflow.sim.jobs;
 
-import io.foreflow.core.model.Block;
 import io.foreflow.report.RunReport.JobSpan;
 import io.foreflow.scenario.Cluster;
 import io.foreflow.scenario.Framework;
 import io.foreflow.scenario.Job;
 import io.foreflow.scenario.Workload;
 import io.foreflow.sim.clock.Clock;
-import io.foreflow.sim.fetch.Gate;
-import io.foreflow.sim.fetch.Output;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Server;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -17,14 +14,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Plays the job framework: starts each job when it may, and runs its tasks in their hosts' slots. */
+/** Plays the job framework: starts each job when it may, and runs its tasks in their hosts' slots. The hub owns it. */
 public final class Night {
     final Clock clock;
     final Framework framework;
-    final Transport transport;
 
     private final List<Job> jobs;
-    private final List<? extends Gate> gates;
+    private final List<Server> servers;
     private final List<Slots<Task>> mapSlots;
     private final List<Slots<Reducer>> reduceSlots;
     private final List<List<Job>> successors;
@@ -38,16 +34,17 @@ public final class Night {
     private int unfinished;
     private long deliveredBytes;
 
-    public Night(Clock clock, Workload workload, Transport transport, List<? extends Gate> gates) {
+    public Night(Clock clock, Workload workload, List<Server> servers) {
         Cluster cluster = workload.scenario().cluster();
         this.clock = clock;
         this.framework = workload.scenario().framework();
-        this.transport = transport;
+
         this.jobs = workload.jobs();
-        this.gates = gates;
-        mapSlots = gates.stream().map(gate -> new Slots<>(cluster.mapSlots())).toList();
-        reduceSlots = gates.stream()
-                .map(gate -> new Slots<Reducer>(cluster.reduceSlots()))
+        this.servers = servers;
+        mapSlots =
+                servers.stream().map(server -> new Slots<>(cluster.mapSlots())).toList();
+        reduceSlots = servers.stream()
+                .map(server -> new Slots<Reducer>(cluster.reduceSlots()))
                 .toList();
         successors = jobs.stream().<List<Job>>map(job -> new ArrayList<>()).toList();
         obstacles = jobs.stream().mapToInt(job -> job.after().size() + 1).toArray();
@@ -106,14 +103,10 @@ public final class Night {
     /** A host's agent starts afresh, and every fetch to or from it starts over. So do its tasks, if it was the machine. */
     public void restart(int host, boolean machine) {
         reducers().forEach(reducer -> reducer.disconnect(host));
-        transport.cache(host).abortReads();
-        gate(host).restarted();
-        for (RunningJob job : running) {
-            for (Output output : job.outputsOn(host)) {
-                uncache(output);
-                gate(host).outputWritten(output);
-            }
-        }
+        server(host)
+                .restart(running.stream()
+                        .flatMap(job -> job.outputsOn(host).stream())
+                        .toList());
         if (machine) {
             mapSlots(host).running().forEach(Task::begin);
             reduceSlots(host).running().forEach(Task::begin);
@@ -121,8 +114,8 @@ public final class Night {
         reducers().forEach(Reducer::fetchMore);
     }
 
-    Gate gate(int host) {
-        return gates.get(host);
+    Server server(int host) {
+        return servers.get(host);
     }
 
     Slots<Task> mapSlots(int host) {
@@ -137,20 +130,11 @@ public final class Night {
         deliveredBytes += bytes;
     }
 
-    void remove(Output output) {
-        gate(output.host()).outputRemoved(output);
-        uncache(output);
-    }
-
     void jobFinished(RunningJob finished) {
         running.remove(finished);
         endSeconds[finished.job.index()] = clock.nowSeconds();
         unfinished--;
         successors.get(finished.job.index()).forEach(this::clearObstacle);
-    }
-
-    private void uncache(Output output) {
-        transport.cache(output.host()).drop(new Block(output, 0, output.partitions()));
     }
 
     private Stream<Reducer> reducers() {

@@ -3,8 +3,6 @@ package io.foreflow.sim.jobs;
 import io.foreflow.scenario.Framework;
 import io.foreflow.scenario.Job;
 import io.foreflow.sim.fetch.BlockFetch;
-import io.foreflow.sim.fetch.Gate;
-import io.foreflow.sim.fetch.Output;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -48,7 +46,7 @@ final class Reducer extends Task {
         night.countDelivered(-receivedBytes);
         receivedBytes = 0;
         fetching = false;
-        night.gate(job.reducerHost(partition)).reducerLaunched(running.shuffle, partition);
+        night.server(job.reducerHost(partition)).launchReducer(running.shuffle, partition);
         compute(framework.launchDelay().toNanos(), this::startFetching);
     }
 
@@ -65,7 +63,7 @@ final class Reducer extends Task {
         for (BlockFetch fetch : List.copyOf(open)) {
             if (fetch.destination() == host || fetch.output().host() == host) {
                 open.remove(fetch);
-                night.transport.abort(fetch);
+                abort(fetch);
                 int place = 0;
                 while (order[place] != fetch.output().map()) {
                     place++;
@@ -78,7 +76,7 @@ final class Reducer extends Task {
     }
 
     void abortFetches() {
-        open.forEach(night.transport::abort);
+        open.forEach(this::abort);
         open.clear();
     }
 
@@ -91,7 +89,7 @@ final class Reducer extends Task {
             available.clear(place);
             firstAvailable = place + 1;
             unrequested--;
-            request(running.output(order[place]));
+            request(order[place]);
         }
         if (fetching && unrequested == 0 && open.isEmpty()) {
             fetching = false;
@@ -119,13 +117,15 @@ final class Reducer extends Task {
         fetchMore();
     }
 
-    private void request(Output output) {
-        if (job.blockBytes(output.map(), partition) > 0) {
-            Gate gate = night.gate(output.host());
-            BlockFetch fetch = night.transport.create(gate, output, partition, onDelivery);
-            open.add(fetch);
-            gate.requested(fetch);
+    private void request(int map) {
+        long sizeBytes = job.blockBytes(map, partition);
+        if (sizeBytes > 0) {
+            open.add(night.server(job.mapHost(map)).fetch(running.output(map), partition, sizeBytes, onDelivery));
         }
+    }
+
+    private void abort(BlockFetch fetch) {
+        night.server(fetch.output().host()).abort(fetch);
     }
 
     private void delivered(BlockFetch fetch) {

@@ -66,7 +66,7 @@ final class RunningJob {
         night.reduceSlots(job.reducerHost(partition)).release(reducer);
         if (--reducersLeft == 0) {
             for (Output output : outputs) {
-                night.remove(output);
+                night.server(output.host()).remove(output);
             }
             night.jobFinished(this);
         }
@@ -96,7 +96,7 @@ final class RunningJob {
         private void finish() {
             finishedMaps.set(map);
             mapsLeft--;
-            night.gate(job.mapHost(map)).outputWritten(outputs[map]);
+            night.server(job.mapHost(map)).write(outputs[map]);
             night.mapSlots(job.mapHost(map)).release(this);
             earlyReducers.forEach(reducer -> reducer.mapFinished(map));
             launchReducersIfDue();

@@ -13,8 +13,10 @@ import io.foreflow.sim.clock.Timer;
 import io.foreflow.sim.fetch.BlockFetch;
 import io.foreflow.sim.fetch.Gate;
 import io.foreflow.sim.fetch.Output;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Rack;
 import io.foreflow.sim.flow.Flow;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,7 +30,7 @@ final class AgentGate implements Gate {
     private static final long PROGRESS_NANOS = 100_000_000;
 
     private final Clock clock;
-    private final Transport transport;
+    private final Rack rack;
     private final int host;
     private final Function<HostScheduler.Actions, HostScheduler> schedulers;
     private final DelayLine<BlockFetch> doubts;
@@ -40,13 +42,12 @@ final class AgentGate implements Gate {
     private long progressNanos;
 
     AgentGate(
-            Clock clock,
-            Transport transport,
+            Rack rack,
             int host,
             DelayLine<BlockFetch> doubts,
             Function<HostScheduler.Actions, HostScheduler> schedulers) {
-        this.clock = clock;
-        this.transport = transport;
+        this.clock = rack.zone().clock();
+        this.rack = rack;
         this.host = host;
         this.doubts = doubts;
         this.schedulers = schedulers;
@@ -55,7 +56,7 @@ final class AgentGate implements Gate {
         this.wakeUp = clock.timer(this::wakeUp);
     }
 
-    /** One line serves all hosts: it brings each fetch back to its gate when a change in it would be noticed. */
+    /** One line serves a zone's hosts: it brings each fetch back to its gate when a change in it would be noticed. */
     static DelayLine<BlockFetch> doubts(Clock clock, List<AgentGate> gates) {
         return new DelayLine<>(
                 clock,
@@ -65,9 +66,25 @@ final class AgentGate implements Gate {
     }
 
     /** For passing one event on. The scheduler is advanced afterwards. */
-    HostScheduler scheduler() {
+    private HostScheduler scheduler() {
         advancing.request();
         return scheduler;
+    }
+
+    void resumed() {
+        scheduler().resumed(clock.nowNanos());
+    }
+
+    void advised(Advice advice) {
+        scheduler().advised(advice, clock.nowNanos());
+    }
+
+    void assigned(Assignments assignments) {
+        scheduler().assigned(assignments, clock.nowNanos());
+    }
+
+    void lapsed() {
+        scheduler().lapsed(clock.nowNanos());
     }
 
     SchedulerCounts counts() {
@@ -76,7 +93,7 @@ final class AgentGate implements Gate {
 
     @Override
     public void requested(BlockFetch fetch) {
-        transport.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
+        rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
         // Each open fetch has a connection of its own, so nothing is ever ahead of it.
         scheduler().requested(fetch, clock.nowNanos());
         scheduler.ready(fetch, clock.nowNanos());
@@ -86,7 +103,7 @@ final class AgentGate implements Gate {
     public void ended(BlockFetch fetch, boolean complete) {
         if (complete) {
             report(fetch, fetch.sizeBytes());
-            transport.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
+            rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
         }
         scheduler().ended(fetch, complete, clock.nowNanos());
     }
@@ -144,10 +161,10 @@ final class AgentGate implements Gate {
             return;
         }
         progressNanos = clock.nowNanos();
-        for (int disk = 0; disk < transport.network().cluster().disksPerHost(); disk++) {
-            transport.network().disk(host, disk).forEachFlow(progressReport);
+        for (int disk = 0; disk < rack.network().cluster().disksPerHost(); disk++) {
+            rack.network().disk(host, disk).forEachFlow(progressReport);
         }
-        transport.network().memory(host).forEachFlow(progressReport);
+        rack.network().memory(host).forEachFlow(progressReport);
     }
 
     private void reportProgress(Flow flow) {
@@ -166,29 +183,29 @@ final class AgentGate implements Gate {
     private final class Hands implements HostScheduler.Actions {
         @Override
         public void release(Fetch fetch) {
-            transport.start((BlockFetch) fetch);
+            rack.start((BlockFetch) fetch);
         }
 
         @Override
         public void steer(Fetch fetch, Steering steering) {
-            transport.steer((BlockFetch) fetch, steering);
+            rack.steer((BlockFetch) fetch, steering);
         }
 
         @Override
         public void rehash(Fetch fetch) {
-            transport.rehash((BlockFetch) fetch);
+            rack.rehash((BlockFetch) fetch);
         }
 
         @Override
         public void readAhead(Block range) {
-            if (!transport.cache(host).read(range, () -> readAheadEnded(range, true))) {
+            if (!rack.cache(host).read(range, () -> readAheadEnded(range, true))) {
                 clock.after(0, () -> readAheadEnded(range, false));
             }
         }
 
         @Override
         public void drop(Block range) {
-            transport.cache(host).drop(range);
+            rack.cache(host).drop(range);
         }
 
         private void readAheadEnded(Block range, boolean complete) {

@@ -4,10 +4,9 @@ import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.NodeId.Role;
 import io.foreflow.core.plan.Reports;
 import io.foreflow.planner.Planner;
-import io.foreflow.scenario.Cluster;
 import io.foreflow.sim.clock.Clock;
-import io.foreflow.sim.clock.DelayLine;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.clock.World;
+import io.foreflow.sim.fetch.Racks;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
@@ -15,77 +14,67 @@ import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Rules;
 import io.foreflow.wire.Transfers;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
- * Plays the controller around the production {@link Planner}. Messages take half the latency each way, and count only
- * under the lease that they were sent under. Leases and elections are not run, only their outcomes.
+ * Plays the controller around the production {@link Planner}, which runs in the controller's zone. Leases and elections
+ * are not run, only their outcomes, and the hub decides those.
  */
 final class ControlPlane implements Controller, Planner.Output {
     private static final long ADVANCE_NANOS = 50_000_000;
+    private static final long CENSUS_NANOS = 250_000_000;
 
     private final Clock clock;
-    private final Transport transport;
+    private final Racks racks;
     private final List<AgentGate> gates;
     private final Supplier<Planner> planners;
     private final boolean mayLoseLeases;
-    private final DelayLine<Message> inbound;
-    private final DelayLine<Message> outbound;
     private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
-    private final List<AgentSession> agents = new ArrayList<>();
+    private final List<Agent> agents = new ArrayList<>();
     private Planner planner;
     private boolean inOffice;
-    private long liveTransfers;
     private long liveTransfersPeak;
-
-    private record Message(Session session, int lease, Runnable content) {
-        void deliver() {
-            if (session.lease == lease) {
-                content.run();
-            }
-        }
-    }
 
     /** @param mayLoseLeases false saves keeping the live transfers, which only a second lease needs */
     ControlPlane(
-            Clock clock,
-            Transport transport,
+            World world,
+            Racks racks,
             List<AgentGate> gates,
             Supplier<Planner> planners,
-            Duration latency,
+            long latencyNanos,
             boolean mayLoseLeases) {
-        this.clock = clock;
-        this.transport = transport;
+        this.clock = world.controllerZone().clock();
+        this.racks = racks;
         this.gates = gates;
         this.planners = planners;
         this.mayLoseLeases = mayLoseLeases;
         this.planner = planners.get();
-        inbound = new DelayLine<>(clock, latency.toNanos() / 2, messages -> {
-            messages.forEach(Message::deliver);
-            advance();
-        });
-        outbound = new DelayLine<>(clock, latency.toNanos() / 2, messages -> messages.forEach(Message::deliver));
-        Cluster cluster = transport.network().cluster();
-        for (int host = 0; host < cluster.hosts(); host++) {
-            agents.add(new AgentSession(host));
+        Session.Wiring wiring = new Session.Wiring(world, latencyNanos, this::advance);
+        for (int host = 0; host < racks.cluster().hosts(); host++) {
+            Session session = wiring.connect(racks.cluster().rackOf(host));
+            agents.add(new Agent(host, session));
+            sessions.put(new NodeId(Role.AGENT, host), session);
         }
-        agents.forEach(agent -> sessions.put(agent.node, agent));
-        addSwitches(Role.LEAF, cluster.racks());
-        addSwitches(Role.SPINE, cluster.spines());
+        for (int rack = 0; rack < racks.cluster().racks(); rack++) {
+            sessions.put(new NodeId(Role.LEAF, rack), wiring.connect(rack));
+        }
+        for (int spine = 0; spine < racks.cluster().spines(); spine++) {
+            sessions.put(new NodeId(Role.SPINE, spine), wiring.connect(0));
+        }
         clock.every(ADVANCE_NANOS, this::advance);
-        new PortCounterFeed(clock, transport, this::counted).start();
+        world.hub().clock().every(CENSUS_NANOS, this::countLiveTransfers);
+        new PortCounterFeed(world.hub().clock(), racks, this::counted).start();
     }
 
     /** For a new scheduler on a host. Whatever the last one announced is void. */
     Reports connect(int host) {
-        AgentSession agent = agents.get(host);
-        liveTransfers -= agent.liveCount;
+        Agent agent = agents.get(host);
         agent.liveCount = 0;
         agent.live = new LiveTransfers();
         return agent;
@@ -98,7 +87,7 @@ final class ControlPlane implements Controller, Planner.Output {
     @Override
     public void setInOffice(boolean nowInOffice) {
         inOffice = nowInOffice;
-        sessions.values().forEach(Session::update);
+        sessions.keySet().forEach(this::updateLease);
         if (!inOffice) {
             planner = planners.get();
         }
@@ -107,29 +96,22 @@ final class ControlPlane implements Controller, Planner.Output {
     @Override
     public void setReachable(NodeId node, boolean reachable) {
         session(node).reachable = reachable;
-        session(node).update();
+        updateLease(node);
     }
 
     @Override
     public void advise(int host, Advice advice) {
-        agents.get(host).send(outbound, () -> gates.get(host).scheduler().advised(advice, clock.nowNanos()));
+        agents.get(host).session.toNode(() -> gates.get(host).advised(advice));
     }
 
     @Override
     public void reassign(int host, Assignments assignments) {
-        agents.get(host).send(outbound, () -> gates.get(host).scheduler().assigned(assignments, clock.nowNanos()));
+        agents.get(host).session.toNode(() -> gates.get(host).assigned(assignments));
     }
 
     @Override
     public void install(int rack, Rules rules) {
-        session(new NodeId(Role.LEAF, rack)).send(outbound, () -> transport.install(rack, rules));
-    }
-
-    private void addSwitches(Role role, int count) {
-        for (int index = 0; index < count; index++) {
-            NodeId node = new NodeId(role, index);
-            sessions.put(node, new Session(node));
-        }
+        session(new NodeId(Role.LEAF, rack)).toNode(() -> racks.get(rack).install(rules));
     }
 
     private Session session(NodeId node) {
@@ -137,7 +119,7 @@ final class ControlPlane implements Controller, Planner.Output {
     }
 
     private void counted(NodeId node, Counters counters) {
-        session(node).send(inbound, () -> planner.counted(node, counters, clock.nowNanos()));
+        session(node).toController(() -> planner.counted(node, counters, clock.nowNanos()));
     }
 
     private void advance() {
@@ -146,70 +128,52 @@ final class ControlPlane implements Controller, Planner.Output {
         }
     }
 
-    private class Session {
-        final NodeId node;
-        boolean reachable = true;
-        /** Goes up when a lease begins and when it ends, so it is odd during one. */
-        int lease;
+    private void countLiveTransfers() {
+        liveTransfersPeak = Math.max(
+                liveTransfersPeak,
+                agents.stream().mapToLong(agent -> agent.liveCount).sum());
+    }
 
-        Session(NodeId node) {
-            this.node = node;
+    private void updateLease(NodeId node) {
+        Session session = session(node);
+        boolean leased = inOffice && session.reachable;
+        if (!session.setLeased(leased)) {
+            return;
         }
-
-        final void send(DelayLine<Message> line, Runnable content) {
-            if (lease % 2 == 1) {
-                line.send(new Message(this, lease, content));
-            }
+        if (leased) {
+            planner.joined(node, clock.nowNanos());
+        } else {
+            planner.left(node, clock.nowNanos());
         }
-
-        final void update() {
-            boolean leased = inOffice && reachable;
-            if (leased == (lease % 2 == 1)) {
-                return;
-            }
-            lease++;
-            if (leased) {
-                planner.joined(node, clock.nowNanos());
-                begun();
-            } else {
-                planner.left(node, clock.nowNanos());
-                lapsed();
-            }
-        }
-
-        void begun() {}
-
-        void lapsed() {
-            if (node.role() == Role.LEAF) {
-                transport.install(node.index(), Rules.getDefaultInstance());
-            }
+        if (node.role() == Role.AGENT) {
+            Agent agent = agents.get(node.index());
+            Executor toAgent = racks.ofHost(node.index()).fromHub();
+            toAgent.execute(leased ? agent::resume : gates.get(node.index())::lapsed);
+        } else if (node.role() == Role.LEAF && !leased) {
+            racks.get(node.index()).install(Rules.getDefaultInstance());
         }
     }
 
-    private final class AgentSession extends Session implements Reports {
+    /** One agent's end, in its own zone. */
+    private final class Agent implements Reports {
         private final int host;
+        private final Session session;
         private LiveTransfers live = new LiveTransfers();
         private long liveCount;
 
-        AgentSession(int host) {
-            super(new NodeId(Role.AGENT, host));
+        Agent(int host, Session session) {
             this.host = host;
+            this.session = session;
         }
 
-        @Override
-        void begun() {
+        void resume() {
             live.batches().forEach(this::place);
-            gates.get(host).scheduler().resumed(clock.nowNanos());
-        }
-
-        @Override
-        void lapsed() {
-            gates.get(host).scheduler().lapsed(clock.nowNanos());
+            gates.get(host).resumed();
         }
 
         @Override
         public void announce(Transfers transfers) {
-            count(LiveTransfers.countLive(transfers));
+            liveCount += LiveTransfers.countLive(transfers);
             if (mayLoseLeases) {
                 live.add(transfers);
             }
@@ -218,26 +182,20 @@ final class ControlPlane implements Controller, Planner.Output {
 
         @Override
         public void ended(Endings endings) {
-            count(-endings.getSequenceCount());
+            liveCount -= endings.getSequenceCount();
             if (mayLoseLeases) {
                 live.end(endings);
             }
-            send(inbound, () -> planner.ended(host, endings, clock.nowNanos()));
+            session.toController(() -> planner.ended(host, endings, clock.nowNanos()));
         }
 
         @Override
         public void observed(Observation observation) {
-            send(inbound, () -> planner.observed(host, observation, clock.nowNanos()));
+            session.toController(() -> planner.observed(host, observation, clock.nowNanos()));
         }
 
         private void place(Transfers transfers) {
-            send(inbound, () -> reassign(host, planner.place(host, transfers, clock.nowNanos())));
-        }
-
-        private void count(int change) {
-            liveCount += change;
-            liveTransfers += change;
-            liveTransfersPeak = Math.max(liveTransfersPeak, liveTransfers);
+            session.toController(() -> reassign(host, planner.place(host, transfers, clock.nowNanos())));
         }
     }
 }

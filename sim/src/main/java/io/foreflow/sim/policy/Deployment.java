@@ -13,52 +13,57 @@ import io.foreflow.scheduler.SchedulerCounts;
 import io.foreflow.scheduler.SchedulerSettings;
 import io.foreflow.sim.clock.Clock;
 import io.foreflow.sim.clock.DelayLine;
+import io.foreflow.sim.clock.World;
 import io.foreflow.sim.fetch.BlockFetch;
 import io.foreflow.sim.fetch.Gate;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Racks;
+import io.foreflow.sim.fetch.Server;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one policy installs on the simulated cluster: a gate on each host, and perhaps a controller. */
 public final class Deployment {
-    private final Clock clock;
-    private final Transport transport;
+    private final World world;
+    private final Racks racks;
     private final Cluster cluster;
     private final Topology topology;
     private final List<AgentGate> agents = new ArrayList<>();
     private final List<? extends Gate> gates;
     private @Nullable Controller controller;
 
-    public Deployment(Policy policy, Tuning tuning, Workload workload, Clock clock, Transport transport) {
-        this.clock = clock;
-        this.transport = transport;
+    public Deployment(Policy policy, Tuning tuning, Workload workload, World world, Racks racks) {
+        this.world = world;
+        this.racks = racks;
+        Clock clock = world.hub().clock();
         this.cluster = workload.scenario().cluster();
         this.topology = cluster.topology(1);
         Size memory = cluster.agentMemory();
         int knee = cluster.disk().knee();
         gates = switch (policy) {
-            case STOCK -> everywhere(transport::start);
+            case STOCK ->
+                everywhere(fetch -> racks.ofHost(fetch.output().host()).start(fetch));
             case LOCAL, LOCAL_READAHEAD -> alone(SchedulerSettings.local(memory, knee));
             case LOCAL_ADAPTIVE -> alone(SchedulerSettings.localAdaptive(memory, knee));
-            case VARYS -> everywhere(new Varys(clock, transport, workload.jobs().size()).gate());
+            case VARYS -> everywhere(new Varys(clock, racks, workload.jobs().size()).gate());
             case HEDERA -> {
-                controller = new HederaLoop(clock, transport);
+                controller = new HederaLoop(clock, racks);
                 yield alone(SchedulerSettings.local(memory, knee));
             }
             case FOREFLOW -> {
                 boolean faults =
                         workload.scenario().events().stream().anyMatch(event -> event.effect() instanceof Effect.Fault);
                 ControlPlane plane = new ControlPlane(
-                        clock,
-                        transport,
+                        world,
+                        racks,
                         agents,
                         () -> tuning.planner().apply(topology),
-                        tuning.controllerLatency(),
+                        tuning.controllerLatency().toNanos(),
                         faults);
                 controller = plane;
                 yield agents(tuning.scheduler().apply(memory), plane::connect);
@@ -67,8 +72,10 @@ public final class Deployment {
     }
 
     /** By host. */
-    public List<? extends Gate> gates() {
-        return gates;
+    public List<Server> servers() {
+        return IntStream.range(0, cluster.hosts())
+                .mapToObj(host -> new Server(host, racks.ofHost(host), gates.get(host)))
+                .toList();
     }
 
     public Optional<Controller> controller() {
@@ -97,14 +104,15 @@ public final class Deployment {
     }
 
     private List<AgentGate> agents(SchedulerSettings settings, IntFunction<Reports> reports) {
-        DelayLine<BlockFetch> doubts = AgentGate.doubts(clock, agents);
+        List<DelayLine<BlockFetch>> doubts = world.rackZones().stream()
+                .map(zone -> AgentGate.doubts(zone.clock(), agents))
+                .toList();
         for (int index = 0; index < cluster.hosts(); index++) {
             int host = index;
             agents.add(new AgentGate(
-                    clock,
-                    transport,
+                    racks.ofHost(host),
                     host,
-                    doubts,
+                    doubts.get(world.zoneNumber(cluster.rackOf(host))),
                     actions -> new PredictiveScheduler(settings, topology, host, actions, reports.apply(host))));
         }
         return agents;

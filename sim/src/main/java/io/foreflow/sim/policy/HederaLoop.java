@@ -4,7 +4,8 @@ import io.foreflow.baselines.Hedera;
 import io.foreflow.scenario.Cluster;
 import io.foreflow.sim.clock.Clock;
 import io.foreflow.sim.fetch.BlockFetch;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Rack;
+import io.foreflow.sim.fetch.Racks;
 import io.foreflow.sim.flow.Flow;
 import io.foreflow.sim.flow.Network;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -15,18 +16,18 @@ import java.util.List;
 /** Polls the leaves' flow counters for {@link Hedera}, which gets them as late as the product gets its own. */
 final class HederaLoop implements Controller {
     private final Clock clock;
-    private final Transport transport;
+    private final Racks racks;
     private final Network network;
     private final Cluster cluster;
     private final Hedera hedera;
     private boolean inOffice;
 
-    HederaLoop(Clock clock, Transport transport) {
+    HederaLoop(Clock clock, Racks racks) {
         this.clock = clock;
-        this.transport = transport;
-        this.network = transport.network();
+        this.racks = racks;
+        this.network = racks.network();
         this.cluster = network.cluster();
-        this.hedera = new Hedera(cluster.topology(1), Transport.LARGE_BYTES);
+        this.hedera = new Hedera(cluster.topology(1), Rack.LARGE_BYTES);
         clock.every(Hedera.ROUND_NANOS, this::poll);
     }
 
@@ -39,7 +40,7 @@ final class HederaLoop implements Controller {
         Long2ObjectMap<BlockFetch> fetches = new Long2ObjectOpenHashMap<>();
         List<Hedera.Reading> readings = new ArrayList<>();
         for (int rack = 0; rack < cluster.racks(); rack++) {
-            for (BlockFetch fetch : transport.leaving(rack)) {
+            for (BlockFetch fetch : racks.get(rack).leaving()) {
                 Flow flow = fetch.flow();
                 fetches.put(fetch.flowKey(), fetch);
                 readings.add(new Hedera.Reading(
@@ -61,7 +62,7 @@ final class HederaLoop implements Controller {
         for (Hedera.Pin pin : hedera.place(
                 readings, (rack, spine) -> network.uplink(rack, spine).isUp())) {
             int rack = cluster.rackOf(pin.flow().source());
-            transport.pin(fetches.get(pin.flow().flowKey()), pin.spine(), ++rules[rack]);
+            racks.get(rack).pin(fetches.get(pin.flow().flowKey()), pin.spine(), ++rules[rack]);
         }
     }
 }

@@ -4,7 +4,7 @@ import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.NodeId.Role;
 import io.foreflow.scenario.Cluster;
 import io.foreflow.sim.clock.Clock;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Racks;
 import io.foreflow.sim.flow.Link;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
@@ -20,14 +20,14 @@ final class PortCounterFeed {
     private static final long WINDOW_BYTES = 2_000_000;
 
     private final Clock clock;
-    private final Transport transport;
+    private final Racks racks;
     private final Cluster cluster;
     private final BiConsumer<NodeId, Counters> receiver;
 
-    PortCounterFeed(Clock clock, Transport transport, BiConsumer<NodeId, Counters> receiver) {
+    PortCounterFeed(Clock clock, Racks racks, BiConsumer<NodeId, Counters> receiver) {
         this.clock = clock;
-        this.transport = transport;
-        this.cluster = transport.network().cluster();
+        this.racks = racks;
+        this.cluster = racks.cluster();
         this.receiver = receiver;
     }
 
@@ -40,16 +40,16 @@ final class PortCounterFeed {
         for (int index = 0; index < cluster.racks(); index++) {
             int rack = index;
             Counters.Builder leaf =
-                    read(cluster.spines(), spine -> transport.network().uplink(rack, spine));
+                    read(cluster.spines(), spine -> racks.network().uplink(rack, spine));
             samples.put(
                     new NodeId(Role.LEAF, rack),
-                    leaf.setRulesInstalled(transport.rulesInstalled(rack)).build());
+                    leaf.setRulesInstalled(racks.get(rack).rulesInstalled()).build());
         }
         for (int index = 0; index < cluster.spines(); index++) {
             int spine = index;
             samples.put(
                     new NodeId(Role.SPINE, spine),
-                    read(cluster.racks(), rack -> transport.network().downlink(rack, spine))
+                    read(cluster.racks(), rack -> racks.network().downlink(rack, spine))
                             .build());
         }
         clock.after(cluster.statsDelay().toNanos(), () -> samples.forEach(receiver));

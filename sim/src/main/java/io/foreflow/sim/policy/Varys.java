@@ -8,14 +8,15 @@ import io.foreflow.sim.clock.Clock;
 import io.foreflow.sim.fetch.BlockFetch;
 import io.foreflow.sim.fetch.Gate;
 import io.foreflow.sim.fetch.Output;
-import io.foreflow.sim.fetch.Transport;
+import io.foreflow.sim.fetch.Rack;
+import io.foreflow.sim.fetch.Racks;
 import io.foreflow.sim.flow.Flow;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * The clairvoyant baseline. It knows every size and placement, acts with no delay, and serves shuffles in the order of
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 final class Varys {
     private static final long REORDER_NANOS = 500_000_000;
 
-    private final Transport transport;
+    private final Racks racks;
     private final Cluster cluster;
     private final Map<Job, Coflow> coflows = new LinkedHashMap<>();
     private final List<DiskQueue> queues;
@@ -44,12 +45,12 @@ final class Varys {
         }
     }
 
-    Varys(Clock clock, Transport transport, int jobs) {
-        this.transport = transport;
-        this.cluster = transport.network().cluster();
+    Varys(Clock clock, Racks racks, int jobs) {
+        this.racks = racks;
+        this.cluster = racks.cluster();
         this.rankOfJob = new int[jobs];
-        this.queues = Stream.generate(() -> new DiskQueue(clock))
-                .limit((long) cluster.hosts() * cluster.disksPerHost())
+        this.queues = IntStream.range(0, cluster.hosts() * cluster.disksPerHost())
+                .mapToObj(disk -> new DiskQueue(racks.ofHost(disk / cluster.disksPerHost())))
                 .toList();
         this.reordering = clock.decision(this::reorder);
         clock.every(REORDER_NANOS, reordering::request);
@@ -60,25 +61,31 @@ final class Varys {
         return new Gate() {
             @Override
             public void requested(BlockFetch fetch) {
-                coflowOf(fetch);
+                if (rankOf(fetch) == 0) {
+                    tellHub(fetch.output(), () -> coflowOf(fetch));
+                }
                 queueOf(fetch).add(fetch);
             }
 
             @Override
             public void ended(BlockFetch fetch, boolean complete) {
                 if (complete) {
-                    coflowOf(fetch)
+                    tellHub(fetch.output(), () -> coflowOf(fetch)
                             .load
-                            .delivered(fetch.output().map(), fetch.block().firstPartition());
+                            .delivered(fetch.output().map(), fetch.block().firstPartition()));
                 }
                 queueOf(fetch).remove(fetch);
             }
 
             @Override
             public void outputRemoved(Output output) {
-                coflows.remove(output.job());
+                tellHub(output, () -> coflows.remove(output.job()));
             }
         };
+    }
+
+    private void tellHub(Output source, Runnable news) {
+        racks.ofHost(source.host()).toHub().execute(news);
     }
 
     private Coflow coflowOf(BlockFetch fetch) {
@@ -103,12 +110,12 @@ final class Varys {
         order.sort(Comparator.comparingDouble(coflow -> coflow.bottleneckSeconds));
         boolean changed = false;
         for (int rank = 0; rank < order.size(); rank++) {
-            // From 1, so that a new shuffle's rank always counts as a change.
+            // From 1, because 0 marks a shuffle that has no rank yet.
             changed |= rankOfJob[order.get(rank).job] != rank + 1;
             rankOfJob[order.get(rank).job] = rank + 1;
         }
         if (changed) {
-            queues.forEach(DiskQueue::serve);
+            queues.forEach(queue -> queue.serving.request());
         }
     }
 
@@ -116,10 +123,12 @@ final class Varys {
     private final class DiskQueue {
         private final List<BlockFetch> waiting = new ArrayList<>(0);
         private final List<BlockFetch> streams = new ArrayList<>(0);
+        private final Rack rack;
         private final Chore serving;
 
-        DiskQueue(Clock clock) {
-            serving = clock.decision(this::serve);
+        DiskQueue(Rack rack) {
+            this.rack = rack;
+            serving = rack.zone().clock().decision(this::serve);
         }
 
         void add(BlockFetch fetch) {
@@ -138,7 +147,7 @@ final class Varys {
             while (streams.size() < cluster.disk().knee() && !waiting.isEmpty()) {
                 BlockFetch next = waiting.remove(mostUrgent(waiting));
                 streams.add(next);
-                transport.start(next);
+                rack.start(next);
             }
             // The stream nearest its end inherits the rank of a more urgent fetch that waits for its slot.
             int waitingRank = waiting.isEmpty() ? Integer.MAX_VALUE : rankOf(waiting.get(mostUrgent(waiting)));

@@ -2,10 +2,11 @@ package io.foreflow.sim.fetch;
 
 import io.foreflow.core.model.Steering;
 import io.foreflow.core.model.Steering.Basis;
-import io.foreflow.report.RunReport;
 import io.foreflow.scenario.Cluster;
 import io.foreflow.scenario.Draws;
 import io.foreflow.sim.clock.Clock;
+import io.foreflow.sim.clock.World;
+import io.foreflow.sim.clock.Zone;
 import io.foreflow.sim.flow.Disk;
 import io.foreflow.sim.flow.Flow;
 import io.foreflow.sim.flow.Network;
@@ -13,33 +14,54 @@ import io.foreflow.wire.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
 
-/** Turns fetches into flows, routes them as the switches would, and counts what the report needs of that. */
-public final class Transport {
+/**
+ * Turns the fetches from one rack's hosts into flows, routes them as its leaf would, and counts what the report needs
+ * of that. Its zone owns it.
+ */
+public final class Rack {
     /** From this size a fetch counts in the report's shares, whatever the product's own threshold. */
     public static final long LARGE_BYTES = 1_000_000;
 
+    private final int number;
+    private final Zone zone;
     private final Clock clock;
     private final Network network;
     private final Cluster cluster;
     private final long seed;
-    private final RuleTables rules;
-    private final Cache[] caches;
-    private final long[] largeBytesByBasis = new long[Basis.values().length];
-    private long moves;
-    private long silenceMaxNanos;
+    private final Executor fromHub;
+    private final Executor toHub;
+    final Cache[] caches;
+    final RuleTable rules;
+    final long[] largeBytesByBasis = new long[Basis.values().length];
+    long moves;
+    long silenceMaxNanos;
 
-    public Transport(Clock clock, Network network, long seed) {
-        this.clock = clock;
+    Rack(int number, World world, Network network, long seed) {
+        this.number = number;
+        this.zone = world.zoneOf(number);
+        this.clock = zone.clock();
         this.network = network;
         this.cluster = network.cluster();
         this.seed = seed;
-        this.rules = new RuleTables(cluster);
-        caches = new Cache[cluster.hosts()];
-        Arrays.setAll(caches, host -> new Cache(network, host));
+        this.fromHub = zone.postFrom(world.hub());
+        this.toHub = world.hub().postFrom(zone);
+        this.rules = new RuleTable(cluster.ruleCapacity());
+        caches = new Cache[cluster.hostsPerRack()];
+        Arrays.setAll(caches, host -> new Cache(network, cluster.host(number, host)));
+    }
+
+    public Zone zone() {
+        return zone;
+    }
+
+    public Executor fromHub() {
+        return fromHub;
+    }
+
+    public Executor toHub() {
+        return toHub;
     }
 
     public Network network() {
@@ -47,20 +69,16 @@ public final class Transport {
     }
 
     public Cache cache(int host) {
-        return caches[host];
+        return caches[host % caches.length];
     }
 
-    /** Makes a fetch, which the caller passes to {@code gate}. Its first hashed path is the same under every policy. */
-    public BlockFetch create(Gate gate, Output output, int reducer, Consumer<BlockFetch> onDelivery) {
-        BlockFetch fetch = new BlockFetch(this, gate, output, reducer, onDelivery);
-        fetch.flowKey = Draws.hash(seed ^ output.shuffle().key(), (long) output.map() << Integer.SIZE | reducer);
-        fetch.silentSinceNanos = clock.nowNanos();
-        return fetch;
-    }
-
-    public Flow start(BlockFetch fetch) {
+    public void start(BlockFetch fetch) {
         int host = fetch.output().host();
-        fetch.fromCache = caches[host].take(fetch);
+        fetch.fromCache = fetch.output().cached.get(fetch.block().firstPartition());
+        if (fetch.fromCache) {
+            // Nobody else may be served or drop it, but it takes memory until it has gone.
+            fetch.output().cached.clear(fetch.block().firstPartition());
+        }
         Disk source = fetch.fromCache
                 ? network.memory(host)
                 : network.disk(host, fetch.output().disk());
@@ -69,7 +87,6 @@ public final class Transport {
         network.connect(flow, host, fetch.destination());
         flow.shape(fetch.steering.priority(), fetch.steering.rateCapBytesPerSecond());
         route(fetch);
-        return flow;
     }
 
     public void steer(BlockFetch fetch, Steering steering) {
@@ -88,69 +105,48 @@ public final class Transport {
         route(fetch);
     }
 
-    /** Sets an exact rule for one fetch, as one of {@code rulesAtLeaf}. */
-    public void pin(BlockFetch fetch, int spine, int rulesAtLeaf) {
-        rules.noteSize(rulesAtLeaf);
+    /** Sets an exact rule for one fetch, which makes {@code rulesInAll}. */
+    public void pin(BlockFetch fetch, int spine, int rulesInAll) {
+        rules.peak = Math.max(rules.peak, rulesInAll);
         fetch.pinnedSpine = spine;
         route(fetch);
     }
 
-    /** Gives up a fetch that has not been delivered. */
-    public void abort(BlockFetch fetch) {
-        if (fetch.flow != null) {
-            fetch.flow.abort();
-        }
-        closed(fetch);
-        fetch.gate.ended(fetch, false);
+    public void install(Rules table) {
+        rules.install(table);
+        reroute();
     }
 
-    public void install(int rack, Rules table) {
-        rules.install(rack, table);
-        reroute(rack);
+    public int rulesInstalled() {
+        return rules.size();
     }
 
-    public int rulesInstalled(int rack) {
-        return rules.size(rack);
+    /** Call when some link has gone down or come up. */
+    public void reroute() {
+        leaving().forEach(this::route);
     }
 
-    /** Routes the fetches that leave a rack again, after its rules or some link's state changed. */
-    public void reroute(int rack) {
-        leaving(rack).forEach(this::route);
-    }
-
-    /** The running fetches from one rack to others. */
-    public List<BlockFetch> leaving(int rack) {
+    /** The running fetches to other racks. */
+    public List<BlockFetch> leaving() {
         List<BlockFetch> fetches = new ArrayList<>();
         for (int spine = 0; spine < cluster.spines(); spine++) {
-            network.uplink(rack, spine).forEachFlow(flow -> fetches.add((BlockFetch) flow.listener()));
+            network.uplink(number, spine).forEachFlow(flow -> fetches.add((BlockFetch) flow.listener()));
         }
         return fetches;
     }
 
-    public long moves() {
-        return moves;
-    }
-
-    public double fetchWaitMaxSeconds() {
-        return (double) silenceMaxNanos / 1e9;
-    }
-
-    public RunReport.Placement placement(@Nullable Double fallbackMaxMs) {
-        double all = (double) Math.max(1, LongStream.of(largeBytesByBasis).sum());
-        return new RunReport.Placement(
-                (double) largeBytesByBasis[Basis.ASSIGNMENT.ordinal()] / all,
-                (double) largeBytesByBasis[Basis.STANDING_PLAN.ordinal()] / all,
-                fallbackMaxMs,
-                rules.peak(),
-                rules.overflows(),
-                moves);
+    /** A fetch's first hashed path is the same under every policy. */
+    void arrived(BlockFetch fetch) {
+        long block = (long) fetch.output().map() << Integer.SIZE | fetch.block().firstPartition();
+        fetch.flowKey = Draws.hash(seed ^ fetch.output().shuffle().key(), block);
+        fetch.silentSinceNanos = clock.nowNanos();
     }
 
     void closed(BlockFetch fetch) {
         noteSilence(fetch);
         tally(fetch);
         if (fetch.fromCache) {
-            caches[fetch.output().host()].served(fetch);
+            cache(fetch.output().host()).served(fetch.sizeBytes);
         }
         fetch.flow = null;
     }
@@ -173,34 +169,33 @@ public final class Transport {
 
     private void route(BlockFetch fetch) {
         Flow flow = fetch.flow;
-        int from = cluster.rackOf(fetch.output().host());
         int to = cluster.rackOf(fetch.destination());
-        if (flow == null || from == to) {
+        if (flow == null || to == number) {
             return;
         }
         tally(fetch);
         int label = fetch.steering.label();
-        int spine = label == Steering.HASHED ? fetch.pinnedSpine : rules.spineFor(from, to, label);
-        boolean ruled = spine != BlockFetch.NO_SPINE && network.isPathUp(from, spine, to);
+        int spine = label == Steering.HASHED ? fetch.pinnedSpine : rules.spineFor(to, label);
+        boolean ruled = spine != BlockFetch.NO_SPINE && network.isPathUp(number, spine, to);
         fetch.carriedBasis = ruled || label == Steering.HASHED ? fetch.steering.basis() : Basis.DEFAULT;
         if (!ruled) {
-            spine = hashedSpine(fetch.flowKey, from, to);
+            spine = hashedSpine(fetch.flowKey, to);
         }
         if (spine != fetch.spine) {
             moves += fetch.spine != BlockFetch.NO_SPINE && flow.sentBytes() > 0 ? 1 : 0;
             fetch.spine = spine;
-            network.route(flow, from, spine, to);
+            network.route(flow, number, spine, to);
         }
     }
 
     /** One of the spines whose two links are up. If there is none, the flow waits on a dead one. */
-    private int hashedSpine(long flowKey, int from, int to) {
+    private int hashedSpine(long flowKey, int to) {
         int first = Math.floorMod(flowKey, cluster.spines());
-        if (network.isPathUp(from, first, to)) {
+        if (network.isPathUp(number, first, to)) {
             return first;
         }
         for (int spine : new Draws(seed, flowKey).permutation(cluster.spines())) {
-            if (network.isPathUp(from, spine, to)) {
+            if (network.isPathUp(number, spine, to)) {
                 return spine;
             }
         }

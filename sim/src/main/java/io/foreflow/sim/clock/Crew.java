@@ -1,0 +1,100 @@
+package io.foreflow.sim.clock;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the same few jobs side by side, thousands of times a second. A pool's hand-offs would cost as much as the jobs,
+ * so helpers spin between rounds. Each starts with its own job, whose data is in its core's cache, and then takes any
+ * that is left, so that a helper which the system has set aside holds nobody up.
+ */
+final class Crew implements AutoCloseable {
+    private static final int SPINS_BEFORE_SLEEP = 20_000;
+    private static final long SLEEP_NANOS = 50_000;
+    /** Longs in a cache line. */
+    private static final int SPACING = 8;
+
+    private static final long CLOSED = -1;
+
+    private final List<Runnable> jobs;
+    private final AtomicLongArray takenInRound;
+    private final AtomicInteger unfinished = new AtomicInteger();
+    private volatile long round;
+    private volatile @Nullable Throwable failure;
+
+    /** The caller counts as one of the threads. */
+    Crew(List<Runnable> jobs, int threads) {
+        this.jobs = jobs;
+        this.takenInRound = new AtomicLongArray(jobs.size() * SPACING);
+        int members = Math.min(threads, jobs.size());
+        for (int member = 1; member < members; member++) {
+            int firstJob = member * jobs.size() / members;
+            Thread helper =
+                    new Thread(() -> help(firstJob), Thread.currentThread().getName() + "-" + member);
+            helper.setDaemon(true);
+            helper.start();
+        }
+    }
+
+    /** Returns when every job has run once, and throws what any of them threw. */
+    void runAll() {
+        long next = round + 1;
+        unfinished.set(jobs.size());
+        round = next;
+        work(0, next);
+        for (int spins = 0; unfinished.get() > 0; ) {
+            spins = pause(spins);
+        }
+        if (failure instanceof Error error) {
+            throw error;
+        } else if (failure instanceof RuntimeException exception) {
+            throw exception;
+        }
+    }
+
+    @Override
+    public void close() {
+        round = CLOSED;
+    }
+
+    private void help(int firstJob) {
+        long done = 0;
+        int spins = 0;
+        for (long current = round; current != CLOSED; current = round) {
+            if (current == done) {
+                spins = pause(spins);
+            } else {
+                work(firstJob, current);
+                done = current;
+                spins = 0;
+            }
+        }
+    }
+
+    private void work(int firstJob, long current) {
+        for (int turn = 0; turn < jobs.size(); turn++) {
+            int job = (firstJob + turn) % jobs.size();
+            if (takenInRound.get(job * SPACING) == current - 1
+                    && takenInRound.compareAndSet(job * SPACING, current - 1, current)) {
+                try {
+                    jobs.get(job).run();
+                } catch (RuntimeException | Error e) {
+                    failure = e;
+                }
+                unfinished.decrementAndGet();
+            }
+        }
+    }
+
+    private static int pause(int spins) {
+        if (spins < SPINS_BEFORE_SLEEP) {
+            Thread.onSpinWait();
+            return spins + 1;
+        }
+        LockSupport.parkNanos(SLEEP_NANOS);
+        return spins;
+    }
+}

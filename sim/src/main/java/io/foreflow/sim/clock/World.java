@@ -1,0 +1,81 @@
+package io.foreflow.sim.clock;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Divides a simulation into zones that run side by side, one window of time after another: groups of racks, and the
+ * controller. Between windows they all stand still at the same instant while the hub runs, so the hub may touch
+ * anything. Results depend on the number of zones, and never on the number of threads.
+ *
+ * <p>A world of one zone has no windows. Its hub is that zone, and everything happens at its exact time.
+ */
+public final class World {
+    public static final long WINDOW_NANOS = 5_000_000;
+
+    private final Zone hub = new Zone();
+    private final List<Zone> rackZones;
+    private final Zone controllerZone;
+
+    public World(int zones) {
+        rackZones = zones == 1
+                ? List.of(hub)
+                : Stream.generate(Zone::new).limit(zones).toList();
+        controllerZone = zones == 1 ? hub : new Zone();
+    }
+
+    public Zone hub() {
+        return hub;
+    }
+
+    public Zone controllerZone() {
+        return controllerZone;
+    }
+
+    public List<Zone> rackZones() {
+        return rackZones;
+    }
+
+    /** The place in {@link #rackZones} of a rack's zone. Neighbours often share jobs, so they are kept apart. */
+    public int zoneNumber(int rack) {
+        return rack % rackZones.size();
+    }
+
+    public Zone zoneOf(int rack) {
+        return rackZones.get(zoneNumber(rack));
+    }
+
+    /** How long work posted to another zone waits, on average. */
+    public long postNanos() {
+        return controllerZone == hub ? 0 : WINDOW_NANOS / 2;
+    }
+
+    public void runWhile(BooleanSupplier condition, int threads) {
+        if (controllerZone == hub) {
+            while (condition.getAsBoolean()) {
+                hub.clock().step();
+            }
+            return;
+        }
+        List<Zone> zones = new ArrayList<>(rackZones);
+        zones.add(0, controllerZone);
+        try (Crew crew = new Crew(
+                zones.stream().<Runnable>map(zone -> () -> runWindow(zone)).toList(), threads)) {
+            while (condition.getAsBoolean()) {
+                zones.forEach(Zone::collectMail);
+                crew.runAll();
+                hub.clock().skipTo(controllerZone.clock().nowNanos());
+                hub.collectMail();
+                hub.openMail();
+                hub.clock().runUntil(hub.clock().nowNanos());
+            }
+        }
+    }
+
+    private static void runWindow(Zone zone) {
+        zone.openMail();
+        zone.clock().runUntil(zone.clock().nowNanos() + WINDOW_NANOS);
+    }
+}

@@ -1,0 +1,91 @@
+package io.foreflow.sim.policy;
+
+import io.foreflow.sim.clock.DelayLine;
+import io.foreflow.sim.clock.World;
+import io.foreflow.sim.clock.Zone;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * One node's connection to the controller. A message takes half the latency, and counts only under the lease that it
+ * was sent under. Only the hub changes the lease.
+ */
+final class Session {
+    private final Way up;
+    private final Way down;
+    boolean reachable = true;
+    /** Goes up when a lease begins and when it ends, so it is odd during one. */
+    private int lease;
+
+    private Session(Way up, Way down) {
+        this.up = up;
+        this.down = down;
+    }
+
+    /** Returns whether that was a change. */
+    boolean setLeased(boolean leased) {
+        boolean changed = leased != (lease % 2 == 1);
+        lease += changed ? 1 : 0;
+        return changed;
+    }
+
+    void toController(Runnable content) {
+        send(up, content);
+    }
+
+    void toNode(Runnable content) {
+        send(down, content);
+    }
+
+    private void send(Way way, Runnable content) {
+        if (lease % 2 == 1) {
+            way.post().execute(new Message(this, lease, way.line(), content));
+        }
+    }
+
+    /** Into the receiver's zone, and then through the rest of the delay. */
+    private record Way(Executor post, DelayLine<Message> line) {}
+
+    private record Message(Session session, int lease, DelayLine<Message> line, Runnable content) implements Runnable {
+        @Override
+        public void run() {
+            line.send(this);
+        }
+
+        void deliver() {
+            if (session.lease == lease) {
+                content.run();
+            }
+        }
+    }
+
+    /** The ways between the controller's zone and the racks', which sessions share. */
+    static final class Wiring {
+        private final World world;
+        private final List<Way> ups;
+        private final List<Way> downs;
+
+        /** @param afterBatch runs in the controller's zone whenever some messages have arrived there */
+        Wiring(World world, long latencyNanos, Runnable afterBatch) {
+            this.world = world;
+            Zone controller = world.controllerZone();
+            long delayNanos = Math.max(0, latencyNanos / 2 - world.postNanos());
+            DelayLine<Message> inbound = new DelayLine<>(controller.clock(), delayNanos, messages -> {
+                messages.forEach(Message::deliver);
+                afterBatch.run();
+            });
+            ups = world.rackZones().stream()
+                    .map(zone -> new Way(controller.postFrom(zone), inbound))
+                    .toList();
+            downs = world.rackZones().stream()
+                    .map(zone -> new Way(
+                            zone.postFrom(controller),
+                            new DelayLine<>(zone.clock(), delayNanos, messages -> messages.forEach(Message::deliver))))
+                    .toList();
+        }
+
+        Session connect(int rack) {
+            return new Session(ups.get(world.zoneNumber(rack)), downs.get(world.zoneNumber(rack)));
+        }
+    }
+}
