@@ -34,6 +34,11 @@
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-planner</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
       <artifactId>foreflow-scheduler</artifactId>
       <version>${project.version}</version>
     </dependency>

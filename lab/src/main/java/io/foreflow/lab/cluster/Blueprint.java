@@ -7,6 +7,7 @@ import io.foreflow.core.model.Topology;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Size;
 import io.foreflow.fabric.hedera.HederaConfig;
+import io.foreflow.planner.PlannerSettings;
 import io.foreflow.scenario.Policy;
 import io.foreflow.scheduler.SchedulerSettings;
 import java.nio.file.Path;
@@ -115,6 +116,7 @@ public final class Blueprint {
                         files.dataOf(index),
                         "quota",
                         CONTROLLER_DISK));
+        settings.put("planner", layout.changes().planner(PlannerSettings.class));
         add(id, Node.Kind.CONTROLLER, settings);
     }
 
@@ -183,7 +185,7 @@ public final class Blueprint {
     private SchedulerSettings scheduler() {
         Size memory = hardware.agentMemory();
         return switch (policy) {
-            case FOREFLOW -> SchedulerSettings.foreflow(memory);
+            case FOREFLOW -> layout.changes().scheduler(SchedulerSettings.class, memory);
             case LOCAL_ADAPTIVE ->
                 SchedulerSettings.localAdaptive(memory, hardware.disk().knee());
             default -> SchedulerSettings.local(memory, hardware.disk().knee());

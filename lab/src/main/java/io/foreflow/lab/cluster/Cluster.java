@@ -10,6 +10,7 @@ import io.foreflow.report.RunReport;
 import io.foreflow.scenario.Policy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -106,6 +107,17 @@ public final class Cluster implements AutoCloseable {
             return new Figures(policy, layout.scenario().scale(), fabric.report(zero, end), agentCounts.total());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Writes what each node says of itself now into {@code logs/NAME.status.json}. */
+    public void saveStatuses(Path logs) throws IOException {
+        for (Node node : nodes()) {
+            if (node.kind() != Node.Kind.DISKS && child(node.name()).isAlive()) {
+                Files.writeString(
+                        logs.resolve(node.name() + ".status.json"),
+                        statuses.of(node).join().toPrettyString());
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Address;
 import io.foreflow.lab.launch.Sandbox;
 import io.foreflow.scenario.Scenario;
+import io.foreflow.scenario.SettingChanges;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ public final class Layout {
     public static final int HOSTS_MAX = 250;
 
     private final Places places;
+    private final SettingChanges changes;
     private final Scenario scenario;
     private final String framework;
     private final int shufflePort;
@@ -31,15 +33,16 @@ public final class Layout {
      * @param plainPortCount how many ports to carry between hosts besides the shuffle service's
      */
     public Layout(Sandbox sandbox, Scenario scenario, String framework, int plainPortCount) {
-        this(Places.in(sandbox), scenario, framework, plainPortCount);
+        this(Places.in(sandbox), scenario, framework, plainPortCount, new SettingChanges());
     }
 
-    public Layout(Places places, Scenario scenario, String framework, int plainPortCount) {
+    public Layout(Places places, Scenario scenario, String framework, int plainPortCount, SettingChanges changes) {
         if (scenario.cluster().hosts() > HOSTS_MAX) {
             throw new BadInputException("the lab runs at most " + HOSTS_MAX + " hosts, and " + scenario.name() + " has "
                     + scenario.cluster().hosts());
         }
         this.places = places;
+        this.changes = changes;
         this.scenario = scenario;
         this.framework = framework;
         this.shufflePort = places.port();
@@ -51,6 +54,10 @@ public final class Layout {
 
     public Places places() {
         return places;
+    }
+
+    SettingChanges changes() {
+        return changes;
     }
 
     public Scenario scenario() {

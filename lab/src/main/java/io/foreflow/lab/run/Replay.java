@@ -5,6 +5,7 @@ import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.SettingsWriter;
 import io.foreflow.lab.cluster.Figures;
 import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.cluster.Places;
 import io.foreflow.lab.launch.Child;
 import io.foreflow.lab.launch.Sandbox;
 import io.foreflow.lab.night.DriverServer;
@@ -15,6 +16,7 @@ import io.foreflow.report.RunReport;
 import io.foreflow.scenario.Bound;
 import io.foreflow.scenario.Policy;
 import io.foreflow.scenario.Scenario;
+import io.foreflow.scenario.SettingChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,12 +26,12 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** Replays a scenario's jobs on this machine, in a fresh sandbox for each policy. */
-record Replay(Scenario scenario, Capacity capacity, Optional<Path> out) {
+record Replay(Scenario scenario, Capacity capacity, SettingChanges changes, Optional<Path> out) {
     private static final Duration POLL = Duration.ofMillis(100);
 
     RunReport run(Policy policy, Progress progress) throws IOException {
         try (Sandbox sandbox = Sandbox.open(capacity.filesBytes())) {
-            Layout layout = new Layout(sandbox, scenario, "spark", 0);
+            Layout layout = new Layout(Places.in(sandbox), scenario, "spark", 0, changes);
             Address address = sandbox.address();
             progress.say("starting " + layout.hosts() + " hosts");
             try (Trial trial = new Trial(sandbox, layout, policy, out, progress);

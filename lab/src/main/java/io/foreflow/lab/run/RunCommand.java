@@ -5,12 +5,15 @@ import io.foreflow.lab.faults.RandomFaults;
 import io.foreflow.lab.launch.LabFailure;
 import io.foreflow.lab.launch.Machine;
 import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.planner.PlannerSettings;
 import io.foreflow.report.Comparison;
 import io.foreflow.report.ReportFiles;
 import io.foreflow.report.RunReport;
 import io.foreflow.scenario.Policy;
 import io.foreflow.scenario.RunOptions;
 import io.foreflow.scenario.Scenario;
+import io.foreflow.scenario.SettingChanges;
+import io.foreflow.scheduler.SchedulerSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,6 +33,9 @@ public final class RunCommand implements Callable<Integer> {
     @Mixin
     private RunOptions options;
 
+    @Mixin
+    private SettingChanges changes;
+
     @Option(names = "--faults", paramLabel = "N", description = "Adds N random faults, drawn from the seed.")
     private int faults;
 
@@ -38,9 +44,11 @@ public final class RunCommand implements Callable<Integer> {
         Scenario scenario = options.read(file);
         List<Policy> policies = options.policies();
         policies.forEach(Blueprint::requireRunnable);
+        changes.planner(PlannerSettings.class);
+        changes.scheduler(SchedulerSettings.class, scenario.cluster().agentMemory());
         Capacity capacity = new Capacity(scenario, file.toString());
         capacity.require(Machine.availableMemoryBytes(), Sandbox.bulkSpaceBytes());
-        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), capacity, options.out());
+        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), capacity, changes, options.out());
         options.out().ifPresent(ReportFiles::prepare);
         List<RunReport> runs = new ArrayList<>();
         boolean whole = true;

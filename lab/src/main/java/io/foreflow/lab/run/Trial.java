@@ -86,6 +86,9 @@ public final class Trial implements AutoCloseable {
         requireSound();
         Objects.requireNonNull(events).close();
         Figures figures = cluster.figures();
+        if (keptIn.isPresent()) {
+            cluster.saveStatuses(sandbox.logs());
+        }
         cluster.close();
         return figures.report(jobs, delivery, boundS, Audit.of(cluster.files().history(), workload));
     }
