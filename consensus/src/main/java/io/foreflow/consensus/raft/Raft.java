@@ -112,8 +112,7 @@ final class Raft {
                 .setLeaderHeartbeatPeriodSecs(1)
                 .setLeaderHeartbeatTimeoutSecs(TIMEOUT_SECONDS)
                 .setLeaderElectionTimeoutMillis(tuning.electionTimeout().toMillis() / 2)
-                // These two size its ring of entries.
-                .setCommitCountToTakeSnapshot(10 * tuning.snapshotAfterEntries())
+                .setCommitCountToTakeSnapshot(tuning.forcedSnapshotEveryEntries())
                 .setMaxPendingLogEntryCount(2 * tuning.snapshotAfterEntries() + storedEntries)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
@@ -388,13 +387,13 @@ final class Raft {
         public Object runOperation(long index, Object operation) {
             ByteString data = (ByteString) operation;
             applier.apply(index, data);
-            snapshots.applied(data);
+            snapshots.applied(state.log(), index, data);
             return data;
         }
 
         @Override
         public void takeSnapshot(long index, Consumer<Object> chunks) {
-            chunks.accept(ByteString.EMPTY);
+            loop.fail(new IllegalStateException("Snapshots should have marked index " + index + " already"));
         }
 
         @Override

@@ -192,8 +192,13 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     private void onAnswer(int from, PeerMessage message) {
         Answer answer = message.getAnswer();
-        if (seats.answered(from, message.getIncarnation(), answer.getNonce())
-                && answer.getRecognised() == seats.incarnation()) {
+        long formerHolder = seats.holder(from);
+        if (!seats.answered(from, message.getIncarnation(), answer.getNonce())) {
+            return;
+        }
+        if (formerHolder != message.getIncarnation()) {
+            floor.startRoundOver();
+        } else if (seats.isSettledSince(answer.getNonce()) && answer.getRecognised() == seats.incarnation()) {
             floor.answered(from, message.getTerm(), answer, ownAnswer().build());
         }
     }

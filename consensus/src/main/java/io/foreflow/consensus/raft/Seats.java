@@ -19,6 +19,7 @@ final class Seats {
     private final long[] oldestFreshNonce;
     private final boolean[] inDoubt;
     private long nextNonce;
+    private long settledFromNonce;
 
     Seats(int self, int count, Peers peers, RandomGenerator random) {
         this.self = self;
@@ -75,6 +76,11 @@ final class Seats {
         return nextNonce++;
     }
 
+    /** Whether no seat has been seen to change hands since that probe was sent. */
+    boolean isSettledSince(long nonce) {
+        return nonce >= settledFromNonce;
+    }
+
     /** Seats whoever answered, and returns true, unless the probe may have reached an earlier holder. */
     boolean answered(int replica, long answerer, long nonce) {
         if (nonce < oldestFreshNonce[replica] || nonce >= nextNonce) {
@@ -82,6 +88,7 @@ final class Seats {
         }
         if (holders.getAndSet(replica, answerer) != answerer) {
             oldestFreshNonce[replica] = nextNonce;
+            settledFromNonce = nextNonce;
         }
         inDoubt[replica] = false;
         return true;

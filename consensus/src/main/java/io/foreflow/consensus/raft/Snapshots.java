@@ -44,8 +44,13 @@ final class Snapshots {
         return saved;
     }
 
-    void applied(ByteString data) {
+    void applied(RaftLog log, long index, ByteString data) {
         bytesSince += data.size();
+        if (index % tuning.forcedSnapshotEveryEntries() == 0) {
+            // MicroRaft is about to take one unless it finds one, and would try to keep entries that are trimmed
+            // already.
+            markAt(log, Raft.positionAt(log, index));
+        }
     }
 
     void takeIfDue(RaftState state) {
@@ -54,7 +59,7 @@ final class Snapshots {
         // Waiting for as much log as the last snapshot took keeps the cost of snapshots in proportion.
         boolean due = bytesSince >= Math.max(tuning.snapshotAfterBytes(), savedBytes)
                 || index - saved.getIndex() >= tuning.snapshotAfterEntries()
-                // MicroRaft also drops entries on its own count, and a follower may need what took their place.
+                // Entries have been dropped, and a follower may need what takes their place.
                 || log.snapshotIndex() > saved.getIndex();
         if (busy > 0 || !due) {
             return;
@@ -64,9 +69,7 @@ final class Snapshots {
         Position position = Raft.positionAt(log, index);
         loop.when(applier.snapshot(position), sizeBytes -> {
             savedBytes = sizeBytes;
-            if (index > log.snapshotIndex()) {
-                log.setSnapshot(messages.snapshotAt(position), lastIndexToForget(log, index));
-            }
+            markAt(log, position);
             adopt(position);
         });
     }
@@ -76,6 +79,12 @@ final class Snapshots {
         busy++;
         bytesSince = 0;
         loop.when(applier.restore(position.getIndex()), restored -> adopt(position));
+    }
+
+    private void markAt(RaftLog log, Position position) {
+        if (position.getIndex() > log.snapshotIndex()) {
+            log.setSnapshot(messages.snapshotAt(position), lastIndexToForget(log, position.getIndex()));
+        }
     }
 
     private void adopt(Position position) {

@@ -17,6 +17,11 @@ public record Tuning(Duration electionTimeout, long snapshotAfterBytes, int snap
         return new Tuning(electionTimeout, 64 << 20, 50_000, 4 << 20);
     }
 
+    /** MicroRaft insists on a snapshot at each multiple of some count, which also sizes its ring of entries. */
+    int forcedSnapshotEveryEntries() {
+        return 10 * snapshotAfterEntries;
+    }
+
     long tickNanos() {
         return electionTimeout.toNanos() / TICKS_PER_TIMEOUT;
     }

@@ -92,6 +92,14 @@ final class VoteFloor {
         }
     }
 
+    /**
+     * A peer has restarted. Before that it may have committed an entry with this replica's forgotten acknowledgement
+     * and that of a peer which had already answered, and then lost its own disk.
+     */
+    void startRoundOver() {
+        round.clear();
+    }
+
     /** Once its own log reaches the floor, Raft's rule for votes is enough. */
     void logEndsAt(Position last) {
         if (admits(last)) {

@@ -198,7 +198,14 @@ final class Cluster {
     /** Ends a round. */
     void setFloor(int p, int floor) {
         set(p, FLOOR, reaches(last(p), floor) ? 0 : floor);
-        Arrays.fill(cells, row(p) + ROUND_TERM, row(p) + FENCED, (byte) 0);
+        setVoucher(p, 0);
+        setBlank(p, false);
+        startRoundOver(p);
+    }
+
+    void startRoundOver(int p) {
+        set(p, ROUND_TERM, 0);
+        set(p, ROUND_LAST, 0);
         Arrays.fill(cells, row(p) + FIELDS + replicas, row(p + 1), (byte) 0);
     }
 

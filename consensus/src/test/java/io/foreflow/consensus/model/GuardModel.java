@@ -21,6 +21,8 @@ record GuardModel(
         NO_POSITION_FLOOR,
         /** Takes answers from a majority of the others for enough. */
         MAJORITY_OF_PEERS,
+        /** Keeps earlier answers when a peer turns out to have restarted. */
+        STALE_ANSWERS,
         /** Takes a leader's word without waiting for its entry to commit. */
         UNCOMMITTED_VOUCHER,
         /** Goes on listening to a machine that was replaced. */
@@ -155,6 +157,12 @@ record GuardModel(
     private void restart(Cluster next, int p, int term, int last) {
         boolean keepsVote = term == next.term(p) && last == next.last(p) && next.voted(p);
         next.restart(p, term, last);
+        for (int asker = 0; asker < replicas && guard != Guard.STALE_ANSWERS; asker++) {
+            // One that still needs its answer cannot miss the restart.
+            if (!next.answered(asker, p)) {
+                next.startRoundOver(asker);
+            }
+        }
         if (guard == Guard.NONE) {
             next.setRole(p, Cluster.FOLLOWER);
             next.setVoted(p, keepsVote);
