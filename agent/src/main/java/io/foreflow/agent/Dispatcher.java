@@ -201,8 +201,8 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         return limits.pipelineBytes;
     }
 
-    boolean isLarge(Fetch fetch) {
-        return fetch.block().sizeBytes() >= limits.largeBytes;
+    boolean isLarge(ServedFetch fetch) {
+        return fetch.sizeBytes >= limits.largeBytes;
     }
 
     /** As of the last {@link #readClock}, which one read of many small messages does only once. */

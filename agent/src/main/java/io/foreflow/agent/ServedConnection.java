@@ -140,7 +140,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             ServedFetch next = held.getFirst().first();
             if (!dispatcher.isActive()) {
                 send();
-            } else if (next.stage == Stage.QUEUED && owedBytes <= dispatcher.pipelineBytes()) {
+            } else if (next.stage == Stage.QUEUED && hasRoomForNext()) {
                 next.stage = Stage.READY;
                 scheduler.ready(next, dispatcher.nowNanos());
             } else {
@@ -254,7 +254,16 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             paused = true;
             dispatcher.after(waitNanos, this::resume);
         }
-        return room && waitNanos == 0 && (opaque == null || opaque.mayRead());
+        return (room || isFinishingPipelined()) && waitNanos == 0 && (opaque == null || opaque.mayRead());
+    }
+
+    private boolean hasRoomForNext() {
+        return unanswered.isEmpty() || (owedBytes <= dispatcher.pipelineBytes() && client.isWritable());
+    }
+
+    /** These few bytes are read even if the client has stalled, which would otherwise keep a slot for each fetch. */
+    private boolean isFinishingPipelined() {
+        return unanswered.size() > 1 && owedBytes - unanswered.getLast().sizeBytes() <= dispatcher.pipelineBytes();
     }
 
     private void resume() {
@@ -320,7 +329,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             return;
         }
         fetch.stage = Stage.ENDED;
-        owedBytes -= fetch.block().sizeBytes() - fetch.receivedBytes;
+        owedBytes -= fetch.sizeBytes - fetch.receivedBytes;
         if (fetch == streaming) {
             streaming = null;
             setCap(0);

@@ -15,6 +15,9 @@ final class ServedFetch extends Fetch {
     }
 
     final ServedConnection connection;
+    /** Kept, because asking the block goes through the index. */
+    final long sizeBytes;
+
     Stage stage = Stage.QUEUED;
     Steering steering = Steering.DEFAULT;
     long receivedBytes;
@@ -23,5 +26,6 @@ final class ServedFetch extends Fetch {
     ServedFetch(Block block, int destination, ServedConnection connection) {
         super(block, destination);
         this.connection = connection;
+        this.sizeBytes = block.sizeBytes();
     }
 }

@@ -12,7 +12,7 @@ record Ticket(Request request, List<ServedFetch> fetches) {
     long sizeBytes() {
         long bytes = 0;
         for (ServedFetch fetch : fetches) {
-            bytes += fetch.block().sizeBytes();
+            bytes += fetch.sizeBytes;
         }
         return bytes;
     }

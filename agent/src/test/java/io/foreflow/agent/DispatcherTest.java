@@ -63,6 +63,17 @@ class DispatcherTest {
     }
 
     @Test
+    void aClientThatStallsKeepsOneSlotHoweverManyFetchesItHadPipelined() {
+        Link link = new Link().ask("get a 10").ask("get b 10");
+        link.client.writable = false;
+        assertThat(link.ask("get c 10").server.reading).isTrue();
+
+        assertThat(link.answer(10).server.reading).isFalse();
+        assertThat(disk().streams()).isOne();
+        assertThat(disk().waiting()).isZero();
+    }
+
+    @Test
     void aRequestForSeveralBlocksIsOneFetchAfterAnother() {
         Link link = new Link().ask("get a 500 300").answer(500).answer(100);
         assertThat(disk().streams()).isOne();

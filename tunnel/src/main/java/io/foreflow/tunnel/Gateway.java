@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -97,6 +98,9 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         this.acceptor = Network.server(loop);
         int chunkBytes = (int) config.chunk().bytes();
         int windowBytes = (int) config.window().bytes();
+        // Netty's default allocator does not pool buffers as large as a chunk, and would zero a fresh one for each
+        // read.
+        setOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
         setOption(ChannelOption.AUTO_READ, false);
         setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         setOption(ChannelOption.SO_KEEPALIVE, true);

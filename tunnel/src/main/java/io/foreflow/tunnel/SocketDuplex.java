@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A TCP socket that allows half-closure and has not begun to read. */
 final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex {
+    /** More is written at once, while it is still in the processor's cache. */
+    private static final int BATCH_MAX_BYTES = 128 * 1024;
+
     private final SocketChannel channel;
     private final Consumer<ByteBuf> overhear;
     private final Deferred flush;
@@ -22,6 +25,7 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     private boolean outputEnded;
     private boolean closed;
     private boolean wasFull;
+    private long unflushedBytes;
 
     private SocketDuplex(SocketChannel channel, Consumer<ByteBuf> overhear) {
         this.channel = channel;
@@ -67,7 +71,12 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
             bytes.release();
             return;
         }
+        unflushedBytes += bytes.readableBytes();
         channel.write(bytes, channel.voidPromise());
+        if (unflushedBytes >= BATCH_MAX_BYTES) {
+            unflushedBytes = 0;
+            channel.flush();
+        }
         wasFull |= !channel.isWritable();
         flush.request();
     }
@@ -130,6 +139,7 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     }
 
     private void flush() {
+        unflushedBytes = 0;
         channel.flush();
         if (wasFull && channel.isWritable() && listener != null) {
             wasFull = false;
