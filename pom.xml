@@ -37,6 +37,7 @@
     <module>bench</module>
     <module>spark-jobs</module>
     <module>cli</module>
+    <module>dist</module>
   </modules>
 
   <properties>

@@ -65,6 +65,7 @@ public final class Main {
             HederaCommand.class,
             CheckCommand.class,
             ExplainCommand.class,
+            SettingsCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

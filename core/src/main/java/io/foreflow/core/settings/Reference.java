@@ -10,6 +10,22 @@ import java.util.stream.Collectors;
 
 /** Describes a settings file in Markdown, from the declarations that {@link SettingsFile} reads it by. */
 public final class Reference {
+    /** What holds for every file. */
+    public static final String FORMAT = """
+            Files are YAML, in UTF-8 or with a byte-order mark. An unknown or repeated key is an error. Keys and choices
+            may be in any letter case. A file holds at most %,d characters, %,d aliases and %d levels of nesting.
+
+            | Type | Written as |
+            |---|---|
+            | size | `150MB`, `10 GB`, `4KiB`. `kB MB GB TB PB` are decimal and `KiB MiB GiB TiB` binary. A small `b`, as in `Gb`, is refused |
+            | rate | A size with `/s`, or `Mbit/s`, `Gbit/s` |
+            | time | `12ms`, `1.5s`, `2m`, `8h` |
+            | percentage | `25%%` |
+            | address | `HOST:PORT`, or a port alone for loopback |
+            | path | Absolute, or relative to the file |
+            """.transform(text ->
+            String.format(Locale.ROOT, text, YamlLimits.CHARACTERS_MAX, YamlLimits.ALIASES_MAX, YamlLimits.DEPTH_MAX));
+
     private Reference() {}
 
     /** A table with a row for every key, those of nested sections included. */

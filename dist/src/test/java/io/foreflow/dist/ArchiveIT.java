@@ -1,0 +1,172 @@
+package io.foreflow.dist;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.core.Json;
+import io.foreflow.core.settings.Address;
+import io.foreflow.core.status.Reply;
+import io.foreflow.core.status.StatusClient;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the release as an operator would: unpacked far from the checkout, with the example settings. */
+class ArchiveIT {
+    private static final Pattern METRIC = Pattern.compile("\\b(foreflow|jvm)_\\w+");
+
+    @TempDir
+    static Path root;
+
+    private static Path home;
+
+    @TempDir
+    Path etc;
+
+    private final List<Process> started = new ArrayList<>();
+    private final Map<String, Integer> ports = new HashMap<>();
+
+    @BeforeAll
+    static void unpack() throws Exception {
+        Path opt = Files.createDirectory(root.resolve("my opt"));
+        String release = System.getProperty("release");
+        assertThat(new ProcessBuilder("tar", "xzf", "target/" + release + ".tar.gz", "-C", opt.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        home = opt.resolve(release);
+        Files.createSymbolicLink(root.resolve("foreflow"), home.resolve("foreflow"));
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        for (Process process : started) {
+            List<ProcessHandle> children = process.descendants().toList();
+            process.destroyForcibly().waitFor();
+            children.forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    @Test
+    void carriesNoFrameworkJar() throws IOException {
+        try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
+            assertThat(jars.map(jar -> jar.getFileName().toString()))
+                    .anyMatch(name -> name.startsWith("foreflow-agent"))
+                    .noneMatch(name -> name.matches("(spark|hadoop|scala).*"));
+        }
+    }
+
+    @Test
+    void badInputExitsWithTwo() throws Exception {
+        Files.writeString(etc.resolve("night.yaml"), "jobs:\n  - {name: a, maps: 1, reducers: 1, shuffle: 10Gb}\n");
+        assertThat(run(2, "simulate", "night.yaml")).contains("night.yaml:2: shuffle: '10Gb' could mean bits or bytes");
+    }
+
+    @Test
+    void theExamplesFormAClusterWhoseMetricsFeedTheDashboard() throws Exception {
+        Files.copy(home.resolve("examples/topology.yaml"), etc.resolve("topology.yaml"));
+        Files.writeString(
+                etc.resolve("spark-env.sh"),
+                "SPARK_LOCAL_DIRS=%1$s\nSPARK_WORKER_DIR=%1$s\n".formatted(Files.createDirectory(etc.resolve("disk"))));
+        run(0, "certs", "topology.yaml", "--out", ".");
+        String controller = Files.readString(home.resolve("examples/controller.yaml"));
+        for (int id = 0; id < 3; id++) {
+            start(
+                    "controller",
+                    controller
+                            .replace("id: 0", "id: " + id)
+                            .replace("controller0", "controller" + id)
+                            .replace("0.0.0.0", "ctl" + id + ".example.com")
+                            .replace("/var/lib/foreflow-controller", "replica" + id));
+        }
+        start(
+                "supervisor",
+                Files.readString(home.resolve("examples/agent.yaml"))
+                        .replace("/opt/spark/conf", ".")
+                        .replace("/var/lib/", ""));
+        start("switch", """
+                {tier: spine, index: 0, topology: topology.yaml, listen: 0.0.0.0:7700, status: 0.0.0.0:7702,
+                 controllers: [ctl0.example.com:7600, ctl1.example.com:7600, ctl2.example.com:7600],
+                 tls: {authority: authority.pem, certificate: spine0.pem, key: spine0.key}}
+                """);
+
+        try (StatusClient client = StatusClient.asOperator(Optional.of(etc))) {
+            StringBuilder metrics = new StringBuilder();
+            Map.of(
+                            "0.0.0.0:7612", "foreflow_lease_held 1",
+                            "0.0.0.0:7702", "foreflow_lease_held 1",
+                            "ctl0.example.com:7602", "foreflow_controller_ready 1")
+                    .forEach((node, readiness) -> metrics.append(await().atMost(Duration.ofMinutes(2))
+                            .ignoreExceptions()
+                            .until(() -> get(client, node, "/metrics").body(), page -> page.contains(readiness))));
+            assertThat(get(client, "0.0.0.0:7612", "/health").code()).isEqualTo(Reply.OK);
+
+            JsonNode dashboard =
+                    Json.MAPPER.readTree(home.resolve("grafana/foreflow.json").toFile());
+            List<String> queried = names(String.join(" ", dashboard.findValuesAsText("expr")));
+            assertThat(queried)
+                    .hasSizeGreaterThan(10)
+                    .isSubsetOf(names(metrics.toString().replaceAll("(?m)^#.*", "")));
+        }
+        assertThat(run(0, "mode", "active", "--config", "3.yaml", "--certs", "."))
+                .contains("active");
+    }
+
+    private Reply get(StatusClient client, String exampleAddress, String path) {
+        return client.get(Address.loopback(ports.get(exampleAddress)), path).join();
+    }
+
+    private static List<String> names(String text) {
+        return METRIC.matcher(text).results().map(MatchResult::group).distinct().toList();
+    }
+
+    /** Puts a free loopback port in place of each of the examples' addresses. */
+    private void start(String command, String settings) throws IOException {
+        String local = Pattern.compile("(ctl\\d\\.example\\.com|0\\.0\\.0\\.0):\\d+")
+                .matcher(settings)
+                .replaceAll(address -> ports.computeIfAbsent(address.group(), any -> freePort())
+                        .toString());
+        Path file = Files.writeString(etc.resolve(started.size() + ".yaml"), local);
+        started.add(foreflow(command, "--config", file.toString())
+                .redirectOutput(Path.of("target", file.getFileName() + ".log").toFile())
+                .start());
+    }
+
+    private String run(int status, String... arguments) throws Exception {
+        Process process = foreflow(arguments).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isEqualTo(status);
+        return output;
+    }
+
+    private ProcessBuilder foreflow(String... arguments) {
+        ProcessBuilder builder = new ProcessBuilder(root.resolve("foreflow").toString());
+        builder.command().addAll(List.of(arguments));
+        return builder.directory(etc.toFile()).redirectErrorStream(true);
+    }
+
+    private static int freePort() {
+        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return probe.getLocalPort();
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
