@@ -36,6 +36,7 @@
     <module>lab</module>
     <module>bench</module>
     <module>spark-jobs</module>
+    <module>hadoop-jobs</module>
     <module>cli</module>
     <module>dist</module>
   </modules>
@@ -46,6 +47,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Long suites run with -Dgroups=long -Dexcluded=none. -->
     <excluded>long</excluded>
+    <hadoop.version>3.5.0</hadoop.version>
     <netty.version>4.2.13.Final</netty.version>
     <protobuf.version>4.33.5</protobuf.version>
     <slf4j.version>2.0.17</slf4j.version>

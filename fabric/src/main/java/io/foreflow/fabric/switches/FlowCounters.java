@@ -10,6 +10,10 @@ import java.util.List;
 /** Counts each flow that leaves a rack, from the first {@link #sample} on. Flows beyond its size go uncounted. */
 final class FlowCounters {
     private static final int FLOWS_MAX = 100_000;
+
+    /** On a crowded link, a flow may send less often than it is sampled. */
+    private static final int ACTIVE_SAMPLES = 3;
+
     private static final int IDLE_SAMPLES_MAX = 20;
 
     private static final class Count {
@@ -49,12 +53,12 @@ final class FlowCounters {
         count.idleSamples = 0;
     }
 
-    /** Returns the flows that have sent since the last call, and forgets those that have long been silent. */
+    /** Returns the flows that have sent lately, and forgets those that have long been silent. */
     List<FlowPort.Flow> sample() {
         wanted = true;
         List<FlowPort.Flow> active = new ArrayList<>();
         counts.forEach((key, count) -> {
-            if (count.idleSamples++ == 0) {
+            if (count.idleSamples++ < ACTIVE_SAMPLES) {
                 active.add(new FlowPort.Flow(key, count.source, count.destination, count.spine, count.bytes));
             }
         });

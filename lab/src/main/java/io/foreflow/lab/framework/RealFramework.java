@@ -2,6 +2,7 @@ package io.foreflow.lab.framework;
 
 import io.foreflow.core.settings.Scalars;
 import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.framework.hadoop.HadoopInstallation;
 import io.foreflow.lab.framework.spark.SparkInstallation;
 import io.foreflow.lab.launch.Jvm;
 import io.foreflow.lab.launch.Sandbox;
@@ -11,18 +12,21 @@ import java.util.Map;
 
 /** The frameworks that the lab can run. */
 public enum RealFramework {
-    SPARK;
+    SPARK,
+    HADOOP;
 
     /** Starts its daemons and returns at once. The settings are the framework's own, and override the lab's. */
     Installation install(Sandbox sandbox, Layout layout, Map<String, String> settings) {
         return switch (this) {
             case SPARK -> new SparkInstallation(sandbox, layout, settings);
+            case HADOOP -> new HadoopInstallation(sandbox, layout, settings);
         };
     }
 
     Layout layOut(Sandbox sandbox, Scenario scenario, Map<String, String> settings) {
         return switch (this) {
             case SPARK -> SparkInstallation.layOut(sandbox, scenario, settings);
+            case HADOOP -> new Layout(sandbox, scenario, toString(), 0);
         };
     }
 
