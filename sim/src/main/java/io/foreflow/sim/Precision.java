@@ -14,7 +14,7 @@ import java.time.Duration;
 public record Precision(Duration tolerance, int zones) {
     static final Duration TOLERANCE = Duration.ofMillis(1);
 
-    private static final int ZONES_MAX = 12;
+    private static final int ZONES_MAX = 10;
     private static final int HOSTS_PER_ZONE_MIN = 100;
     /** One thread gets through fewer in a minute or two. */
     private static final long BLOCKS_WORTH_ZONES = 4_000_000;

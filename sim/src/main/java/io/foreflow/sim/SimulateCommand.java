@@ -55,7 +55,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--zones",
             paramLabel = "N",
             description =
-                    "Groups of racks that run side by side in 5 ms windows. Default: 1, or up to 12 for a very large night.")
+                    "Groups of racks that run side by side in 5 ms windows. Default: 1, or up to 10 for a very large night.")
     private @Nullable Integer zones;
 
     @Option(

@@ -22,14 +22,15 @@ final class Crew implements AutoCloseable {
     private final List<Runnable> jobs;
     private final AtomicLongArray takenInRound;
     private final AtomicInteger unfinished = new AtomicInteger();
+    private long started;
     private volatile long round;
     private volatile @Nullable Throwable failure;
 
-    /** The caller counts as one of the threads. */
-    Crew(List<Runnable> jobs, int threads) {
+    /** The caller joins the helpers in {@link #finish}, so there may be none. */
+    Crew(List<Runnable> jobs, int helpers) {
         this.jobs = jobs;
         this.takenInRound = new AtomicLongArray(jobs.size() * SPACING);
-        int members = Math.min(threads, jobs.size());
+        int members = helpers + 1;
         for (int member = 1; member < members; member++) {
             int firstJob = member * jobs.size() / members;
             Thread helper =
@@ -39,12 +40,14 @@ final class Crew implements AutoCloseable {
         }
     }
 
-    /** Returns when every job has run once, and throws what any of them threw. */
-    void runAll() {
-        long next = round + 1;
+    void start() {
         unfinished.set(jobs.size());
-        round = next;
-        work(0, next);
+        round = ++started;
+    }
+
+    /** Returns when every job has run once since {@link #start}, and throws what any of them threw. */
+    void finish() {
+        work(0, started);
         for (int spins = 0; unfinished.get() > 0; ) {
             spins = pause(spins);
         }

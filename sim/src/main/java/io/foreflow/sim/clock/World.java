@@ -1,14 +1,13 @@
 package io.foreflow.sim.clock;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Divides a simulation into zones that run side by side, one window of time after another: groups of racks, and the
- * controller. Between windows they all stand still at the same instant while the hub runs, so the hub may touch
- * anything. Results depend on the number of zones, and never on the number of threads.
+ * Divides a simulation into zones that run side by side, one window of time after another. Between windows the racks'
+ * zones stand still at the same instant while the hub runs, so the hub may touch anything in them. The controller's
+ * zone runs beside both, and is reached only by post. Results depend on the number of zones, never on that of threads.
  *
  * <p>A world of one zone has no windows. Its hub is that zone, and everything happens at its exact time.
  */
@@ -59,19 +58,27 @@ public final class World {
             }
             return;
         }
-        List<Zone> zones = new ArrayList<>(rackZones);
-        zones.add(0, controllerZone);
-        try (Crew crew = new Crew(
-                zones.stream().<Runnable>map(zone -> () -> runWindow(zone)).toList(), threads)) {
+        int rackHelpers = Math.max(0, Math.min(rackZones.size() - 1, threads - 2));
+        try (Crew controller = crew(List.of(controllerZone), Math.min(1, threads - 1));
+                Crew racks = crew(rackZones, rackHelpers)) {
             while (condition.getAsBoolean()) {
-                zones.forEach(Zone::collectMail);
-                crew.runAll();
-                hub.clock().skipTo(controllerZone.clock().nowNanos());
+                controllerZone.collectMail();
+                rackZones.forEach(Zone::collectMail);
+                controller.start();
+                racks.start();
+                racks.finish();
+                hub.clock().skipTo(hub.clock().nowNanos() + WINDOW_NANOS);
                 hub.collectMail();
                 hub.openMail();
                 hub.clock().runUntil(hub.clock().nowNanos());
+                controller.finish();
             }
         }
+    }
+
+    private static Crew crew(List<Zone> zones, int helpers) {
+        return new Crew(
+                zones.stream().<Runnable>map(zone -> () -> runWindow(zone)).toList(), helpers);
     }
 
     private static void runWindow(Zone zone) {

@@ -4,7 +4,6 @@ import io.foreflow.core.model.Block;
 import io.foreflow.core.model.Steering;
 import io.foreflow.scheduler.Fetch;
 import io.foreflow.sim.flow.Flow;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to fetch one block, from its request to its last byte. */
@@ -13,7 +12,7 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
 
     private final Rack rack;
     private final Output output;
-    private final Consumer<BlockFetch> onDelivery;
+    private final Runnable onDelivery;
     private final Gate gate;
     final long sizeBytes;
 
@@ -38,7 +37,7 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
     public boolean reportedHeldBack;
     public boolean heldBackInDoubt;
 
-    BlockFetch(Rack rack, Gate gate, Output output, int reducer, long sizeBytes, Consumer<BlockFetch> onDelivery) {
+    BlockFetch(Rack rack, Gate gate, Output output, int reducer, long sizeBytes, Runnable onDelivery) {
         super(new Block(output, reducer, reducer + 1), output.job().reducerHost(reducer));
         this.rack = rack;
         this.gate = gate;
@@ -72,7 +71,7 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
     public void finished() {
         rack.closed(this);
         gate.ended(this, true);
-        rack.toHub().execute(() -> onDelivery.accept(this));
+        rack.toHub().execute(onDelivery);
     }
 
     void arrive() {

@@ -3,7 +3,6 @@ package io.foreflow.sim.fetch;
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.Shuffle;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** One host as the job framework meets it. The hub calls these, and they take effect in the host's zone, in order. */
 public final class Server {
@@ -18,7 +17,7 @@ public final class Server {
     }
 
     /** The hub hears of the delivery. */
-    public BlockFetch fetch(Output output, int reducer, long sizeBytes, Consumer<BlockFetch> onDelivery) {
+    public BlockFetch fetch(Output output, int reducer, long sizeBytes, Runnable onDelivery) {
         BlockFetch fetch = new BlockFetch(rack, gate, output, reducer, sizeBytes, onDelivery);
         rack.fromHub().execute(fetch::arrive);
         return fetch;

@@ -3,10 +3,10 @@ package io.foreflow.sim.jobs;
 import io.foreflow.scenario.Framework;
 import io.foreflow.scenario.Job;
 import io.foreflow.sim.fetch.BlockFetch;
+import io.foreflow.sim.fetch.Server;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Keeps a few fetches open, in its own seeded order, until it has every block. Then it computes. */
 final class Reducer extends Task {
@@ -17,8 +17,8 @@ final class Reducer extends Task {
     private final Job job;
     private final int partition;
     private final Framework framework;
-    private final List<BlockFetch> open = new ArrayList<>();
-    private final Consumer<BlockFetch> onDelivery = this::delivered;
+    private final List<OpenFetch> open = new ArrayList<>();
+
     /** Places in {@link #order} whose maps have finished and whose blocks have not been asked for. */
     private final BitSet available = new BitSet(0);
 
@@ -60,23 +60,19 @@ final class Reducer extends Task {
 
     /** Gives up its open fetches that start or end at a host. {@link #fetchMore} asks for them again. */
     void disconnect(int host) {
-        for (BlockFetch fetch : List.copyOf(open)) {
-            if (fetch.destination() == host || fetch.output().host() == host) {
+        for (OpenFetch fetch : List.copyOf(open)) {
+            if (job.reducerHost(partition) == host || job.mapHost(order[fetch.place]) == host) {
                 open.remove(fetch);
-                abort(fetch);
-                int place = 0;
-                while (order[place] != fetch.output().map()) {
-                    place++;
-                }
-                available.set(place);
-                firstAvailable = Math.min(firstAvailable, place);
+                fetch.abort();
+                available.set(fetch.place);
+                firstAvailable = Math.min(firstAvailable, fetch.place);
                 unrequested++;
             }
         }
     }
 
     void abortFetches() {
-        open.forEach(this::abort);
+        open.forEach(OpenFetch::abort);
         open.clear();
     }
 
@@ -89,7 +85,10 @@ final class Reducer extends Task {
             available.clear(place);
             firstAvailable = place + 1;
             unrequested--;
-            request(order[place]);
+            long sizeBytes = job.blockBytes(order[place], partition);
+            if (sizeBytes > 0) {
+                open.add(new OpenFetch(place, sizeBytes));
+            }
         }
         if (fetching && unrequested == 0 && open.isEmpty()) {
             fetching = false;
@@ -117,21 +116,30 @@ final class Reducer extends Task {
         fetchMore();
     }
 
-    private void request(int map) {
-        long sizeBytes = job.blockBytes(map, partition);
-        if (sizeBytes > 0) {
-            open.add(night.server(job.mapHost(map)).fetch(running.output(map), partition, sizeBytes, onDelivery));
+    /** Runs when its block has been delivered. */
+    private final class OpenFetch implements Runnable {
+        private final int place;
+        private final long sizeBytes;
+        private final Server server;
+        private final BlockFetch fetch;
+
+        OpenFetch(int place, long sizeBytes) {
+            this.place = place;
+            this.sizeBytes = sizeBytes;
+            this.server = night.server(job.mapHost(order[place]));
+            this.fetch = server.fetch(running.output(order[place]), partition, sizeBytes, this);
         }
-    }
 
-    private void abort(BlockFetch fetch) {
-        night.server(fetch.output().host()).abort(fetch);
-    }
+        void abort() {
+            server.abort(fetch);
+        }
 
-    private void delivered(BlockFetch fetch) {
-        open.remove(fetch);
-        receivedBytes += fetch.sizeBytes();
-        night.countDelivered(fetch.sizeBytes());
-        fetchMore();
+        @Override
+        public void run() {
+            open.remove(this);
+            receivedBytes += sizeBytes;
+            night.countDelivered(sizeBytes);
+            fetchMore();
+        }
     }
 }

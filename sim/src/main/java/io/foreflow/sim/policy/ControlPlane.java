@@ -31,6 +31,7 @@ final class ControlPlane implements Controller, Planner.Output {
     private static final long CENSUS_NANOS = 250_000_000;
 
     private final Clock clock;
+    private final Executor toController;
     private final Racks racks;
     private final List<AgentGate> gates;
     private final Supplier<Planner> planners;
@@ -38,7 +39,10 @@ final class ControlPlane implements Controller, Planner.Output {
     private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
     private final List<Agent> agents = new ArrayList<>();
     private Planner planner;
+    private boolean planning;
+    /** As the hub knows it. */
     private boolean inOffice;
+
     private long liveTransfersPeak;
 
     /** @param mayLoseLeases false saves keeping the live transfers, which only a second lease needs */
@@ -50,6 +54,7 @@ final class ControlPlane implements Controller, Planner.Output {
             long latencyNanos,
             boolean mayLoseLeases) {
         this.clock = world.controllerZone().clock();
+        this.toController = world.controllerZone().postFrom(world.hub());
         this.racks = racks;
         this.gates = gates;
         this.planners = planners;
@@ -88,9 +93,10 @@ final class ControlPlane implements Controller, Planner.Output {
     public void setInOffice(boolean nowInOffice) {
         inOffice = nowInOffice;
         sessions.keySet().forEach(this::updateLease);
-        if (!inOffice) {
-            planner = planners.get();
-        }
+        toController.execute(() -> {
+            planning = nowInOffice;
+            planner = planning ? planner : planners.get();
+        });
     }
 
     @Override
@@ -123,7 +129,7 @@ final class ControlPlane implements Controller, Planner.Output {
     }
 
     private void advance() {
-        if (inOffice) {
+        if (planning) {
             planner.advance(clock.nowNanos(), this);
         }
     }
@@ -137,14 +143,17 @@ final class ControlPlane implements Controller, Planner.Output {
     private void updateLease(NodeId node) {
         Session session = session(node);
         boolean leased = inOffice && session.reachable;
-        if (!session.setLeased(leased)) {
+        if (!session.nodeEnd.setLeased(leased)) {
             return;
         }
-        if (leased) {
-            planner.joined(node, clock.nowNanos());
-        } else {
-            planner.left(node, clock.nowNanos());
-        }
+        toController.execute(() -> {
+            session.controllerEnd.setLeased(leased);
+            if (leased) {
+                planner.joined(node, clock.nowNanos());
+            } else {
+                planner.left(node, clock.nowNanos());
+            }
+        });
         if (node.role() == Role.AGENT) {
             Agent agent = agents.get(node.index());
             Executor toAgent = racks.ofHost(node.index()).fromHub();

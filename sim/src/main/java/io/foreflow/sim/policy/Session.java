@@ -8,52 +8,58 @@ import java.util.concurrent.Executor;
 
 /**
  * One node's connection to the controller. A message takes half the latency, and counts only under the lease that it
- * was sent under. Only the hub changes the lease.
+ * was sent under. Each end has its own copy of the lease, since they may run at the same time.
  */
 final class Session {
+    final End nodeEnd = new End();
+    final End controllerEnd = new End();
+    boolean reachable = true;
+
     private final Way up;
     private final Way down;
-    boolean reachable = true;
-    /** Goes up when a lease begins and when it ends, so it is odd during one. */
-    private int lease;
 
     private Session(Way up, Way down) {
         this.up = up;
         this.down = down;
     }
 
-    /** Returns whether that was a change. */
-    boolean setLeased(boolean leased) {
-        boolean changed = leased != (lease % 2 == 1);
-        lease += changed ? 1 : 0;
-        return changed;
-    }
-
     void toController(Runnable content) {
-        send(up, content);
+        nodeEnd.send(up, controllerEnd, content);
     }
 
     void toNode(Runnable content) {
-        send(down, content);
+        controllerEnd.send(down, nodeEnd, content);
     }
 
-    private void send(Way way, Runnable content) {
-        if (lease % 2 == 1) {
-            way.post().execute(new Message(this, lease, way.line(), content));
+    static final class End {
+        /** Goes up when a lease begins and when it ends, so it is odd during one. */
+        private int lease;
+
+        /** Returns whether that was a change. */
+        boolean setLeased(boolean leased) {
+            boolean changed = leased != (lease % 2 == 1);
+            lease += changed ? 1 : 0;
+            return changed;
+        }
+
+        private void send(Way way, End receiver, Runnable content) {
+            if (lease % 2 == 1) {
+                way.post().execute(new Message(receiver, lease, way.line(), content));
+            }
         }
     }
 
     /** Into the receiver's zone, and then through the rest of the delay. */
     private record Way(Executor post, DelayLine<Message> line) {}
 
-    private record Message(Session session, int lease, DelayLine<Message> line, Runnable content) implements Runnable {
+    private record Message(End receiver, int lease, DelayLine<Message> line, Runnable content) implements Runnable {
         @Override
         public void run() {
             line.send(this);
         }
 
         void deliver() {
-            if (session.lease == lease) {
+            if (receiver.lease == lease) {
                 content.run();
             }
         }
