@@ -218,7 +218,9 @@ public final class Blueprint {
             services.add(Map.of("port", port, "server", new Address(layout.address(host), port), "shuffle", false));
         }
         for (int to = 0; to < hardware.hosts(); to++) {
-            routes.add(route(host, to, layout.shufflePort()));
+            if (to != host || layout.server(host).port() != layout.shufflePort()) {
+                routes.add(route(host, to, layout.shufflePort()));
+            }
             for (int port : to == host ? List.<Integer>of() : layout.plainPorts()) {
                 routes.add(route(host, to, port));
             }

@@ -24,7 +24,7 @@ public final class Layout {
     private final String framework;
     private final int shufflePort;
     private final List<Integer> plainPorts;
-    private final List<Address> servers;
+    private List<Address> servers;
 
     /**
      * Lays out the scenario's {@code cluster} at its {@code scale}, on this machine.
@@ -50,6 +50,17 @@ public final class Layout {
         this.servers = Stream.generate(() -> Address.loopback(places.port()))
                 .limit(hosts())
                 .toList();
+    }
+
+    /**
+     * For executors that serve their own blocks. They advertise the port that they listen on, so each takes the shuffle
+     * port at its host's address, and a host has no route to itself. Call it before anything starts.
+     */
+    public Layout withServersOnShufflePort() {
+        servers = IntStream.range(0, hosts())
+                .mapToObj(host -> new Address(address(host), shufflePort))
+                .toList();
+        return this;
     }
 
     public Places places() {

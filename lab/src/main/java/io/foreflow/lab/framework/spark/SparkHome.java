@@ -59,7 +59,7 @@ final class SparkHome {
             Files.createSymbolicLink(
                     jars.resolve(Integer.toHexString(entry.hashCode()) + "-" + jar.getFileName()), jar);
         }
-        Map<String, Object> settings = settings(sandbox);
+        Map<String, Object> settings = settings(sandbox, usesShuffleService(overrides));
         settings.putAll(overrides);
         Files.write(
                 sandbox.directory("spark/conf").resolve("spark-defaults.conf"),
@@ -103,7 +103,7 @@ final class SparkHome {
         return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
     }
 
-    private Map<String, Object> settings(Sandbox sandbox) {
+    private Map<String, Object> settings(Sandbox sandbox, boolean usesService) {
         int scale = layout.scenario().scale();
         byte[] secret = new byte[32];
         new SecureRandom().nextBytes(secret);
@@ -122,7 +122,8 @@ final class SparkHome {
         settings.put("spark.shuffle.service.port", layout.shufflePort());
         settings.put("spark.shuffle.service.db.enabled", false);
         // A second application's executor takes the next port.
-        settings.put("spark.blockManager.port", layout.plainPorts().get(0));
+        settings.put(
+                "spark.blockManager.port", usesService ? layout.plainPorts().get(0) : layout.shufflePort());
         settings.put("spark.executor.memory", "1g");
         settings.put(
                 "spark.executor.extraJavaOptions", EXECUTOR_OPTIONS + " -Djava.io.tmpdir=" + sandbox.directory("tmp"));

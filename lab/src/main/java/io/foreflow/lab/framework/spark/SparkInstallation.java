@@ -53,7 +53,8 @@ public final class SparkInstallation implements Installation {
     }
 
     public static Layout layOut(Sandbox sandbox, Scenario scenario, Map<String, String> settings) {
-        return new Layout(sandbox, scenario, "spark", EXECUTORS_PER_HOST);
+        Layout layout = new Layout(sandbox, scenario, "spark", EXECUTORS_PER_HOST);
+        return SparkHome.usesShuffleService(settings) ? layout : layout.withServersOnShufflePort();
     }
 
     @Override

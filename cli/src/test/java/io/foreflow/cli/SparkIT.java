@@ -1,0 +1,146 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real Spark through Foreflow. Every case checks its jobs' answers; only the first is quick. */
+class SparkIT {
+    private static final String SORT =
+            SparkLab.SMALL_CLUSTER + "jobs: [{name: sort, maps: 12, reducers: 12, shuffle: 2GB}]";
+
+    private SparkLab lab;
+
+    @BeforeEach
+    void open(@TempDir Path directory) {
+        lab = new SparkLab(directory);
+    }
+
+    @Test
+    void runsASortASkewedJoinAndFailingTasksSideBySide() throws IOException {
+        JsonNode run = lab.demo(lab.scenario(SparkLab.SMALL_CLUSTER + """
+                jobs:
+                  - {name: sort, maps: 6, reducers: 8, shuffle: 500MB}
+                  - {name: skewed-join, maps: 3, reducers: 8, shuffle: 300MB, partition_skew: 1}
+                  - {name: flaky-and-mostly-empty, maps: 3, reducers: 16, shuffle: 100MB, partition_skew: 5}
+                """), "foreflow");
+        assertNothingRefetched(run);
+        assertThat(run.path("tasks_lost").asInt()).isPositive();
+        assertThat(run.path("predicted_share").asDouble()).isPositive();
+    }
+
+    @Test
+    @Tag("long")
+    void predictsPlainJobs() throws IOException {
+        JsonNode run = lab.demo(lab.scenario(SORT), "foreflow");
+        assertNothingRefetched(run);
+        assertThat(run.path("predicted_precision").asDouble()).isGreaterThan(0.9);
+    }
+
+    @Test
+    @Tag("long")
+    void predictsCoalescedAndSplitPartitions() throws IOException {
+        JsonNode run = lab.demo(lab.scenario(SparkLab.SMALL_CLUSTER + """
+                jobs: [{name: join, maps: 12, reducers: 100, shuffle: 3GB, partition_skew: 1.5}]
+                """), "foreflow");
+        assertNothingRefetched(run);
+        assertThat(run.path("predicted_share").asDouble()).isPositive();
+        assertThat(lab.executorLogs().contains("Running task 99.0"))
+                .as("partitions were coalesced")
+                .isFalse();
+    }
+
+    @Test
+    @Tag("long")
+    void rerunsNoMapWhenAgentsALeaderAndASpineFail() throws IOException {
+        JsonNode run = lab.demo(SparkLab.shipped("spark-faults.yaml"), "foreflow");
+        assertNothingRefetched(run);
+        assertThat(run.path("faults").asInt()).isEqualTo(4);
+        assertThat(lab.executorLogs().contains("Retrying fetch"))
+                .as("the faults struck running fetches")
+                .isTrue();
+    }
+
+    @Test
+    @Tag("long")
+    void letsSparkRecoverFromItsOwnMishaps() throws IOException {
+        JsonNode run = lab.demo(SparkLab.shipped("spark-mishaps.yaml"), "foreflow", "spark.speculation=true");
+        assertThat(run.path("maps_rerun").asInt()).isPositive();
+        assertThat(lab.executorLogs().contains("another attempt succeeded"))
+                .as("speculation won")
+                .isTrue();
+    }
+
+    @Test
+    @Tag("long")
+    void followsExecutorsThatComeAndGo() throws IOException {
+        JsonNode run = lab.demo(
+                lab.scenario(SparkLab.SMALL_CLUSTER
+                        + "jobs: [{name: sort, maps: 12, reducers: 12, shuffle: 2GB, submit: 6s}]"),
+                "foreflow",
+                "spark.dynamicAllocation.enabled=true",
+                "spark.dynamicAllocation.initialExecutors=3",
+                "spark.dynamicAllocation.executorIdleTimeout=2s",
+                "spark.executor.cores=2");
+        assertNothingRefetched(run);
+        assertThat(run.path("predicted_share").asDouble()).isPositive();
+        assertThat(lab.executorLogs().contains("Starting executor ID 4"))
+                .as("executors were replaced")
+                .isTrue();
+    }
+
+    @Tag("long")
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "spark.shuffle.service.enabled=false",
+                "spark.shuffle.useOldFetchProtocol=true",
+                "spark.io.encryption.enabled=true"
+            })
+    void seesFetchesWith(String setting) throws IOException {
+        JsonNode run = lab.demo(lab.scenario(SORT), "foreflow", setting);
+        assertNothingRefetched(run);
+        assertThat(run.path("predicted_share").asDouble()).isPositive();
+    }
+
+    @Tag("long")
+    @ParameterizedTest
+    @ValueSource(strings = {"spark.network.crypto.enabled=true", "spark.authenticate.enableSaslEncryption=true"})
+    void passesEncryptedTrafficOnWith(String setting) throws IOException {
+        JsonNode run = lab.demo(lab.scenario(SORT), "foreflow", setting);
+        assertNothingRefetched(run);
+        assertThat(run.path("predicted_share").asDouble()).isZero();
+    }
+
+    @Test
+    @Tag("long")
+    void streamsBlocksOver200Megabytes() throws IOException {
+        JsonNode run = lab.demo(lab.scenario("""
+                cluster: {racks: 2, hosts_per_rack: 1, spines: 1, disks_per_host: 1, reduce_slots: 2}
+                jobs: [{name: group, maps: 4, reducers: 1, shuffle: 1GB}]
+                """), "foreflow");
+        assertNothingRefetched(run);
+        assertThat(run.path("predicted_share").asDouble()).isPositive();
+    }
+
+    @Test
+    @Tag("long")
+    void givesTheSameTpchAnswersUnderEveryPolicy() throws IOException {
+        JsonNode run = lab.demo(SparkLab.shipped("spark-tpch.yaml"), "stock,local,foreflow");
+        assertNothingRefetched(run);
+        assertThat(run.path("jobs")).hasSize(22);
+    }
+
+    private static void assertNothingRefetched(JsonNode run) {
+        assertThat(run.path("fetches_failed").asInt(-1)).isZero();
+        assertThat(run.path("maps_rerun").asInt(-1)).isZero();
+    }
+}

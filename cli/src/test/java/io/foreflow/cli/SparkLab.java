@@ -1,0 +1,74 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.core.Json;
+import io.foreflow.lab.launch.Jvm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs the packaged command as a user would, in a test's directory. */
+record SparkLab(Path directory) {
+    /** Three hosts in as many racks, which two cores can start. */
+    static final String SMALL_CLUSTER = """
+            scale: 48
+            cluster: {racks: 3, hosts_per_rack: 1, spines: 2, disks_per_host: 2, reduce_slots: 2}
+            """;
+
+    record Ended(int status, String output) {}
+
+    Path scenario(String yaml) throws IOException {
+        return Files.writeString(directory.resolve("scenario.yaml"), yaml);
+    }
+
+    static Path shipped(String name) {
+        return Jvm.home().resolve("scenarios").resolve(name);
+    }
+
+    /** Returns the last policy's report, having checked that every answer was right and every promise kept. */
+    JsonNode demo(Path scenario, String policies, String... sparkSettings) throws IOException {
+        List<Object> arguments = new ArrayList<>(List.of("demo", scenario, "--policy", policies, "--out", directory));
+        Arrays.stream(sparkSettings).forEach(setting -> arguments.addAll(List.of("--conf", setting)));
+        Ended demo = foreflow(arguments.toArray());
+        assertThat(demo.status()).as(demo.output()).isZero();
+        JsonNode runs =
+                Json.MAPPER.readTree(directory.resolve("report.json").toFile()).path("runs");
+        assertThat(runs).allSatisfy(run -> assertThat(run.path("bytes_verified").asLong())
+                .isPositive());
+        System.out.println(demo.output() + runs);
+        return runs.get(runs.size() - 1);
+    }
+
+    /** Every executor's log from the last demo. */
+    String executorLogs() throws IOException {
+        StringBuilder text = new StringBuilder();
+        try (Stream<Path> files = Files.walk(directory.resolve("logs"))) {
+            for (Path log : files.filter(file -> file.endsWith("stderr")).toList()) {
+                text.append(Files.readString(log));
+            }
+        }
+        return text.toString();
+    }
+
+    Ended foreflow(Object... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Dforeflow.home=" + Jvm.home(),
+                "-cp",
+                Jvm.classPathOf("cli"),
+                Main.class.getName()));
+        Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+        Path output = Files.createTempFile(directory, "output", ".txt");
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        return new Ended(process.onExit().join().exitValue(), Files.readString(output));
+    }
+}

@@ -1,0 +1,115 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.core.Json;
+import io.foreflow.lab.launch.Jvm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void saysSoWhenNothingIsUp() throws IOException {
+        assertThat(run("status")).isEqualTo(new SparkLab.Ended(1, "No cluster is up. Start one with 'foreflow up'.\n"));
+        assertThat(run("down").status()).isZero();
+        assertThat(run("up", "--policy", "varys").status()).isEqualTo(2);
+    }
+
+    @Test
+    @Tag("long")
+    void keepsAClusterForSeveralApplicationsAndLeavesNothingBehind() throws IOException {
+        Path scenario = new SparkLab(directory)
+                .scenario(SparkLab.SMALL_CLUSTER + "jobs: [{name: unused, maps: 1, reducers: 1, shuffle: 1MB}]");
+        SparkLab.Ended up = run("up", scenario);
+        Path submit;
+        try {
+            assertThat(up.status()).as(up.output()).isZero();
+            assertThat(run("up", scenario).output()).contains("already up");
+            Matcher script = Pattern.compile("\\S+/spark-submit").matcher(up.output());
+            assertThat(script.find()).isTrue();
+            submit = Path.of(script.group());
+
+            // Both have a shuffle 0 with the same file names, in different sizes.
+            List<Process> applications = List.of(submit(submit, "a", 20_000_000), submit(submit, "b", 30_000_000));
+            applications.forEach(application ->
+                    assertThat(application.onExit().join().exitValue()).isZero());
+            for (String name : List.of("a", "b")) {
+                JsonNode job = Json.MAPPER
+                        .readTree(directory.resolve(name + ".json").toFile())
+                        .get(0);
+                assertThat(job.path("problem").asText("missing")).isEmpty();
+            }
+
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(run("status").output())
+                            .contains(" 0 live transfers")
+                            .doesNotContain("found no file", "cannot read", " 0 fetches")
+                            .doesNotContainPattern("[1-9]\\d* map outputs"));
+        } finally {
+            assertThat(run("down").status()).isZero();
+        }
+        String sandbox = submit.getParent().getParent().toString();
+        assertThat(Path.of(sandbox)).doesNotExist();
+        assertThat(ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
+                .noneMatch(command -> command.contains(sandbox));
+    }
+
+    private Process submit(Path script, String name, long bytes) throws IOException {
+        Map<String, Object> job = Map.of(
+                "name",
+                "group",
+                "after",
+                List.of(),
+                "bytes",
+                bytes,
+                "map_hosts",
+                List.of("h0", "h1", "h2", "h0", "h1", "h2"),
+                "shares",
+                List.of(0.1, 0.2, 0.3, 0.4));
+        Path batch = Files.write(
+                directory.resolve(name + ".batch"),
+                Json.MAPPER.writeValueAsBytes(
+                        Map.of("result_file", directory.resolve(name + ".json").toString(), "jobs", List.of(job))));
+        return new ProcessBuilder(
+                        script.toString(),
+                        "--conf",
+                        "spark.executor.cores=1",
+                        "--total-executor-cores",
+                        "3",
+                        "--conf",
+                        "spark.scheduler.minRegisteredResourcesRatio=1",
+                        "--class",
+                        "io.foreflow.jobs.Driver",
+                        Jvm.home()
+                                .resolve("spark-jobs/target/foreflow-spark-jobs.jar")
+                                .toString(),
+                        directory.toString())
+                .directory(directory.toFile())
+                .redirectInput(batch.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(name + ".log").toFile())
+                .start();
+    }
+
+    private SparkLab.Ended run(Object... arguments) throws IOException {
+        return new SparkLab(directory)
+                .foreflow(Stream.concat(Arrays.stream(arguments), Stream.of("--state", directory.resolve("state")))
+                        .toArray());
+    }
+}
