@@ -37,6 +37,7 @@ final class Predictor {
         if (announce != Announce.PREDICTIONS) {
             return;
         }
+        servesOwnHost |= output.file.isFetchedByOwnHost();
         LocalShuffle shuffle = output.shuffle;
         shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes(output));
         for (Int2LongMap.Entry reducer : shuffle.reducers.int2LongEntrySet()) {

@@ -32,6 +32,11 @@ final class HadoopOutput extends IndexedOutput {
     }
 
     @Override
+    public boolean isFetchedByOwnHost() {
+        return true;
+    }
+
+    @Override
     public Path dataFile() {
         return data;
     }

@@ -15,6 +15,11 @@ public interface MapOutput {
     /** Where a partition starts; {@code offsetOf(partitions())} is the file's length. */
     long offsetOf(int partition);
 
+    /** Whether reducers on this host are known to fetch it too, and not to read the file themselves. */
+    default boolean isFetchedByOwnHost() {
+        return false;
+    }
+
     /** The size of partitions {@code [firstPartition, endPartition)}. */
     default long sizeBytes(int firstPartition, int endPartition) {
         return offsetOf(endPartition) - offsetOf(firstPartition);

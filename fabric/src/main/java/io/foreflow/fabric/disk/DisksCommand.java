@@ -3,6 +3,7 @@ package io.foreflow.fabric.disk;
 import io.foreflow.core.settings.SettingsFile;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,6 +16,7 @@ public final class DisksCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         EmulatedDisks disks =
                 EmulatedDisks.start(SettingsFile.read(file, DiskConfig.class).value());
+        LoggerFactory.getLogger(DisksCommand.class).info("Serving on {}", disks.address());
         Runtime.getRuntime().addShutdownHook(new Thread(disks::close));
         Thread.currentThread().join();
         return 0;

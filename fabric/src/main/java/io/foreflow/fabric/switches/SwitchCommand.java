@@ -4,6 +4,7 @@ import io.foreflow.core.model.Topology;
 import io.foreflow.core.settings.SettingsFile;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,6 +28,7 @@ public final class SwitchCommand implements Callable<Integer> {
             throw settings.errorAt(config.node() + " needs " + spines + " addresses under spines", "spines");
         }
         SwitchNode node = SwitchNode.start(config, topology);
+        LoggerFactory.getLogger(SwitchCommand.class).info("{} is serving on {}", config.node(), node.address());
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
         Thread.currentThread().join();
         return 0;
