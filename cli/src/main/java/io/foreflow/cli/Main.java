@@ -21,6 +21,7 @@ import io.foreflow.lab.framework.DownCommand;
 import io.foreflow.lab.framework.StatusCommand;
 import io.foreflow.lab.framework.UpCommand;
 import io.foreflow.lab.run.RunCommand;
+import io.foreflow.lab.scatter.ScatterCommand;
 import io.foreflow.sim.SimulateCommand;
 import io.foreflow.traces.ImportCommand;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class Main {
             StatusCommand.class,
             DownCommand.class,
             RunCommand.class,
+            ScatterCommand.class,
             ControllerCommand.class,
             AgentCommand.class,
             SupervisorCommand.class,

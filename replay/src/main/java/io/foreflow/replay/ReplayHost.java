@@ -4,6 +4,7 @@ import io.foreflow.core.history.History;
 import io.foreflow.core.net.CloseOnError;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.lab.night.DriverServer;
 import io.foreflow.lab.night.Message;
 import io.foreflow.lab.night.MessageCodec;
 import io.foreflow.lab.night.ReplayConfig;
@@ -146,7 +147,11 @@ public final class ReplayHost {
     private final class Orders extends SimpleChannelInboundHandler<Message> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, Message message) {
-            threads.onMain(0, () -> obey(message));
+            if (Network.isFrom(context.channel(), DriverServer.IDENTITY)) {
+                threads.onMain(0, () -> obey(message));
+            } else {
+                context.close();
+            }
         }
     }
 }

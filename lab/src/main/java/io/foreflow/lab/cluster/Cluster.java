@@ -74,17 +74,8 @@ public final class Cluster implements AutoCloseable {
                 child.await("become ready", () -> statuses.isHealthy(node));
             }
         }
-        if (blueprint.controllerCount() > 0) {
-            child("controller0").await("see a leader lease every agent and switch", () -> controllers().stream()
-                    .map(node -> statuses.of(node).join())
-                    .anyMatch(status -> leads(status) && hasLeasedAll(status)));
-        }
-    }
-
-    private boolean hasLeasedAll(JsonNode status) {
-        io.foreflow.scenario.Cluster hardware = layout.scenario().cluster();
-        return status.path("agents_leased").asInt() == hardware.hosts()
-                && status.path("switches_leased").asInt() == hardware.racks() + hardware.spines();
+        child(nodes().get(0).name())
+                .await("see a leader lease every agent and switch", () -> statuses.areAllLeased(nodes()));
     }
 
     /** Whether a controller's status is that of a leader in office. */

@@ -7,6 +7,7 @@ import io.foreflow.core.Json;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.status.Reply;
 import io.foreflow.core.status.StatusClient;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes how they are. A node that is down or silent is an answer too, and no error. */
@@ -21,6 +22,21 @@ public final class Statuses implements AutoCloseable {
         return client.get(node.probe(), "/health")
                 .handle((reply, failure) -> failure == null && reply.code() == Reply.OK)
                 .join();
+    }
+
+    /** Whether a leader has leased every agent and switch, if the nodes include controllers. */
+    public boolean areAllLeased(List<Node> nodes) {
+        return count(nodes, Node.Kind.CONTROLLER) == 0
+                || nodes.stream()
+                        .filter(node -> node.kind() == Node.Kind.CONTROLLER)
+                        .map(node -> of(node).join())
+                        .anyMatch(status -> Cluster.leads(status)
+                                && status.path("agents_leased").asLong() == count(nodes, Node.Kind.AGENT)
+                                && status.path("switches_leased").asLong() == count(nodes, Node.Kind.SWITCH));
+    }
+
+    private static long count(List<Node> nodes, Node.Kind kind) {
+        return nodes.stream().filter(node -> node.kind() == kind).count();
     }
 
     /** Its {@code /api/status}, or a missing node. */

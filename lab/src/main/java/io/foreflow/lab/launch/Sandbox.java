@@ -92,7 +92,12 @@ public final class Sandbox implements AutoCloseable {
 
     /** Starts a process, with its output in {@code logs/NAME.log}, and returns at once. */
     public Child start(String name, Jvm jvm) {
-        Path log = logs().resolve(name + ".log");
+        return start(name, jvm, logs());
+    }
+
+    /** As {@link #start(String, Jvm)}, with its log in a directory that may outlast the sandbox. */
+    public Child start(String name, Jvm jvm, Path logs) {
+        Path log = logs.resolve(name + ".log");
         ProcessBuilder builder = jvm.toProcess(directory("tmp"))
                 .directory(root.toFile())
                 .redirectErrorStream(true)

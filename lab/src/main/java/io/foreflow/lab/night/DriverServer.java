@@ -21,6 +21,9 @@ import java.util.function.Supplier;
 
 /** The {@link Driver} on a thread of its own, with its hosts' connections. Safe from any other thread. */
 public final class DriverServer implements AutoCloseable {
+    /** Whose certificate the driver shows. A replay host shows its agent's. */
+    public static final NodeId IDENTITY = new NodeId(NodeId.Role.OPERATOR, 0);
+
     private static final long TICK_MILLIS = 5;
 
     private final EventLoopGroup loop = Network.eventLoops("driver", 1);

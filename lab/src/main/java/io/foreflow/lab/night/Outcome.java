@@ -1,5 +1,6 @@
 package io.foreflow.lab.night;
 
+import io.foreflow.lab.cluster.Figures.Findings;
 import io.foreflow.report.RunReport.Delivery;
 import io.foreflow.report.RunReport.JobSpan;
 import java.util.List;
@@ -18,4 +19,8 @@ public record Outcome(
         double fetchedShare,
         Delivery delivery,
         List<String> violations,
-        Map<String, Number> counts) {}
+        Map<String, Number> counts) {
+    public Findings findings() {
+        return new Findings(null, violations, counts);
+    }
+}

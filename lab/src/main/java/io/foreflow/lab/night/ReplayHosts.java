@@ -4,6 +4,9 @@ import io.foreflow.core.model.NodeId;
 import io.foreflow.core.settings.Address;
 import io.foreflow.lab.cluster.Layout;
 import io.foreflow.lab.launch.Jvm;
+import io.foreflow.scenario.Job;
+import io.foreflow.scenario.Scenario;
+import io.foreflow.scenario.Workload;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -34,8 +37,29 @@ public final class ReplayHosts {
                 Optional.of(history));
     }
 
-    /** Takes the most that the host's open fetches may hold, which is allowed for twice: once more for a copy. */
-    public static Jvm jvm(Path config, long buffersBytes) {
+    /** After {@code scale}. */
+    public static long largestBlockBytes(Scenario scenario) {
+        return Workload.scaled(scenario).jobs().stream()
+                .mapToLong(ReplayHosts::largestBlockBytes)
+                .max()
+                .orElse(0);
+    }
+
+    private static long largestBlockBytes(Job job) {
+        long outputBytes =
+                IntStream.range(0, job.maps()).mapToLong(job::outputBytes).max().orElse(0);
+        double share = IntStream.range(0, job.reducers())
+                .mapToDouble(job::reducerShare)
+                .max()
+                .orElse(0);
+        return (long) Math.ceil((double) outputBytes * share);
+    }
+
+    /** Spark's client holds each open fetch's whole block, and a copy while it is checked. */
+    public static Jvm jvm(Path config, Scenario scenario) {
+        long buffersBytes = largestBlockBytes(scenario)
+                * scenario.cluster().reduceSlots()
+                * scenario.framework().parallelFetches();
         long limitBytes = BUFFERS_MIN_BYTES + 2 * buffersBytes;
         return Jvm.module("replay", "io.foreflow.replay.ReplayHost")
                 .options(

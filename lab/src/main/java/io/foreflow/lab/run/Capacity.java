@@ -4,13 +4,11 @@ import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Size;
 import io.foreflow.lab.cluster.Blueprint;
 import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.night.ReplayHosts;
 import io.foreflow.scenario.Cluster;
-import io.foreflow.scenario.Job;
 import io.foreflow.scenario.JobSpec;
 import io.foreflow.scenario.Scenario;
-import io.foreflow.scenario.Workload;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
 /** What a scenario takes of a machine, so that one too large is refused before anything starts. */
 final class Capacity {
@@ -42,13 +40,6 @@ final class Capacity {
         return sum(job -> (double) job.shuffle().bytes() / scenario.scale() * job.count());
     }
 
-    /** The blocks that one host's reducers may hold at once. */
-    long buffersBytes() {
-        return largestBlockBytes()
-                * scenario.cluster().reduceSlots()
-                * scenario.framework().parallelFetches();
-    }
-
     void require(long memoryBytes, long spaceBytes) {
         Cluster cluster = scenario.cluster();
         long processesBytes = cluster.hosts() * HOST_BYTES
@@ -67,31 +58,15 @@ final class Capacity {
         refuseIf(
                 blocks > BLOCKS_MAX,
                 "it has " + blocks + " blocks, and the limit is " + BLOCKS_MAX + "; use fewer tasks");
+        long blockBytes = ReplayHosts.largestBlockBytes(scenario);
         refuseIf(
-                largestBlockBytes() > BLOCK_MAX_BYTES,
-                "its largest block is " + rounded(largestBlockBytes()) + ", and the limit is "
-                        + rounded(BLOCK_MAX_BYTES) + "; raise `scale`");
+                blockBytes > BLOCK_MAX_BYTES,
+                "its largest block is " + rounded(blockBytes) + ", and the limit is " + rounded(BLOCK_MAX_BYTES)
+                        + "; raise `scale`");
         if (cluster.disksPerHost() % DISKS_BEYOND_PINNING == 0) {
             throw new BadInputException(source + ": Spark's hash cannot spread files over " + cluster.disksPerHost()
                     + " disks; change disks_per_host");
         }
-    }
-
-    private long largestBlockBytes() {
-        return Workload.scaled(scenario).jobs().stream()
-                .mapToLong(Capacity::largestBlockBytes)
-                .max()
-                .orElse(0);
-    }
-
-    private static long largestBlockBytes(Job job) {
-        long outputBytes =
-                IntStream.range(0, job.maps()).mapToLong(job::outputBytes).max().orElse(0);
-        double share = IntStream.range(0, job.reducers())
-                .mapToDouble(job::reducerShare)
-                .max()
-                .orElse(0);
-        return (long) Math.ceil((double) outputBytes * share);
     }
 
     private long sum(ToDoubleFunction<JobSpec> figure) {

@@ -27,8 +27,8 @@ public final class Progress {
         say(String.format(Locale.ROOT, "%6.1f s  %s", (double) elapsed.toMillis() / 1e3, news));
     }
 
-    /** Call it often: it speaks only now and then, and at the end. */
-    public void show(Duration elapsed, Outcome outcome) {
+    /** Call it often: it speaks only now and then, and at the end. Returns whether the night is over. */
+    public boolean show(Duration elapsed, Outcome outcome) {
         if (elapsed.compareTo(next) >= 0 || outcome.jobsLeft() == 0) {
             next = next.plus(INTERVAL);
             say(
@@ -36,5 +36,6 @@ public final class Progress {
                     outcome.jobs().size() + " of " + (outcome.jobs().size() + outcome.jobsLeft()) + " jobs ended, "
                             + Math.round(100 * outcome.fetchedShare()) + "% of the bytes fetched");
         }
+        return outcome.jobsLeft() == 0;
     }
 }

@@ -3,7 +3,6 @@ package io.foreflow.lab.run;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.SettingsWriter;
-import io.foreflow.lab.cluster.Figures;
 import io.foreflow.lab.cluster.Layout;
 import io.foreflow.lab.cluster.Places;
 import io.foreflow.lab.launch.Child;
@@ -45,10 +44,7 @@ record Replay(Scenario scenario, Capacity capacity, SettingChanges changes, Opti
                 driver.startNight();
                 Outcome outcome = awaitEnd(driver, trial, progress);
                 return trial.finish(
-                        outcome.jobs(),
-                        outcome.delivery(),
-                        Bound.of(scenario).seconds(),
-                        new Figures.Findings(null, outcome.violations(), outcome.counts()));
+                        outcome.jobs(), outcome.delivery(), Bound.of(scenario).seconds(), outcome.findings());
             }
         }
     }
@@ -56,13 +52,13 @@ record Replay(Scenario scenario, Capacity capacity, SettingChanges changes, Opti
     private List<Child> startHosts(Sandbox sandbox, Layout layout, Address driver, Path history) throws IOException {
         Path directory = sandbox.directory("replay");
         Path scenarioFile = SettingsWriter.write(directory.resolve("scenario.yaml"), scenario);
-        long buffersBytes = capacity.buffersBytes();
+
         List<Child> hosts = new ArrayList<>();
         for (int host = 0; host < layout.hosts(); host++) {
             String name = ReplayHosts.nameOf(host);
             Path config = SettingsWriter.write(
                     directory.resolve(name + ".yaml"), ReplayHosts.config(layout, host, scenarioFile, driver, history));
-            hosts.add(sandbox.start(name, ReplayHosts.jvm(config, buffersBytes)));
+            hosts.add(sandbox.start(name, ReplayHosts.jvm(config, scenario)));
         }
         return hosts;
     }
@@ -81,8 +77,7 @@ record Replay(Scenario scenario, Capacity capacity, SettingChanges changes, Opti
             LockSupport.parkNanos(POLL.toNanos());
             trial.requireSound();
             Outcome outcome = driver.outcome();
-            progress.show(trial.elapsed(), outcome);
-            if (outcome.jobsLeft() == 0) {
+            if (progress.show(trial.elapsed(), outcome)) {
                 return outcome;
             }
         }

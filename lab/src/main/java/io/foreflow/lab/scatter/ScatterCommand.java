@@ -1,0 +1,11 @@
+package io.foreflow.lab.scatter;
+
+import picocli.CommandLine.Command;
+
+/** {@code foreflow scatter}. */
+@Command(
+        name = "scatter",
+        description = "Replays a scenario across separate machines.",
+        synopsisSubcommandLabel = "STEP",
+        subcommands = {PlanCommand.class, StartCommand.class, ReportCommand.class})
+public final class ScatterCommand {}
