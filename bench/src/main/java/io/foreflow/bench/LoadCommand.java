@@ -1,6 +1,6 @@
 package io.foreflow.bench;
 
-import io.foreflow.controller.Rehearsal;
+import io.foreflow.controller.Stage;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.net.Authority;
@@ -11,7 +11,7 @@ import io.foreflow.core.status.StatusServer;
 import io.foreflow.planner.PlannerSettings;
 import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,16 +19,23 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "load", description = "Plays some racks' agents and switches, for 'bench storm'.")
 public final class LoadCommand implements Callable<Integer> {
+    private static final int REHEARSED_STORMS = 12;
+    private static final int REHEARSED_FETCHES_PER_HOST = 160;
+    private static final long REHEARSAL_POLL_MILLIS = 20;
+    private static final Duration REHEARSAL_PATIENCE = Duration.ofSeconds(15);
+
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "From 'bench layout'.")
     private Path file;
 
-    private final List<LoadGroup> groups = new ArrayList<>();
+    private List<LoadGroup> groups = List.of();
 
     // The requests' thread owns these.
     private CompletableFuture<?> preparing = CompletableFuture.completedFuture(null);
@@ -43,20 +50,15 @@ public final class LoadCommand implements Callable<Integer> {
         if (config.racks().isEmpty() || config.racks().stream().anyMatch(rack -> rack >= topology.countRacks())) {
             throw settings.errorAt("racks must name at least one rack, and only the topology's", "racks");
         }
-        // A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the
-        // controller.
-        Rehearsal.run(topology, PlannerSettings.DEFAULT);
-        connect(config, topology);
+        rehearse(config, topology);
+        groups = connect(Network.eventLoops("load", threadsOf(config)), config, topology);
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
                 .action("/api/prepare", requests, query -> prepare(query, topology))
                 .get("/api/prepared", requests, query -> Reply.json(isDone(preparing)))
                 .action("/api/begin", requests, this::begin)
-                .get(
-                        "/api/settled",
-                        requests,
-                        query -> Reply.json(!all(LoadGroup::isSettled).join().contains(false)))
+                .get("/api/settled", requests, query -> Reply.json(isSettled()))
                 .action("/api/tally", requests, query -> tally())
                 .get("/api/tallied", requests, query -> Reply.json(isDone(outcome)))
                 .get("/api/outcome", requests, query -> outcome.isDone() ? Reply.json(outcome.join()) : tooEarly())
@@ -65,19 +67,50 @@ public final class LoadCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void connect(LoadConfig config, Topology topology) {
+    /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
+    private void rehearse(LoadConfig config, Topology topology) throws InterruptedException {
+        EventLoopGroup loops = Network.eventLoops("rehearsal", threadsOf(config));
+        int hosts = topology.hosts().size();
+        long deadlineNanos = System.nanoTime() + REHEARSAL_PATIENCE.toNanos();
+        try (Stage stage = new Stage(topology, PlannerSettings.DEFAULT)) {
+            groups = connect(loops, config.against(stage.address()), topology);
+            for (int number = 0; number <= REHEARSED_STORMS; number++) {
+                while (!isSettled() && System.nanoTime() - deadlineNanos < 0) {
+                    Thread.sleep(REHEARSAL_POLL_MILLIS);
+                }
+                if (number < REHEARSED_STORMS && isSettled()) {
+                    StormSpec spec = new StormSpec(-1, number, REHEARSED_FETCHES_PER_HOST * hosts, 0, false, 2);
+                    Storm storm = new Storm(spec, hosts);
+                    all(group -> group.prepare(storm)).join();
+                    groups.forEach(group -> group.begin(System.nanoTime()));
+                }
+            }
+            all(group -> group.outcome(0)).join();
+            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
+    }
+
+    private static int threadsOf(LoadConfig config) {
         int cores = Runtime.getRuntime().availableProcessors();
-        int threads = Math.min(config.racks().size(), Math.min(config.threads(), cores));
-        EventLoopGroup loops = Network.eventLoops("load", threads);
+        return Math.min(config.racks().size(), Math.min(config.threads(), cores));
+    }
+
+    private static List<LoadGroup> connect(EventLoopGroup loops, LoadConfig config, Topology topology) {
         Function<NodeId, Network> networks = node -> Network.of(
                 config.tls().map(own -> Authority.filesOf(own.certificate().resolveSibling(""), node.toString())));
-        for (int i = 0; i < threads; i++) {
-            groups.add(new LoadGroup(loops.next(), topology, config.controllers(), networks));
-        }
+        List<LoadGroup> made = Stream.generate(
+                        () -> new LoadGroup(loops.next(), topology, config.controllers(), networks))
+                .limit(threadsOf(config))
+                .toList();
         for (int i = 0; i < config.racks().size(); i++) {
-            groups.get(i % threads).addRack(config.racks().get(i));
+            made.get(i % made.size()).addRack(config.racks().get(i));
         }
-        config.spines().forEach(groups.get(threads - 1)::addSpine);
+        config.spines().forEach(made.get(made.size() - 1)::addSpine);
+        return made;
+    }
+
+    private boolean isSettled() {
+        return !all(LoadGroup::isSettled).join().contains(false);
     }
 
     private Reply prepare(Map<String, String> query, Topology topology) {

@@ -28,4 +28,11 @@ record LoadConfig(
         Optional<Path> adminToken,
 
         @Setting("Its own certificate. Those of the nodes that it plays lie beside it.")
-        Optional<TlsFiles> tls) {}
+        Optional<TlsFiles> tls) {
+
+    /** The same nodes, speaking in the clear to one controller on this machine. */
+    LoadConfig against(Address controller) {
+        return new LoadConfig(
+                topology, List.of(controller), racks, spines, threads, status, adminToken, Optional.empty());
+    }
+}

@@ -30,6 +30,7 @@ public final class ControllerNode implements AutoCloseable {
     private final int id;
     private final ControllerServer server;
     private final ReplicatedLog log;
+    private volatile boolean rehearsed;
     private final Watch watch;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
@@ -44,7 +45,6 @@ public final class ControllerNode implements AutoCloseable {
                 status.metrics());
         // Before the replica starts, so that one whose port is taken never stands for election.
         server.listen(network, config.listen());
-        Rehearsal.run(topology, config.planner());
         log = logs.start(config.replica(), network, server.controller(), failure::complete);
         server.plan(log, failure::complete);
         registerGauges();
@@ -55,10 +55,13 @@ public final class ControllerNode implements AutoCloseable {
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)
                 .listen(config.status(), network, Optional.empty());
+        // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
+        Rehearsal.run(topology, config.planner());
+        rehearsed = true;
     }
 
     public ControllerStatus status() {
-        return ControllerStatus.of(id, server.controller(), log);
+        return ControllerStatus.of(id, server.controller(), log, rehearsed);
     }
 
     /** Completes with whatever has stopped this replica for good, such as a full disk. */

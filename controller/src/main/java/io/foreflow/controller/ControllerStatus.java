@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role {@code leader}, {@code follower}, {@code candidate}, {@code recovering} or {@code failed}
  * @param leader the replica that last led, as far as this one knows
- * @param ready whether it leads and is in office, or follows a leader
+ * @param ready whether it has rehearsed, and leads and is in office, or follows a leader
  * @param awaited the replicas that a recovering one waits for
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -36,18 +36,19 @@ public record ControllerStatus(
         long heapAfterGcBytes,
         List<Integer> awaited) {
 
-    static ControllerStatus of(int id, Controller controller, ReplicatedLog log) {
+    static ControllerStatus of(int id, Controller controller, ReplicatedLog log, boolean rehearsed) {
         ReplicaStatus replica = log.status();
         Controller.Leadership leadership = controller.leadership();
         Integer leader = log.leaderHint().stream().boxed().findFirst().orElse(null);
+        boolean serving = replica.role() == ReplicaStatus.Role.FOLLOWER
+                ? leader != null
+                : replica.role() == ReplicaStatus.Role.LEADER && leadership.inOffice();
         return new ControllerStatus(
                 id,
                 replica.role().name().toLowerCase(Locale.ROOT),
                 replica.term(),
                 leader,
-                replica.role() == ReplicaStatus.Role.FOLLOWER
-                        ? leader != null
-                        : replica.role() == ReplicaStatus.Role.LEADER && leadership.inOffice(),
+                rehearsed && serving,
                 leadership.agentsLeased(),
                 leadership.switchesLeased(),
                 controller.ledger().size(),

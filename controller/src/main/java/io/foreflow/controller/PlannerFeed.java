@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +34,6 @@ final class PlannerFeed {
     private static final long DEFER_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private static final long FAN_OUT_NANOS_PER_MESSAGE = 10_000;
-    private static final long VIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** An observation, counters, or a report for the sake of its endings. */
     private record Note(Request.Admitted request, long takenNanos) {}
@@ -52,8 +50,6 @@ final class PlannerFeed {
     private Planner planner;
     private long advancedNanos;
     private long fanOut;
-    private @Nullable PlanView view;
-    private long viewedNanos;
 
     PlannerFeed(
             Supplier<Planner> planners,
@@ -123,13 +119,8 @@ final class PlannerFeed {
         }
     }
 
-    /** At most a second old, so that any number of status pages cost the planner what one does. */
     PlanView view(long nowNanos) {
-        if (view == null || nowNanos - viewedNanos >= VIEW_NANOS) {
-            view = planner.view(nowNanos);
-            viewedNanos = nowNanos;
-        }
-        return view;
+        return planner.view(nowNanos);
     }
 
     private int tell(Request.Admitted request, long nowNanos) {

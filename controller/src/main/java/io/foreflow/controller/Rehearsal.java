@@ -7,7 +7,6 @@ import io.foreflow.core.model.Topology;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.plan.Guidance;
 import io.foreflow.core.settings.Address;
-import io.foreflow.planner.ClusterPlanner;
 import io.foreflow.planner.PlannerSettings;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
@@ -16,18 +15,14 @@ import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Runs storms through a throwaway controller on loopback, so that the JVM has compiled the storm's path before the real
  * one serves. Followers need it most: they run none of that path until the moment that they take over.
  */
-public final class Rehearsal {
+final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
 
     /** A smaller cluster has no storm that cold code could not answer in time. */
@@ -122,23 +117,17 @@ public final class Rehearsal {
     private Rehearsal() {}
 
     /** Takes a few seconds. */
-    public static void run(Topology topology, PlannerSettings settings) throws InterruptedException {
+    static void run(Topology topology, PlannerSettings settings) throws InterruptedException {
         int hosts = topology.hosts().size();
         if (hosts < HOSTS_MIN) {
             return;
         }
         long startedNanos = System.nanoTime();
-        MeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        MeterRegistry meters = new CompositeMeterRegistry();
         EventLoopGroup loops = Network.eventLoops("rehearsal", 2);
-        ExecutorService applying = Executors.newSingleThreadExecutor();
         List<AgentClient> clients = new ArrayList<>();
-        try (ControllerServer server = new ControllerServer(
-                topology, () -> new ClusterPlanner(settings, topology), Long.MAX_VALUE, History.NONE, meters)) {
-            InetSocketAddress bound = (InetSocketAddress)
-                    server.listen(Network.PLAIN, Address.loopback(0)).localAddress();
-            List<Address> addresses = List.of(Address.loopback(bound.getPort()));
-            server.plan(new MemoryLog(server.controller(), applying), cause -> LOG.warn("The rehearsal failed", cause));
-            server.controller().startLeading(1);
+        try (Stage stage = new Stage(topology, settings)) {
+            List<Address> addresses = List.of(stage.address());
             CountDownLatch finished = new CountDownLatch(AGENTS);
             for (int i = 0; i < AGENTS; i++) {
                 EventLoop loop = loops.next();
@@ -154,7 +143,6 @@ public final class Rehearsal {
         } finally {
             clients.forEach(AgentClient::close);
             loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-            applying.shutdown();
         }
     }
 }

@@ -1,0 +1,47 @@
+package io.foreflow.controller;
+
+import io.foreflow.core.history.History;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
+import io.foreflow.planner.ClusterPlanner;
+import io.foreflow.planner.PlannerSettings;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.LoggerFactory;
+
+/** A throwaway controller to rehearse against: alone, on loopback, and storing nothing. */
+public final class Stage implements AutoCloseable {
+    private final ExecutorService applying = Executors.newSingleThreadExecutor();
+    private final ControllerServer server;
+    private final Address address;
+
+    public Stage(Topology topology, PlannerSettings settings) {
+        // The same classes as in earnest, or the compiler would specialise the code for the wrong ones.
+        server = new ControllerServer(
+                topology,
+                () -> new ClusterPlanner(settings, topology),
+                Long.MAX_VALUE,
+                History.NONE,
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+        InetSocketAddress bound = (InetSocketAddress)
+                server.listen(Network.PLAIN, Address.loopback(0)).localAddress();
+        address = Address.loopback(bound.getPort());
+        server.plan(new MemoryLog(server.controller(), applying), cause -> LoggerFactory.getLogger(Stage.class)
+                .warn("The rehearsal failed", cause));
+        server.controller().startLeading(1);
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        applying.shutdown();
+    }
+}
