@@ -7,12 +7,12 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Counts each flow that leaves a rack, from the first {@link #sample} on. Flows beyond its size go uncounted. */
+/** Counts the large fetches that leave a rack, from the first {@link #sample} on. Flows beyond its size go uncounted. */
 final class FlowCounters {
     private static final int FLOWS_MAX = 100_000;
 
     /** On a crowded link, a flow may send less often than it is sampled. */
-    private static final int ACTIVE_SAMPLES = 3;
+    private static final int ACTIVE_SAMPLES = 2;
 
     private static final int IDLE_SAMPLES_MAX = 20;
 
@@ -35,7 +35,8 @@ final class FlowCounters {
     private long moves;
 
     void count(ByteBuf packet, int spine) {
-        if (!wanted) {
+        // A pooled connection's acknowledgements are one endless flow, which in time would pass for a large one.
+        if (!wanted || !Packet.isLarge(packet)) {
             return;
         }
         long key = FlowKey.of(packet);

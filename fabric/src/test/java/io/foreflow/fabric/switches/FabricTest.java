@@ -62,6 +62,7 @@ class FabricTest {
         int[] hashed = send(Steering.DEFAULT);
         List<FlowPort.Flow> flows = fabric.leaf(0).sampleFlows().flows();
         assertThat(flows).hasSize(FLOWS).allMatch(flow -> flow.bytes() == 100 && flow.destination() == 2);
+        assertThat(fabric.leaf(0).sampleFlows().flows()).hasSize(FLOWS);
         assertThat(fabric.leaf(0).sampleFlows().flows()).isEmpty();
 
         fabric.leaf(0)
