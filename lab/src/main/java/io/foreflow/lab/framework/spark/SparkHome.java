@@ -1,21 +1,21 @@
 package io.foreflow.lab.framework.spark;
 
+import static io.foreflow.lab.framework.HomeFiles.LOOPBACK;
+
 import io.foreflow.core.settings.Address;
 import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.framework.HomeFiles;
 import io.foreflow.lab.launch.Jvm;
 import io.foreflow.lab.launch.Sandbox;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** A {@code SPARK_HOME} made from Maven's jars, and the settings that send its traffic through the lab. */
@@ -40,7 +40,6 @@ final class SparkHome {
     private static final String EXECUTOR_OPTIONS =
             "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-UsePerfData -Xms64m";
     private static final String SERVICE_ENABLED = "spark.shuffle.service.enabled";
-    private static final String LOOPBACK = "127.0.0.1";
     private static final long MIB = 1 << 20;
 
     private final Layout layout;
@@ -52,13 +51,7 @@ final class SparkHome {
         this.home = sandbox.directory("spark");
         this.master = sandbox.address();
         Files.createFile(home.resolve("RELEASE"));
-        Path jars = sandbox.directory("spark/jars");
-        for (String entry : Jvm.classPathOf("spark-jobs").split(File.pathSeparator, -1)) {
-            // Jars of different groups may share a name.
-            Path jar = Path.of(entry);
-            Files.createSymbolicLink(
-                    jars.resolve(Integer.toHexString(entry.hashCode()) + "-" + jar.getFileName()), jar);
-        }
+        HomeFiles.linkJars("spark-jobs", sandbox.directory("spark/jars"));
         Map<String, Object> settings = settings(sandbox, usesShuffleService(overrides));
         settings.putAll(overrides);
         Files.write(
@@ -66,10 +59,14 @@ final class SparkHome {
                 settings.entrySet().stream()
                         .map(entry -> entry.getKey() + " " + entry.getValue())
                         .toList());
-        writeHosts("hosts", LOOPBACK, layout::address);
+        HomeFiles.writeHosts(home.resolve("hosts"), layout, LOOPBACK, layout::address);
         for (int host = 0; host < layout.hosts(); host++) {
             int from = host;
-            writeHosts("hosts-" + layout.name(host), layout.address(host), to -> layout.routeAddress(from, to));
+            HomeFiles.writeHosts(
+                    home.resolve("hosts-" + layout.name(host)),
+                    layout,
+                    layout.address(host),
+                    to -> layout.routeAddress(from, to));
         }
     }
 
@@ -93,14 +90,10 @@ final class SparkHome {
 
     /** Writes a stand-in for the script that Spark's own distribution has, and returns its path. */
     Path writeSubmitScript() throws IOException {
-        StringBuilder script = new StringBuilder("#!/bin/sh\n");
-        environment("hosts", "localhost", LOOPBACK)
-                .forEach((name, value) -> script.append("export " + name + "='" + value + "'\n"));
-        script.append("exec '" + Path.of(System.getProperty("java.home"), "bin", "java") + "' ")
-                .append(String.join(" ", moduleOptions()))
-                .append(" -cp '" + classPath() + "' " + SparkInstallation.SUBMIT + " \"$@\"\n");
-        Path file = Files.writeString(home.resolve("spark-submit"), script);
-        return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
+        return HomeFiles.writeScript(
+                home.resolve("spark-submit"),
+                environment("hosts", "localhost", LOOPBACK),
+                String.join(" ", moduleOptions()) + " -cp '" + classPath() + "' " + SparkInstallation.SUBMIT);
     }
 
     private Map<String, Object> settings(Sandbox sandbox, boolean usesService) {
@@ -168,16 +161,5 @@ final class SparkHome {
                         OPENED_PACKAGES.stream().map(name -> "--add-opens=java.base/" + name + "=ALL-UNNAMED"),
                         Stream.of("-Dio.netty.tryReflectionSetAccessible=true"))
                 .toArray(String[]::new);
-    }
-
-    private void writeHosts(String fileName, String ownAddress, IntFunction<String> addressOf) throws IOException {
-        List<String> lines = new ArrayList<>(List.of(LOOPBACK + " localhost"));
-        for (int host = 0; host < layout.hosts(); host++) {
-            lines.add(addressOf.apply(host) + " " + layout.name(host));
-        }
-        // Java looks the machine's own name up in this file too.
-        lines.add(ownAddress + " "
-                + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
-        Files.write(home.resolve(fileName), lines);
     }
 }
