@@ -32,6 +32,7 @@
     <module>baselines</module>
     <module>fabric</module>
     <module>sim</module>
+    <module>protocolsim</module>
     <module>replay</module>
     <module>lab</module>
     <module>bench</module>

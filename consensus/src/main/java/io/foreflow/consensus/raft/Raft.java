@@ -111,7 +111,7 @@ final class Raft {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
                 .setLeaderHeartbeatTimeoutSecs(TIMEOUT_SECONDS)
-                .setLeaderElectionTimeoutMillis(tuning.electionTimeout().toMillis() / 2)
+                .setLeaderElectionTimeoutMillis(tuning.electionTimeout().toMillis() / 4)
                 .setCommitCountToTakeSnapshot(tuning.forcedSnapshotEveryEntries())
                 .setMaxPendingLogEntryCount(2 * tuning.snapshotAfterEntries() + storedEntries)
                 .setTransferSnapshotsFromFollowersEnabled(false)
