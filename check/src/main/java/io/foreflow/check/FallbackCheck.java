@@ -92,9 +92,12 @@ final class FallbackCheck {
                 announced,
                 life -> answeredUs.accept(Math.min(life.acknowledgedUs, life.endedUs)));
         String agent = announced.node();
-        long untilUs = recording.between(agent, "lease_began", announced.atUs(), answeredUs.getMax()).stream()
+        // A refusal is an answer too: the leader is prompt, and has said no.
+        long untilUs = Stream.of("lease_began", "report_refused")
+                .flatMap(name -> recording.between(agent, name, announced.atUs(), answeredUs.getMax()).stream()
+                        .limit(1))
                 .mapToLong(Event::atUs)
-                .findFirst()
+                .min()
                 .orElse(answeredUs.getMax());
         for (Event steered : recording.between(agent, "steered", announced.atUs() + LIMIT_US, untilUs)) {
             if (isLate(steered, announced.atUs(), steered.number("last_us"), "an announcement that had no answer")) {

@@ -11,6 +11,7 @@ import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,10 @@ public final class AgentReceiver extends Receiver implements Reports {
     private Backlog.@Nullable Offer inFlight;
     private LongConsumer acknowledgements = end -> {};
     private long offeredNanos;
+    private boolean announcedSinceFlush;
+    /** Since when announcements have waited for a report to carry them. */
+    private OptionalLong queuedNanos = OptionalLong.empty();
+
     private long retryNanos;
     private long acknowledged;
     private long acknowledgedEnd;
@@ -53,6 +58,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     @Override
     public void announce(Transfers transfers) {
         backlog.add(transfers);
+        announcedSinceFlush = true;
         long first = transfers.getFirstSequence();
         recordRuns("announced", List.of(List.of(first, first + transfers.getSizeBytesCount())));
     }
@@ -77,6 +83,10 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     /** Offers what has been announced, if the leader is free to take it. */
     public void flush(long nowNanos) {
+        if (announcedSinceFlush && queuedNanos.isEmpty() && status().leased()) {
+            queuedNanos = OptionalLong.of(nowNanos);
+        }
+        announcedSinceFlush = false;
         if (inFlight == null && mayAnnounce(nowNanos) && isLeased(nowNanos)) {
             offer(nowNanos);
         }
@@ -110,21 +120,33 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     @Override
     void lapsed(long nowNanos) {
+        queuedNanos = OptionalLong.empty();
         inFlight = null;
         guidance.lapsed(nowNanos);
     }
 
     @Override
     void renewing(long nowNanos) {
+        if (backlog.transfers().size() == 0) {
+            queuedNanos = OptionalLong.empty();
+        }
         if (inFlight == null && (mayAnnounce(nowNanos) || backlog.hasEndings())) {
             offer(nowNanos);
         }
     }
 
-    /** A leader whose disk or planner is slow can still renew leases, so its answers are timed as well. */
+    /**
+     * A leader whose disk or planner is slow can still renew leases, so its answers are timed as well. The wait behind an
+     * earlier report counts, or two slow answers in a row would keep guidance for two leases.
+     */
     @Override
     long patienceNanos(long nowNanos) {
-        return inFlight == null ? Long.MAX_VALUE : safeguards.leaseNanos() - (nowNanos - offeredNanos);
+        if (inFlight == null && queuedNanos.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long waitedNanos =
+                Math.max(inFlight == null ? 0 : nowNanos - offeredNanos, nowNanos - queuedNanos.orElse(nowNanos));
+        return safeguards.leaseNanos() - waitedNanos;
     }
 
     private boolean mayAnnounce(long nowNanos) {
@@ -132,9 +154,14 @@ public final class AgentReceiver extends Receiver implements Reports {
     }
 
     private void offer(long nowNanos) {
-        Backlog.Offer offer = backlog.offer(mayAnnounce(nowNanos));
+        boolean announcing = mayAnnounce(nowNanos);
+        Backlog.Offer offer = backlog.offer(announcing);
         inFlight = offer;
         offeredNanos = nowNanos;
+        if (announcing) {
+            offeredNanos = queuedNanos.orElse(nowNanos);
+            queuedNanos = OptionalLong.empty();
+        }
         send(ToController.newBuilder().setReport(offer.report()));
     }
 
@@ -150,6 +177,7 @@ public final class AgentReceiver extends Receiver implements Reports {
             flush(nowNanos);
         } else {
             refusals++;
+            queuedNanos = OptionalLong.empty();
             retryNanos = nowNanos + RETRY_NANOS;
             history.record("report_refused", "term", heldTerm());
         }
