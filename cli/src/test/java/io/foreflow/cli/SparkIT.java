@@ -15,18 +15,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Real Spark through Foreflow. Every case checks its jobs' answers; only the first is quick. */
 class SparkIT {
     private static final String SORT =
-            SparkLab.SMALL_CLUSTER + "jobs: [{name: sort, maps: 12, reducers: 12, shuffle: 2GB}]";
+            FrameworkLab.SMALL_CLUSTER + "jobs: [{name: sort, maps: 12, reducers: 12, shuffle: 2GB}]";
 
-    private SparkLab lab;
+    private FrameworkLab lab;
 
     @BeforeEach
     void open(@TempDir Path directory) {
-        lab = new SparkLab(directory);
+        lab = new FrameworkLab(directory, "spark");
     }
 
     @Test
     void runsASortASkewedJoinAndFailingTasksSideBySide() throws IOException {
-        JsonNode run = lab.demo(lab.scenario(SparkLab.SMALL_CLUSTER + """
+        JsonNode run = lab.demo(lab.scenario(FrameworkLab.SMALL_CLUSTER + """
                 jobs:
                   - {name: sort, maps: 6, reducers: 8, shuffle: 500MB}
                   - {name: skewed-join, maps: 3, reducers: 8, shuffle: 300MB, partition_skew: 1}
@@ -48,7 +48,7 @@ class SparkIT {
     @Test
     @Tag("long")
     void predictsCoalescedAndSplitPartitions() throws IOException {
-        JsonNode run = lab.demo(lab.scenario(SparkLab.SMALL_CLUSTER + """
+        JsonNode run = lab.demo(lab.scenario(FrameworkLab.SMALL_CLUSTER + """
                 jobs: [{name: join, maps: 12, reducers: 100, shuffle: 3GB, partition_skew: 1.5}]
                 """), "foreflow");
         assertNothingRefetched(run);
@@ -61,7 +61,7 @@ class SparkIT {
     @Test
     @Tag("long")
     void rerunsNoMapWhenAgentsALeaderAndASpineFail() throws IOException {
-        JsonNode run = lab.demo(SparkLab.shipped("spark-faults.yaml"), "foreflow");
+        JsonNode run = lab.demo(FrameworkLab.shipped("spark-faults.yaml"), "foreflow");
         assertNothingRefetched(run);
         assertThat(run.path("faults").asInt()).isEqualTo(4);
         assertThat(lab.executorLogs().contains("Retrying fetch"))
@@ -72,7 +72,7 @@ class SparkIT {
     @Test
     @Tag("long")
     void letsSparkRecoverFromItsOwnMishaps() throws IOException {
-        JsonNode run = lab.demo(SparkLab.shipped("spark-mishaps.yaml"), "foreflow", "spark.speculation=true");
+        JsonNode run = lab.demo(FrameworkLab.shipped("spark-mishaps.yaml"), "foreflow", "spark.speculation=true");
         assertThat(run.path("maps_rerun").asInt()).isPositive();
         assertThat(lab.executorLogs().contains("another attempt succeeded"))
                 .as("speculation won")
@@ -83,7 +83,7 @@ class SparkIT {
     @Tag("long")
     void followsExecutorsThatComeAndGo() throws IOException {
         JsonNode run = lab.demo(
-                lab.scenario(SparkLab.SMALL_CLUSTER
+                lab.scenario(FrameworkLab.SMALL_CLUSTER
                         + "jobs: [{name: sort, maps: 12, reducers: 12, shuffle: 2GB, submit: 6s}]"),
                 "foreflow",
                 "spark.dynamicAllocation.enabled=true",
@@ -134,7 +134,7 @@ class SparkIT {
     @Test
     @Tag("long")
     void givesTheSameTpchAnswersUnderEveryPolicy() throws IOException {
-        JsonNode run = lab.demo(SparkLab.shipped("spark-tpch.yaml"), "stock,local,foreflow");
+        JsonNode run = lab.demo(FrameworkLab.shipped("spark-tpch.yaml"), "stock,local,foreflow");
         assertNothingRefetched(run);
         assertThat(run.path("jobs")).hasSize(22);
     }

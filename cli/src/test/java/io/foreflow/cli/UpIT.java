@@ -26,7 +26,8 @@ class UpIT {
 
     @Test
     void saysSoWhenNothingIsUp() throws IOException {
-        assertThat(run("status")).isEqualTo(new SparkLab.Ended(1, "No cluster is up. Start one with 'foreflow up'.\n"));
+        assertThat(run("status"))
+                .isEqualTo(new FrameworkLab.Ended(1, "No cluster is up. Start one with 'foreflow up'.\n"));
         assertThat(run("down").status()).isZero();
         assertThat(run("up", "--policy", "varys").status()).isEqualTo(2);
     }
@@ -34,9 +35,9 @@ class UpIT {
     @Test
     @Tag("long")
     void keepsAClusterForSeveralApplicationsAndLeavesNothingBehind() throws IOException {
-        Path scenario = new SparkLab(directory)
-                .scenario(SparkLab.SMALL_CLUSTER + "jobs: [{name: unused, maps: 1, reducers: 1, shuffle: 1MB}]");
-        SparkLab.Ended up = run("up", scenario);
+        Path scenario = new FrameworkLab(directory, "spark")
+                .scenario(FrameworkLab.SMALL_CLUSTER + "jobs: [{name: unused, maps: 1, reducers: 1, shuffle: 1MB}]");
+        FrameworkLab.Ended up = run("up", scenario);
         Path submit;
         try {
             assertThat(up.status()).as(up.output()).isZero();
@@ -107,8 +108,8 @@ class UpIT {
                 .start();
     }
 
-    private SparkLab.Ended run(Object... arguments) throws IOException {
-        return new SparkLab(directory)
+    private FrameworkLab.Ended run(Object... arguments) throws IOException {
+        return new FrameworkLab(directory, "spark")
                 .foreflow(Stream.concat(Arrays.stream(arguments), Stream.of("--state", directory.resolve("state")))
                         .toArray());
     }

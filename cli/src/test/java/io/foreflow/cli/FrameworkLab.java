@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs the packaged command as a user would, in a test's directory. */
-record SparkLab(Path directory) {
+record FrameworkLab(Path directory, String framework) {
     /** Three hosts in as many racks, which two cores can start. */
     static final String SMALL_CLUSTER = """
             scale: 48
@@ -32,9 +32,10 @@ record SparkLab(Path directory) {
     }
 
     /** Returns the last policy's report, having checked that every answer was right and every promise kept. */
-    JsonNode demo(Path scenario, String policies, String... sparkSettings) throws IOException {
-        List<Object> arguments = new ArrayList<>(List.of("demo", scenario, "--policy", policies, "--out", directory));
-        Arrays.stream(sparkSettings).forEach(setting -> arguments.addAll(List.of("--conf", setting)));
+    JsonNode demo(Path scenario, String policies, String... settings) throws IOException {
+        List<Object> arguments = new ArrayList<>(
+                List.of("demo", scenario, "--framework", framework, "--policy", policies, "--out", directory));
+        Arrays.stream(settings).forEach(setting -> arguments.addAll(List.of("--conf", setting)));
         Ended demo = foreflow(arguments.toArray());
         assertThat(demo.status()).as(demo.output()).isZero();
         JsonNode runs =
@@ -47,9 +48,14 @@ record SparkLab(Path directory) {
 
     /** Every executor's log from the last demo. */
     String executorLogs() throws IOException {
+        return logs("stderr");
+    }
+
+    /** Every log of this name from the last demo. */
+    String logs(String fileName) throws IOException {
         StringBuilder text = new StringBuilder();
         try (Stream<Path> files = Files.walk(directory.resolve("logs"))) {
-            for (Path log : files.filter(file -> file.endsWith("stderr")).toList()) {
+            for (Path log : files.filter(file -> file.endsWith(fileName)).toList()) {
                 text.append(Files.readString(log));
             }
         }
