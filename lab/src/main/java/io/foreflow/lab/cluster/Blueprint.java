@@ -26,9 +26,10 @@ public final class Blueprint {
     /** The product's own sizes, before {@code scale}, and the least that scaling may leave of them. */
     private static final long CHUNK_BYTES = 512_000;
 
-    private static final long CHUNK_MIN_BYTES = 4_000;
+    /** Holds a disk's whole slice at scale 64. A slice split in two doubles the packets, and they are the lab's main cost. */
+    private static final long CHUNK_MIN_BYTES = 10_000;
     private static final long WINDOW_BYTES = 2_000_000;
-    private static final long WINDOW_MIN_BYTES = 16_000;
+    private static final long WINDOW_MIN_BYTES = 20_000;
     private static final long SOCKET_BUFFER_BYTES = 1_000_000;
     private static final long SOCKET_BUFFER_MIN_BYTES = 4_000;
 
