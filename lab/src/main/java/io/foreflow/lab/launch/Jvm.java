@@ -1,8 +1,8 @@
 package io.foreflow.lab.launch;
 
+import io.foreflow.core.BadInputException;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,7 +62,8 @@ public final class Jvm {
                     + File.pathSeparator
                     + Files.readString(target.resolve("runtime.classpath")).strip();
         } catch (IOException e) {
-            throw new UncheckedIOException("the module " + module + " is not built: run ./mvnw package", e);
+            throw new BadInputException(
+                    "this command needs the module " + module + ", which only a checkout has: run ./foreflow there", e);
         }
     }
 

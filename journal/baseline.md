@@ -1,0 +1,9 @@
+# The baseline commit
+
+`v0.1.0` is commit `763686c25804b0beda4ee843fa9979985941b0b5`. It is the first at which `./foreflow demo` ran real Spark jobs from start to finish under
+`stock`, `local` and `foreflow` with right answers. Later versions are measured against it.
+
+It was not yet a good product. One run of its demo gave 34.1 s for `stock`, 19.7 s for `local` and 24.7 s for
+`foreflow`, so the controller made things worse than the gate alone. All tasks of a Spark executor share one connection
+to a server, and the agent offered the gate only the oldest request on it: an unurgent fetch blocked urgent ones for up to
+13 s.
