@@ -3,6 +3,7 @@ package io.foreflow.planner;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.Steering;
 import io.foreflow.core.model.Topology;
+import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Cause;
@@ -12,6 +13,7 @@ import io.foreflow.wire.Observation;
 import io.foreflow.wire.Rules;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -21,6 +23,8 @@ public final class ClusterPlanner implements Planner {
     /** A plan goes to every host, so larger clusters get fewer. */
     private static final long ROUND_NANOS_PER_HOST = 500_000;
 
+    private static final long ROUND_MAX_NANOS = 2_000_000_000;
+    private static final double ROUNDS_PER_BACKLOG = 250;
     private static final long SWEEP_NANOS = 10_000_000_000L;
     /** Paths stay as they are for this long after a change, unless a link dies. */
     private static final long PATH_HOLD_NANOS = 1_000_000_000;
@@ -43,6 +47,7 @@ public final class ClusterPlanner implements Planner {
     private final BitSet leaves = new BitSet();
     private final BitSet leavesWithoutRules = new BitSet();
     private final Rules[] rules;
+    private final Accuracy[] accuracy;
 
     private SpineWeights weights;
     private Advice advice =
@@ -50,6 +55,8 @@ public final class ClusterPlanner implements Planner {
     private long trickleBytesPerSecond;
     private boolean started;
     private long roundNanos;
+    private long roundIntervalNanos = ROUND_MIN_NANOS;
+
     private long sweepNanos;
     private long pathNanos;
 
@@ -59,10 +66,12 @@ public final class ClusterPlanner implements Planner {
         ledger = new Ledger(layout);
         links = new Links(layout, ledger);
         disks = new Disks(layout);
-        ordering = new Ordering();
+        ordering = new Ordering(layout, disks);
         paths = new Paths(layout, ledger);
         mover = new Mover(layout, ledger, paths, this::assign);
         rules = new Rules[layout.racks];
+        accuracy = new Accuracy[layout.hosts];
+        Arrays.fill(accuracy, Accuracy.getDefaultInstance());
         weights = new SpineWeights(layout, links, ledger);
         applyWeights();
         setTrickle();
@@ -101,6 +110,7 @@ public final class ClusterPlanner implements Planner {
         }
         if (observation.getDisksCount() > 0) {
             disks.observed(host, observation.getDisksList());
+            accuracy[host] = observation.getAccuracy();
         }
     }
 
@@ -160,10 +170,10 @@ public final class ClusterPlanner implements Planner {
         }
         shuffles.relay(output);
         links.advance(nowNanos);
-        if (nowNanos - roundNanos >= Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts)) {
+        if (nowNanos - roundNanos >= roundIntervalNanos) {
             roundNanos = nowNanos;
             reconsiderPaths(nowNanos);
-            replan(nowNanos);
+            replan(nowNanos, output);
         }
         if (nowNanos - sweepNanos >= SWEEP_NANOS) {
             sweepNanos = nowNanos;
@@ -177,12 +187,13 @@ public final class ClusterPlanner implements Planner {
             agentsWithoutPlan.stream().filter(agents::get).forEach(host -> output.advise(host, advice));
             agentsWithoutPlan.clear();
         }
+
         mover.advance(output);
     }
 
     @Override
     public PlanView view(long nowNanos) {
-        return new Viewer(layout, links, disks, weights, rules)
+        return new Viewer(layout, links, disks, weights, rules, accuracy)
                 .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves());
     }
 
@@ -224,12 +235,17 @@ public final class ClusterPlanner implements Planner {
         }
     }
 
-    private void replan(long nowNanos) {
+    private void replan(long nowNanos, Output output) {
         setTrickle();
         StandingPlan.Builder plan = StandingPlan.newBuilder();
         if (settings.order()) {
             List<ShuffleState> active = shuffles.active(nowNanos);
-            ordering.rank(active, new Backlog(layout, links, disks));
+            Backlog backlog = new Backlog(layout, links, disks);
+            ordering.rank(active, backlog);
+            Shuffles.stage(active, output);
+            roundIntervalNanos = Math.max(
+                    Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts),
+                    Math.min(ROUND_MAX_NANOS, (long) (backlog.longestSeconds() * 1e9 / ROUNDS_PER_BACKLOG)));
             PlanWriter.addOrder(plan, active);
         }
         if (settings.paths() && !links.areEven()) {

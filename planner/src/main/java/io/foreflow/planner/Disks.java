@@ -33,6 +33,10 @@ final class Disks {
         return disk < disks.size() ? disks.get(disk) : DiskState.getDefaultInstance();
     }
 
+    double queuedSeconds(int host, int disk) {
+        return state(host, disk).getQueuedMillis() / 1e3;
+    }
+
     double typicalRate() {
         return typicalRate;
     }

@@ -1,63 +1,119 @@
 package io.foreflow.planner;
 
-import io.foreflow.core.model.Steering;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Ranks shuffles smallest first, and lifts the reducers that would otherwise end the night late. */
+/**
+ * Gives each shuffle and reducer a slack: roughly, the seconds that it can wait without ending its job or the night
+ * later. The least slack goes first, at every disk and on every link.
+ *
+ * <p>Shuffles start out smallest first. Three things then overtake: a reducer that is long for its job or for the night,
+ * a reducer whose end frees a slot on a full host, and a shuffle that a critical disk is idling for.
+ */
 final class Ordering {
-    static final double LIFT = Double.parseDouble(System.getProperty("lift", "0.4"));
+    /** Reducers seldom get their best rate, so they are hurried before they are strictly late. */
+    private static final double JOB_MARGIN = 1.5;
 
-    private static final int SHUFFLE_RANKS = 1 << 24;
-    private static final int LIFTED_CLASS = 1;
-    private static final int FIRST_SHUFFLE_CLASS = 2;
+    private static final double NIGHT_MARGIN = 2;
+    /** The part of its shuffle's slack that the longest reducer keeps, so that far smaller jobs still pass it. */
+    private static final double JOB_SLACK_MIN = 0.1;
 
-    private List<ShuffleState> ranked = List.of();
+    private static final double NIGHT_SLACK_MIN = 0.03;
+    /** Of the reducer's own length. */
+    private static final double SLOT_SLACK = 0.3;
+
+    private static final double FEEDER_SLACK = 0.2;
+    /** A reducer gets a row of its own in the plan only if it is this far ahead of its shuffle. */
+    private static final double LIFT_MIN = 0.7;
+    /** A reducer is read ahead for when it needs this part of its shuffle's time, and a few seconds at least. */
+    private static final double STAGE_SHARE = 0.6;
+
+    private static final double STAGE_MIN_SECONDS = 2;
+
+    private final Layout layout;
+    private final Disks disks;
+    private Ranks ranks = Ranks.NONE;
+    private double bytesPerSecond;
+
+    Ordering(Layout layout, Disks disks) {
+        this.layout = layout;
+        this.disks = disks;
+        bytesPerSecond = layout.nicBytesPerSecond;
+    }
 
     /** For a shuffle whose transfers come before the next round. */
     void rankNewcomer(ShuffleState shuffle) {
-        shuffle.ranked = true;
-        shuffle.rank = rankOf(shuffle);
-        shuffle.priority = FIRST_SHUFFLE_CLASS;
-        for (ShuffleState other : ranked) {
-            if (other.rank < shuffle.rank) {
-                shuffle.priority = other.priority;
-            }
-        }
+        shuffle.slackSeconds = (double) shuffle.remainingBytes / bytesPerSecond;
+        ranks.apply(shuffle);
     }
 
+    /** Fills the empty backlog as it goes. */
     void rank(List<ShuffleState> shuffles, Backlog backlog) {
-        ranked = new ArrayList<>(shuffles);
-        for (ShuffleState shuffle : ranked) {
-            shuffle.ranked = true;
-            shuffle.rank = rankOf(shuffle);
+        List<ShuffleState> order = new ArrayList<>(shuffles);
+        order.sort(Comparator.comparingLong(shuffle -> shuffle.remainingBytes));
+        double totalBytes = 0;
+        for (ShuffleState shuffle : order) {
+            shuffle.finishSeconds = backlog.add(shuffle).seconds();
+            shuffle.pileUpSeconds = backlog.pileUpSeconds();
+            totalBytes += (double) shuffle.remainingBytes;
         }
-        ranked.sort(Comparator.comparingInt(shuffle -> shuffle.rank));
-        int running = (int)
-                ranked.stream().filter(shuffle -> !shuffle.reducers.isEmpty()).count();
-        int ahead = 0;
-        int classes = Steering.CLASSES - FIRST_SHUFFLE_CLASS;
-        ranked.forEach(backlog::add);
-        for (ShuffleState shuffle : ranked) {
-            shuffle.priority =
-                    FIRST_SHUFFLE_CLASS + Math.min(classes - 1, ahead * classes / Math.max(classes, running));
-            ahead += shuffle.reducers.isEmpty() ? 0 : 1;
+        double nightSeconds = backlog.longestSeconds();
+        if (totalBytes > 0 && nightSeconds > 0) {
+            bytesPerSecond = totalBytes / nightSeconds;
+        }
+        double bytesAhead = 0;
+        for (ShuffleState shuffle : order) {
+            bytesAhead += (double) shuffle.remainingBytes;
+            boolean feeder = Supply.isFeeder(shuffle, backlog, disks);
+            shuffle.braked = Supply.needsBrake(shuffle, feeder);
+            shuffle.slackSeconds = (feeder ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
             for (ReducerState reducer : shuffle.reducers.values()) {
-                double seconds = backlog.seconds(reducer);
-                reducer.lifted = seconds > LIFT * backlog.longestSeconds();
-                reducer.ownRank = (1023 - magnitude(reducer.remainingBytes)) << 12 | (reducer.index & 0xfff);
-                reducer.ownPriority = LIFTED_CLASS;
+                hurry(reducer, backlog.seconds(reducer), nightSeconds);
             }
         }
+        freeSlots(order, backlog);
+        for (ShuffleState shuffle : order) {
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                reducer.lifted = reducer.slackSeconds < LIFT_MIN * shuffle.slackSeconds;
+            }
+        }
+        ranks = Ranks.of(order);
+        order.forEach(ranks::apply);
     }
 
-    private static int rankOf(ShuffleState shuffle) {
-        return SHUFFLE_RANKS + (magnitude(shuffle.remainingBytes) << 12 | (shuffle.serial & 0xfff));
+    private static void hurry(ReducerState reducer, double seconds, double nightSeconds) {
+        ShuffleState shuffle = reducer.shuffle;
+        double ofJob = JOB_MARGIN * seconds / shuffle.finishSeconds;
+        double ofNight = NIGHT_MARGIN * seconds / nightSeconds;
+        reducer.slackSeconds = Math.min(
+                shuffle.slackSeconds * Math.max(JOB_SLACK_MIN / (1 + ofJob), 1 - ofJob),
+                nightSeconds * Math.max(NIGHT_SLACK_MIN / ofNight, 1 - ofNight));
+        reducer.critical = seconds > Math.max(STAGE_MIN_SECONDS, STAGE_SHARE * shuffle.finishSeconds);
     }
 
-    /** Steps of 9%, so that ranks change seldom. */
-    private static int magnitude(long bytes) {
-        return (int) (8 * Math.log1p((double) bytes) / Math.log(2));
+    /**
+     * Reducers that wait for a slot cannot be seen, and one of them may be all that a small job still needs. The hosts
+     * that run the most reducers are taken to be full, and each has its shortest reducer hurried out of the way.
+     */
+    private void freeSlots(List<ShuffleState> shuffles, Backlog backlog) {
+        int[] running = new int[layout.hosts];
+        ReducerState[] shortest = new ReducerState[layout.hosts];
+        int slots = 2;
+        for (ShuffleState shuffle : shuffles) {
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                int host = reducer.host;
+                slots = Math.max(slots, ++running[host]);
+                if (running[host] == 1 || reducer.remainingBytes < shortest[host].remainingBytes) {
+                    shortest[host] = reducer;
+                }
+            }
+        }
+        for (int host = 0; host < layout.hosts; host++) {
+            if (running[host] == slots) {
+                ReducerState reducer = shortest[host];
+                reducer.slackSeconds = Math.min(reducer.slackSeconds, SLOT_SLACK * backlog.seconds(reducer));
+            }
+        }
     }
 }

@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param reassigned live transfers given a new path since the planner started, most of them before they ran
  * @param backlogS the work known to be left for the busiest disk or link
+ * @param predictedShare of large fetches' bytes since the agents started
+ * @param predictedPrecision of announced bytes that have been either fetched or called off
  * @param shuffles most urgent first
  * @param disks those with the most work left, a few for each rack
  */
@@ -14,6 +16,8 @@ public record PlanView(
         long liveTransfers,
         long reassigned,
         double backlogS,
+        double predictedShare,
+        double predictedPrecision,
         List<RackView> racks,
         List<ShuffleView> shuffles,
         List<DiskView> disks) {

@@ -8,25 +8,29 @@ import java.util.List;
 
 /** Puts the order and the spine weights into a standing plan. */
 final class PlanWriter {
-    private record Row(long key, int rank, int priority) {}
+    private record Row(long key, int rank, int priority, boolean braked) {}
 
     private PlanWriter() {}
 
     static void addOrder(StandingPlan.Builder plan, List<ShuffleState> shuffles) {
         List<Row> rows = new ArrayList<>();
         for (ShuffleState shuffle : shuffles) {
-            rows.add(new Row(shuffle.key, shuffle.rank, shuffle.priority));
+            rows.add(new Row(shuffle.key, shuffle.rank, shuffle.priority, shuffle.braked));
             for (ReducerState reducer : shuffle.reducers.values()) {
                 if (reducer.lifted) {
                     rows.add(new Row(
                             StandingPlans.reducerKey(shuffle.key, reducer.partition),
                             reducer.rank(),
-                            reducer.priority()));
+                            reducer.priority(),
+                            false));
                 }
             }
         }
         rows.sort(Comparator.comparingLong(Row::key));
-        rows.forEach(row -> plan.addKey(row.key()).addRank(row.rank()).addPriority(row.priority()));
+        rows.forEach(row -> plan.addKey(row.key())
+                .addRank(row.rank())
+                .addPriority(row.priority())
+                .addBraked(row.braked()));
     }
 
     static void addWeights(StandingPlan.Builder plan, SpineWeights weights) {

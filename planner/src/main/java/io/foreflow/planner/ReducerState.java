@@ -11,11 +11,17 @@ final class ReducerState {
     int transfers;
     long remainingBytes;
     long activeNanos;
+    double slackSeconds;
 
     /** It has a rank and class of its own, ahead of its shuffle's. */
     boolean lifted;
+    /** Its hosts should read its blocks ahead, and have been told so. */
+    boolean critical;
+
+    boolean staged;
 
     int ownRank;
+
     int ownPriority;
 
     ReducerState(ShuffleState shuffle, int partition, int host, int index) {

@@ -29,8 +29,15 @@ final class ShuffleState {
 
     // What Ordering has decided.
     boolean ranked;
+    double slackSeconds;
+    /** When it would end if only the smaller shuffles went first. */
+    double finishSeconds;
+    /** The longest queue among the busy disks that it has yet to ask for much. */
+    double pileUpSeconds;
+
     int rank;
     int priority;
+    boolean braked;
 
     ShuffleState(long key, int serial) {
         this.key = key;

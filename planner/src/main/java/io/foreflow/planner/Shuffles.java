@@ -115,6 +115,25 @@ final class Shuffles {
         }
     }
 
+    /** Has the blocks of reducers that have just become critical read ahead. */
+    static void stage(List<ShuffleState> active, Planner.Output output) {
+        for (ShuffleState shuffle : active) {
+            Advice.Builder advice = Advice.newBuilder();
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                if (reducer.critical && !reducer.staged) {
+                    reducer.staged = true;
+                    advice.addStage(Reducer.newBuilder()
+                            .setShuffle(shuffle.key)
+                            .setFirstPartition(reducer.partition)
+                            .setHost(reducer.host));
+                }
+            }
+            if (advice.getStageCount() > 0) {
+                tellHolders(shuffle, advice.build(), output);
+            }
+        }
+    }
+
     /** Those with work to do, in order of first sight. */
     List<ShuffleState> active(long nowNanos) {
         List<ShuffleState> active = new ArrayList<>();

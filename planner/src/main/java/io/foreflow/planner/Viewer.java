@@ -4,15 +4,17 @@ import io.foreflow.planner.PlanView.DiskView;
 import io.foreflow.planner.PlanView.LinkView;
 import io.foreflow.planner.PlanView.RackView;
 import io.foreflow.planner.PlanView.ShuffleView;
+import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.DiskState;
 import io.foreflow.wire.Rules;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Copies the planner's state into a {@link PlanView}. */
-record Viewer(Layout layout, Links links, Disks disks, SpineWeights weights, Rules[] rules) {
+record Viewer(Layout layout, Links links, Disks disks, SpineWeights weights, Rules[] rules, Accuracy[] accuracy) {
     private static final int DISKS_PER_RACK = 24;
 
     PlanView view(List<ShuffleState> active, long liveTransfers, long reassigned) {
@@ -46,7 +48,21 @@ record Viewer(Layout layout, Links links, Disks disks, SpineWeights weights, Rul
             own.sort(Comparator.comparingDouble(disk -> -disk.backlogS()));
             busiest.addAll(own.subList(0, Math.min(DISKS_PER_RACK, own.size())));
         }
-        return new PlanView(liveTransfers, reassigned, backlog.longestSeconds(), racks, shuffles, busiest);
+        double arrived =
+                Arrays.stream(accuracy).mapToDouble(Accuracy::getArrivedBytes).sum();
+        double predicted =
+                Arrays.stream(accuracy).mapToDouble(Accuracy::getPredictedBytes).sum();
+        double cancelled =
+                Arrays.stream(accuracy).mapToDouble(Accuracy::getCancelledBytes).sum();
+        return new PlanView(
+                liveTransfers,
+                reassigned,
+                backlog.longestSeconds(),
+                predicted / Math.max(1, arrived),
+                arrived / Math.max(1, arrived + cancelled),
+                racks,
+                shuffles,
+                busiest);
     }
 
     private List<List<DiskView>> disksByRack(Backlog backlog) {

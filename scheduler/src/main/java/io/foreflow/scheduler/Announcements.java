@@ -56,6 +56,10 @@ final class Announcements {
         return (rows.get(sequence, SHAPE) & ~ASSIGNMENT_MASK) == shape(partitions, destination);
     }
 
+    int partitions(long sequence) {
+        return (int) (rows.get(sequence, SHAPE) >>> 32) & Integer.MAX_VALUE;
+    }
+
     boolean isSent(long sequence) {
         return batch == null || sequence < batch.getFirstSequence();
     }

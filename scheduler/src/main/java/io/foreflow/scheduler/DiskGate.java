@@ -21,7 +21,13 @@ final class DiskGate {
     }
 
     /** Well inside frameworks' timeouts, with time left for the streams in the way to finish. */
-    private static final long WAIT_MAX_NANOS = 40_000_000_000L;
+    private static final long WAIT_MAX_NANOS = (long) (1e9 * 48);
+
+    private static final long BRAKE_MAX_NANOS = (long) (1e9 * 20);
+    private static final long BRAKE_QUEUE_MAX_NANOS = (long) (1e9 * 10);
+
+    /** Stopping and starting a stream takes a moment, which only a long block repays. */
+    private static final double WORTH_YIELDING_NANOS = 1e9 * 0.5;
 
     private static final long SILENCE_MAX_NANOS = 20_000_000_000L;
     private static final long OVERDUE_RANK = -1;
@@ -35,6 +41,9 @@ final class DiskGate {
     private final DiskMeter meter;
     private final Valve valve;
     private final boolean firstCome;
+    long waitingBytes;
+    /** This disk's part of the host's link, if every disk's queue were to drain together. */
+    double linkBytesPerSecond = Double.POSITIVE_INFINITY;
     /** Something has happened since the last decision. */
     boolean dirty;
 
@@ -49,11 +58,12 @@ final class DiskGate {
         read.stage = Read.Stage.WAITING;
         read.activeNanos = nowNanos;
         waiting.add(read);
+        waitingBytes += read.sizeBytes;
     }
 
     void run(Read read, long nowNanos) {
         if (read.stage == Read.Stage.WAITING) {
-            waiting.remove(read);
+            stopWaiting(read);
         }
         read.stage = Read.Stage.RUNNING;
         read.activeNanos = nowNanos;
@@ -67,24 +77,31 @@ final class DiskGate {
         if (bytes > 0) {
             read.remainingBytes -= bytes;
             read.activeNanos = nowNanos;
-            meter.progressed(bytes);
+            if (read.stage == Read.Stage.RUNNING) {
+                meter.progressed(bytes, nowNanos);
+            }
         }
-        return meter.isRipe(nowNanos);
+        return profile.isCurious(running.size()) && meter.isRipe(nowNanos);
     }
 
-    void heldBack(Read read, boolean held, long nowNanos) {
+    void heldBack(Read read, boolean held) {
         read.held = held;
         if (held) {
-            meter.streamHeldBack(nowNanos);
+            meter.streamHeldBack();
         }
     }
 
     void remove(Read read) {
         if (read.stage == Read.Stage.WAITING) {
-            waiting.remove(read);
+            stopWaiting(read);
         } else if (running.remove(read)) {
             meter.readEnded();
         }
+    }
+
+    private void stopWaiting(Read read) {
+        waiting.remove(read);
+        waitingBytes -= read.sizeBytes;
     }
 
     boolean isIdle() {
@@ -101,40 +118,61 @@ final class DiskGate {
             valve.open(next, heldNanos);
             next = next(nowNanos);
         }
-        Read blocked = next != null && running.size() >= profile.limit(next.large) ? next : null;
+        Read blocked = next != null && room(next) <= 0 ? next : null;
         if (!firstCome) {
             pace(blocked, nowNanos);
         }
         meter.enter(regime(blocked != null), running.size(), nowNanos);
     }
 
-    /** The most urgent waiter, or the oldest if otherwise some waiter could not start in time. */
+    /** The most urgent waiter, or the oldest if otherwise one that came earlier could not start in time. */
     private @Nullable Read next(long nowNanos) {
         if (waiting.isEmpty()) {
             return null;
         }
-        Read best = waiting.get(0);
-        if (firstCome || best.overdue) {
-            return best;
+        Read oldest = waiting.get(0);
+        if (firstCome || oldest.overdue) {
+            return oldest;
         }
-        double nanosPerByte = profile.bytesPerSecond() > 0 ? 1e9 / profile.bytesPerSecond() : 0;
+        boolean mayBrake = queuedNanos() < BRAKE_QUEUE_MAX_NANOS;
+        Read best = null;
+        double waitNanos = 0;
+        double bestOvertakenNanos = 0;
         long bytesAhead = 0;
         for (int i = 0; i < waiting.size(); i++) {
             Read read = waiting.get(i);
-            if ((double) (nowNanos - read.activeNanos) + (double) bytesAhead * nanosPerByte > WAIT_MAX_NANOS) {
-                waiting.get(0).overdue = true;
-                return waiting.get(0);
-            }
-            bytesAhead += read.sizeBytes;
-            if (read.rank < best.rank) {
+            long ageNanos = nowNanos - read.activeNanos;
+            if ((best == null || read.rank < best.rank) && !(mayBrake && read.braked && ageNanos < BRAKE_MAX_NANOS)) {
                 best = read;
+                bestOvertakenNanos = i == 0 ? 0 : waitNanos + nanosFor(read.sizeBytes);
             }
+            waitNanos = Math.max(waitNanos, (double) ageNanos + nanosFor(bytesAhead));
+            bytesAhead += read.sizeBytes;
         }
-        return best;
+        oldest.overdue = bestOvertakenNanos > WAIT_MAX_NANOS || (best == oldest && waitNanos > WAIT_MAX_NANOS);
+        return oldest.overdue ? oldest : best;
+    }
+
+    /** The time that the waiters need. */
+    double queuedNanos() {
+        return nanosFor(waitingBytes);
+    }
+
+    private double nanosFor(long bytes) {
+        double rate = profile.bytesPerSecond();
+        return (double) bytes * 1e9 / (rate > 0 ? Math.min(rate, linkBytesPerSecond) : linkBytesPerSecond);
+    }
+
+    private int room(Read next) {
+        boolean busy = false;
+        for (int i = 0; next.large && i < running.size(); i++) {
+            busy |= !running.get(i).held;
+        }
+        return (busy ? profile.busyLimit() : profile.limit(next.large)) - running.size();
     }
 
     private boolean admits(Read next) {
-        int room = profile.limit(next.large) - running.size();
+        int room = room(next);
         if (room <= 0) {
             return false;
         }
@@ -168,7 +206,9 @@ final class DiskGate {
         for (int i = 0; i < running.size(); i++) {
             Read read = running.get(i);
             read.yielding = read.capBytesPerSecond > 0 && flowing >= profile.width() && profile.isWidthKnown();
-            flowing += read.large && !read.held ? 1 : 0;
+            flowing += !read.held && (double) read.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * profile.bytesPerSecond()
+                    ? 1
+                    : 0;
             valve.adjust(read);
         }
     }
@@ -205,7 +245,9 @@ final class DiskGate {
         boolean saturated = false;
         for (int i = 0; i < running.size(); i++) {
             Read read = running.get(i);
-            if (!read.large) {
+            if (read.isStaging()) {
+                return Regime.SLACK;
+            } else if (!read.large) {
                 return Regime.SMALL_READS;
             }
             saturated |= !read.held && !read.yielding;

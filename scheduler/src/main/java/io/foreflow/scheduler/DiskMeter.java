@@ -13,43 +13,53 @@ final class DiskMeter {
         SMALL_READS
     }
 
-    /** A stream is found to be held back only a little after it has begun to be. */
-    private static final long DOUBT_NANOS = 100_000_000;
+    /** A stream is found to be held back only a little after it has begun to be, so shorter stretches prove nothing. */
+    private static final long DOUBT_NANOS = 70_000_000;
 
     private final DiskProfile profile;
     private Regime regime = Regime.SLACK;
     private int streams;
     private long sinceNanos;
-    private long bytes;
     private int reads;
+
+    // Progress may be reported late, so a rate is taken between two reports within the stretch.
+    private boolean reported;
+    private long firstReportNanos;
+    private long lastReportNanos;
+    private long bytes;
 
     DiskMeter(DiskProfile profile) {
         this.profile = profile;
     }
 
-    void progressed(long moreBytes) {
-        bytes += moreBytes;
+    void progressed(long moreBytes, long nowNanos) {
+        if (!reported) {
+            reported = true;
+            firstReportNanos = nowNanos;
+        }
+        bytes += nowNanos == firstReportNanos ? 0 : moreBytes;
+        lastReportNanos = nowNanos;
     }
 
     void readEnded() {
         reads++;
     }
 
-    /** A short stretch that ends so was never the disk's doing. */
-    void streamHeldBack(long nowNanos) {
-        if (regime == Regime.SATURATED && nowNanos - sinceNanos < DOUBT_NANOS) {
+    /** The stretch may not have been the disk's doing. */
+    void streamHeldBack() {
+        if (regime == Regime.SATURATED) {
             regime = Regime.SLACK;
         }
     }
 
     /** Whether the stretch is long enough to learn from. */
     boolean isRipe(long nowNanos) {
-        return regime != Regime.SLACK && nowNanos - sinceNanos >= DiskProfile.SAMPLE_NANOS;
+        long nanos = regime == Regime.SATURATED ? reportedNanos() : nowNanos - sinceNanos;
+        return regime != Regime.SLACK && nanos >= DiskProfile.SAMPLE_NANOS;
     }
 
     void closeIfRipe(long nowNanos) {
-        // Progress may be reported late, and a stretch must not end before its bytes are in.
-        if (isRipe(nowNanos) && (regime != Regime.SATURATED || bytes > 0)) {
+        if (isRipe(nowNanos)) {
             close(nowNanos);
         }
     }
@@ -63,15 +73,22 @@ final class DiskMeter {
         }
     }
 
+    private long reportedNanos() {
+        return reported ? lastReportNanos - firstReportNanos : 0;
+    }
+
     private void close(long nowNanos) {
-        long nanos = nowNanos - sinceNanos;
-        switch (regime) {
-            case SATURATED -> profile.saturated(streams, bytes, nanos);
-            case STARVED -> profile.starved(streams, bytes, nanos);
-            case SMALL_READS -> profile.busyWithSmallReads(reads, nanos);
-            case SLACK -> {}
+        if (regime == Regime.SATURATED && reportedNanos() >= DOUBT_NANOS) {
+            profile.saturated(streams, bytes, reportedNanos());
+        } else if (regime == Regime.STARVED) {
+            double rate = reportedNanos() < DOUBT_NANOS ? 0 : (double) bytes * 1e9 / (double) reportedNanos();
+            profile.starved(streams, rate, nowNanos - sinceNanos);
+        } else if (regime == Regime.SMALL_READS) {
+            profile.busyWithSmallReads(reads, nowNanos - sinceNanos);
         }
         sinceNanos = nowNanos;
+        reported &= lastReportNanos == nowNanos;
+        firstReportNanos = nowNanos;
         bytes = 0;
         reads = 0;
     }

@@ -18,6 +18,8 @@ final class DiskProfile {
     static final long SAMPLE_NANOS = 250_000_000;
     private static final double COMMON_SMOOTHING = 0.2;
     private static final double OWN_SMOOTHING = 0.05;
+    /** Beyond the busy limit, a fall is blamed on the number of streams. */
+    private static final double DOUBTFUL_SMOOTHING = 0.5;
     /** Two samples in a row this many times off mean that the disk has changed, not the knee. */
     private static final double CHANGE_FACTOR = 1.5;
 
@@ -46,7 +48,7 @@ final class DiskProfile {
 
     private final long[] sampleBytes = new long[LIMIT_MAX + 1];
     private final long[] sampleNanos = new long[LIMIT_MAX + 1];
-    private double bestRate;
+    private double usualRate;
     private int limit;
     private int width = 1;
     private boolean widthKnown;
@@ -58,6 +60,7 @@ final class DiskProfile {
 
     private int collapsedAt = UNSEEN;
     private int surprisedAt;
+    private int suspect;
 
     private int smallReads;
     private long smallNanos;
@@ -68,8 +71,16 @@ final class DiskProfile {
         limit = toldLimit.orElse(FIRST_LIMIT);
     }
 
+    /** The limit while some stream is flowing. The disk has nothing to spare then, so it takes no chances. */
+    int busyLimit() {
+        return told ? limit : Math.min(limit, Math.max(FIRST_LIMIT, width + 2));
+    }
+
     int limit(boolean forLargeRead) {
-        return seekless && !forLargeRead && !told ? Math.max(limit, SEEKLESS_LIMIT) : limit;
+        if (forLargeRead) {
+            return limit;
+        }
+        return seekless && !told ? Math.max(limit, SEEKLESS_LIMIT) : busyLimit();
     }
 
     int width() {
@@ -86,9 +97,14 @@ final class DiskProfile {
         return widthKnown || rates[width] > 0 ? width + 1 : width;
     }
 
+    /** Whether a sample with this many streams could change a decision, and so should be taken promptly. */
+    boolean isCurious(int streams) {
+        return !widthKnown || streams > harmless || streams >= limit;
+    }
+
     /** 0 until measured. */
     double bytesPerSecond() {
-        return bestRate;
+        return usualRate;
     }
 
     /** The disk gave all that it could to this many large streams. */
@@ -109,13 +125,11 @@ final class DiskProfile {
     }
 
     /** The gate was full and reads were waiting, yet the network held back every stream. */
-    void starved(int streams, long bytes, long nanos) {
+    void starved(int streams, double rate, long nanos) {
         if (told || limit == LIMIT_MAX) {
             return;
         }
-        if (nanos >= SAMPLE_NANOS
-                && bestRate > 0
-                && (double) bytes * 1e9 / (double) nanos >= HARMLESS_SHARE * bestRate) {
+        if (usualRate > 0 && rate >= HARMLESS_SHARE * usualRate) {
             harmless = Math.max(harmless, Math.min(streams, limit));
         }
         starvedNanos += nanos;
@@ -144,7 +158,9 @@ final class DiskProfile {
     private void learn(int streams, double rate) {
         double known = rates[streams];
         boolean surprise = known > 0 && (rate > known * CHANGE_FACTOR || rate < known / CHANGE_FACTOR);
-        if (known > 0) {
+        if (known > 0 && streams > busyLimit()) {
+            rates[streams] += DOUBTFUL_SMOOTHING * (rate - known);
+        } else if (known > 0) {
             // Most of any change is the disk's or the blocks', and so holds for every number of streams.
             boolean changed = surprise && surprisedAt == streams;
             double factor = changed ? rate / known : 1 + COMMON_SMOOTHING * (rate / known - 1);
@@ -158,6 +174,10 @@ final class DiskProfile {
         surprisedAt = surprise ? streams : 0;
         judgeWidth(streams);
         judgeLimit();
+        if (rates[streams] > 0) {
+            suspect = suspect == streams ? 0 : suspect;
+            usualRate = usualRate == 0 ? rate : usualRate + COMMON_SMOOTHING * (rate - usualRate);
+        }
     }
 
     private void judgeWidth(int streams) {
@@ -173,7 +193,7 @@ final class DiskProfile {
     }
 
     private void judgeLimit() {
-        bestRate = 0;
+        double bestRate = 0;
         for (int level = 1; level <= LIMIT_MAX; level++) {
             double share = level > FIRST_LIMIT ? COLLAPSE_SHARE : FIRST_LIMIT_COLLAPSE_SHARE;
             if (rates[level] >= share * bestRate) {
@@ -181,7 +201,11 @@ final class DiskProfile {
                 harmless = rates[level] > 0 ? Math.max(harmless, level) : harmless;
             } else if (rates[level] > 0) {
                 rates[level] = 0;
-                collapsed(level);
+                // A busy machine can spoil one sample.
+                if (level > FIRST_LIMIT || suspect == level) {
+                    collapsed(level);
+                }
+                suspect = level;
             }
         }
     }

@@ -55,11 +55,18 @@ final class Guide {
             // A shuffle that the plan does not name yet is new, and most shuffles are small.
             read.rank = 0;
         }
+        order(read);
+    }
+
+    /** All that a new standing plan changes of a read that has had one. */
+    void order(Read read) {
+        read.braked = false;
         if (plan != null) {
             int row = StandingPlans.rowOf(
                     plan, read.output.shuffle.id.key(), read.block().firstPartition());
             if (row != StandingPlans.ABSENT) {
                 read.rank = Integer.toUnsignedLong(plan.getRank(row));
+                read.braked = read.large && row < plan.getBrakedCount() && plan.getBraked(row);
                 read.priority = Math.min(plan.getPriority(row) & Integer.MAX_VALUE, Steering.CLASSES - 1);
             }
         }

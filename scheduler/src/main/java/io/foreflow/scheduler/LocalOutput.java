@@ -2,9 +2,6 @@ package io.foreflow.scheduler;
 
 import io.foreflow.core.model.MapOutput;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongLists;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +41,8 @@ final class LocalOutput {
         return awaited == null ? Read.UNANNOUNCED : awaited.remove(firstPartition);
     }
 
-    LongList stopAwaitingAll() {
-        LongList sequences = awaited == null ? LongLists.emptyList() : new LongArrayList(awaited.values());
-        awaited = null;
-        return sequences;
+    int[] awaitedPartitions() {
+        return awaited == null ? new int[0] : awaited.keySet().toIntArray();
     }
 
     void markFetched(int firstPartition, int endPartition) {

@@ -21,6 +21,7 @@ final class Observations {
 
     private final Reports reports;
     private final Inventory inventory;
+    private final Predictor predictor;
     private final List<DiskGate> gates;
     private final Object2LongLinkedOpenHashMap<Reducer> seenNanos = new Object2LongLinkedOpenHashMap<>();
     private final List<Reducer> unreported = new ArrayList<>();
@@ -28,7 +29,8 @@ final class Observations {
     private boolean sent;
     private long sentNanos;
 
-    Observations(Reports reports, Inventory inventory, List<DiskGate> gates) {
+    Observations(Reports reports, Inventory inventory, Predictor predictor, List<DiskGate> gates) {
+        this.predictor = predictor;
         this.reports = reports;
         this.inventory = inventory;
         this.gates = gates;
@@ -77,12 +79,16 @@ final class Observations {
         }
         Observation.Builder observation = Observation.newBuilder().addAllReducers(unreported);
         inventory.report(observation);
+        if (disksDue) {
+            observation.setAccuracy(predictor.accuracy());
+        }
         for (int disk = 0; disksDue && disk < gates.size(); disk++) {
             DiskGate gate = gates.get(disk);
             observation.addDisks(DiskState.newBuilder()
                     .setBytesPerSecond((long) gate.profile.bytesPerSecond())
                     .setStreams(gate.running.size())
-                    .setWaiting(gate.waiting.size()));
+                    .setWaiting(gate.waiting.size())
+                    .setQueuedMillis((int) (gate.queuedNanos() / 1e6)));
         }
         reports.observed(observation.build());
         unreported.clear();

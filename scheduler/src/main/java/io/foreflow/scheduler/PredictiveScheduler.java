@@ -13,6 +13,7 @@ import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Reducer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Routes one host's events to the parts that predict, guide and gate, and their decisions to the caller. */
 public final class PredictiveScheduler implements HostScheduler {
@@ -22,6 +23,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final SchedulerSettings settings;
     private final int host;
     private final int hosts;
+    private final double nicBytesPerSecond;
     private final Actions actions;
     private final List<DiskGate> gates = new ArrayList<>();
     private final List<DiskGate> dirtyGates = new ArrayList<>();
@@ -32,6 +34,10 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Guide guide;
     private final Rehasher rehasher = new Rehasher();
     private final Valves valves = new Valves();
+    private final Stager stager;
+    /** Large fetches that are served from the cache, and so are at no gate. */
+    private final List<Read> cached = new ArrayList<>();
+
     private int reads;
     private boolean ticking;
     private long tickedNanos;
@@ -43,12 +49,14 @@ public final class PredictiveScheduler implements HostScheduler {
         this.settings = settings;
         this.host = host;
         this.hosts = topology.hosts().size();
+        this.nicBytesPerSecond = (double) topology.nic().bytesPerSecond();
         this.actions = actions;
         inventory = new Inventory(settings.announce() == Announce.PREDICTIONS);
         announcements = new Announcements(reports);
-        observations = new Observations(reports, inventory, gates);
         predictor = new Predictor(settings, host, announcements);
+        observations = new Observations(reports, inventory, predictor, gates);
         guide = new Guide(announcements, topology, host);
+        stager = new Stager(settings.memory().bytes(), valves);
     }
 
     @Override
@@ -93,9 +101,16 @@ public final class PredictiveScheduler implements HostScheduler {
                 predictor.reducerGone(shuffle, advice.getGone(i).getFirstPartition());
             }
         }
+        for (int i = 0; settings.readAhead() && i < advice.getStageCount(); i++) {
+            LocalShuffle shuffle = inventory.shuffle(advice.getStage(i).getShuffle());
+            if (shuffle != null) {
+                stager.want(shuffle, advice.getStage(i).getFirstPartition(), announcements);
+            }
+        }
         if (advice.hasPlan()) {
+            boolean first = guide.isAlone();
             guide.follow(advice.getPlan());
-            guideAgain(Long.MIN_VALUE, Long.MAX_VALUE);
+            revise(first ? guide::apply : guide::order, Long.MIN_VALUE, Long.MAX_VALUE);
         }
     }
 
@@ -103,7 +118,10 @@ public final class PredictiveScheduler implements HostScheduler {
     public void assigned(Assignments assignments, long nowNanos) {
         announcements.assign(assignments);
         if (assignments.getFirstSequence() <= predictor.newestArrival()) {
-            guideAgain(assignments.getFirstSequence(), assignments.getFirstSequence() + assignments.getLabelCount());
+            revise(
+                    guide::apply,
+                    assignments.getFirstSequence(),
+                    assignments.getFirstSequence() + assignments.getLabelCount());
         }
     }
 
@@ -111,7 +129,8 @@ public final class PredictiveScheduler implements HostScheduler {
     public void lapsed(long nowNanos) {
         announcements.clearAssignments();
         guide.follow(null);
-        guideAgain(Long.MIN_VALUE, Long.MAX_VALUE);
+        stager.forgetWanted();
+        revise(guide::apply, Long.MIN_VALUE, Long.MAX_VALUE);
         // At once, because the caller may send a chunk before it next calls advance.
         gates.forEach(gate -> gate.running.forEach(valves::adjust));
     }
@@ -125,10 +144,7 @@ public final class PredictiveScheduler implements HostScheduler {
         fetch.read = read;
         predictor.requested(read, nowNanos);
         reads++;
-        if (!ticking) {
-            ticking = true;
-            tickedNanos = nowNanos;
-        }
+        startTicking(nowNanos);
     }
 
     @Override
@@ -136,7 +152,9 @@ public final class PredictiveScheduler implements HostScheduler {
         Read read = fetch.read;
         if (read != null && read.stage == Read.Stage.REQUESTED) {
             guide.apply(read);
-            touch(gateOf(read)).enqueue(read, nowNanos);
+            if (!stager.claim(read)) {
+                valves.enqueue(read, nowNanos);
+            }
         }
     }
 
@@ -144,7 +162,12 @@ public final class PredictiveScheduler implements HostScheduler {
     public boolean givesWay(Fetch ahead, Fetch behind) {
         Read first = ahead.read;
         Read second = behind.read;
-        if (first == null || second == null || first.overdue || settings.alone() == Alone.PLAIN) {
+        if (first == null
+                || second == null
+                || first.overdue
+                || first.stage == Read.Stage.STAGING
+                || first.stage == Read.Stage.CACHED
+                || settings.alone() == Alone.PLAIN) {
             return false;
         }
         guide.apply(first);
@@ -162,7 +185,7 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void started(Fetch fetch, long nowNanos) {
         Read read = fetch.read;
-        if (read != null && read.stage != Read.Stage.RUNNING) {
+        if (read != null && (read.stage == Read.Stage.REQUESTED || read.stage == Read.Stage.WAITING)) {
             guide.apply(read);
             touch(gateOf(read)).run(read, nowNanos);
         }
@@ -179,8 +202,8 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void heldBack(Fetch fetch, boolean held, long nowNanos) {
         Read read = fetch.read;
-        if (read != null && read.held != held) {
-            touch(gateOf(read)).heldBack(read, held, nowNanos);
+        if (read != null && read.stage == Read.Stage.RUNNING && read.held != held) {
+            touch(gateOf(read)).heldBack(read, held);
         }
     }
 
@@ -193,6 +216,8 @@ public final class PredictiveScheduler implements HostScheduler {
         fetch.read = null;
         reads--;
         touch(gateOf(read)).remove(read);
+        cached.remove(read);
+        stager.fetchEnded(read);
         predictor.ended(read, complete);
         if (complete) {
             inventory.served(read.output, read.sizeBytes);
@@ -203,7 +228,9 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
-    public void readAheadEnded(Block range, boolean complete, long nowNanos) {}
+    public void readAheadEnded(Block range, boolean complete, long nowNanos) {
+        stager.readEnded(range, complete, nowNanos);
+    }
 
     @Override
     public long advance(long nowNanos) {
@@ -211,6 +238,8 @@ public final class PredictiveScheduler implements HostScheduler {
         if (ticking && nowNanos - tickedNanos >= tickNanos) {
             tick(nowNanos);
         }
+        stager.advance(nowNanos);
+        valves.releaseCached();
         for (int i = 0; i < dirtyGates.size(); i++) {
             dirtyGates.get(i).decide(nowNanos);
         }
@@ -253,10 +282,25 @@ public final class PredictiveScheduler implements HostScheduler {
         return settings.alone() == Alone.ADAPTIVE && guide.isAlone();
     }
 
+    private void startTicking(long nowNanos) {
+        if (!ticking) {
+            ticking = true;
+            tickedNanos = nowNanos;
+        }
+    }
+
     private void tick(long nowNanos) {
-        ticking = reads > 0;
+        stager.sweep();
+        ticking = reads > 0 || !stager.isIdle();
         tickedNanos = nowNanos;
+        double waitingBytes = 0;
         for (DiskGate gate : gates) {
+            waitingBytes += (double) gate.waitingBytes;
+        }
+        for (DiskGate gate : gates) {
+            gate.linkBytesPerSecond = gate.waitingBytes == 0
+                    ? nicBytesPerSecond
+                    : nicBytesPerSecond * (double) gate.waitingBytes / waitingBytes;
             if (!gate.isIdle()) {
                 touch(gate);
             }
@@ -276,23 +320,30 @@ public final class PredictiveScheduler implements HostScheduler {
         }
     }
 
-    /** For the reads at the gates whose sequence numbers lie in {@code [first, end)}. */
-    private void guideAgain(long first, long end) {
+    /** For the ready reads whose sequence numbers lie in {@code [first, end)}. */
+    private void revise(Consumer<Read> revision, long first, long end) {
         for (int disk = 0; disk < gates.size(); disk++) {
             DiskGate gate = gates.get(disk);
-            guideAgain(gate, gate.running, first, end);
-            guideAgain(gate, gate.waiting, first, end);
-        }
-    }
-
-    private void guideAgain(DiskGate gate, List<Read> list, long first, long end) {
-        for (int i = 0; i < list.size(); i++) {
-            Read read = list.get(i);
-            if (read.sequence >= first && read.sequence < end) {
-                guide.apply(read);
+            boolean anyRunning = revise(gate.running, revision, first, end);
+            if (revise(gate.waiting, revision, first, end) || anyRunning) {
                 touch(gate);
             }
         }
+        if (revise(cached, revision, first, end)) {
+            cached.forEach(valves::adjust);
+        }
+    }
+
+    private static boolean revise(List<Read> list, Consumer<Read> revision, long first, long end) {
+        boolean any = false;
+        for (int i = 0; i < list.size(); i++) {
+            Read read = list.get(i);
+            if (read.sequence >= first && read.sequence < end) {
+                revision.accept(read);
+                any = true;
+            }
+        }
+        return any;
     }
 
     private DiskGate gateOf(Read read) {
@@ -307,9 +358,55 @@ public final class PredictiveScheduler implements HostScheduler {
         return gate;
     }
 
-    private final class Valves implements DiskGate.Valve {
+    private final class Valves implements DiskGate.Valve, Stager.Host {
+        private final List<Read> unreleased = new ArrayList<>();
+
+        @Override
+        public void guide(Read read) {
+            guide.order(read);
+        }
+
+        @Override
+        public void enqueue(Read read, long nowNanos) {
+            touch(gateOf(read)).enqueue(read, nowNanos);
+            startTicking(nowNanos);
+        }
+
+        @Override
+        public void dequeue(Read read) {
+            touch(gateOf(read)).remove(read);
+        }
+
+        @Override
+        public void serveFromCache(Read read) {
+            read.stage = Read.Stage.CACHED;
+            cached.add(read);
+            unreleased.add(read);
+        }
+
+        @Override
+        public void drop(Block block) {
+            actions.drop(block);
+        }
+
+        void releaseCached() {
+            for (int i = 0; i < unreleased.size(); i++) {
+                Read read = unreleased.get(i);
+                if (read.fetch.read != null) {
+                    guide.apply(read);
+                    adjust(read);
+                    actions.release(read.fetch);
+                }
+            }
+            unreleased.clear();
+        }
+
         @Override
         public void open(Read read, long heldNanos) {
+            if (read.isStaging()) {
+                actions.readAhead(read.block());
+                return;
+            }
             holdMaxNanos = Math.max(holdMaxNanos, heldNanos);
             actions.release(read.fetch);
         }

@@ -3,6 +3,7 @@ package io.foreflow.scheduler;
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.scheduler.SchedulerSettings.Announce;
+import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Cause;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 
@@ -23,6 +24,7 @@ final class Predictor {
     private long predictedBytes;
     private long announcedBytes;
     private long fetchedBytes;
+    private long cancelledBytes;
     private long predictedFetches;
     private double leadNanos;
 
@@ -47,7 +49,9 @@ final class Predictor {
     }
 
     void outputRemoved(LocalOutput output) {
-        output.stopAwaitingAll().forEach(sequence -> announcements.end(sequence, Cause.OUTPUT_REMOVED));
+        for (int first : output.awaitedPartitions()) {
+            cancel(output, first, first + 1, Cause.OUTPUT_REMOVED);
+        }
     }
 
     /** A reducer on {@code destination} reads these partitions, by the planner's word or by its own request. */
@@ -103,6 +107,14 @@ final class Predictor {
         return newestArrival;
     }
 
+    Accuracy accuracy() {
+        return Accuracy.newBuilder()
+                .setArrivedBytes(arrivedBytes)
+                .setPredictedBytes(predictedBytes)
+                .setCancelledBytes(cancelledBytes)
+                .build();
+    }
+
     SchedulerCounts counts(long moves, long holdMaxNanos) {
         return new SchedulerCounts(
                 arrivedBytes,
@@ -151,6 +163,7 @@ final class Predictor {
         for (int partition = first; partition < end; partition++) {
             long sequence = output.stopAwaiting(partition);
             if (sequence != Read.UNANNOUNCED) {
+                cancelledBytes += output.file.sizeBytes(partition, partition + announcements.partitions(sequence));
                 announcements.end(sequence, cause);
             }
         }

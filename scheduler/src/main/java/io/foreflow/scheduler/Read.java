@@ -10,7 +10,11 @@ final class Read {
     enum Stage {
         REQUESTED,
         WAITING,
-        RUNNING
+        RUNNING,
+        /** It waits for its block to be read into the cache. */
+        STAGING,
+        /** Released, and served from the cache. */
+        CACHED
     }
 
     final Fetch fetch;
@@ -25,6 +29,8 @@ final class Read {
     int label = Steering.HASHED;
     int priority;
     long capBytesPerSecond;
+    /** Its shuffle is getting too far ahead of its slowest disk, so it waits a while even at an idle one. */
+    boolean braked;
 
     // What DiskGate knows and has decided.
     Stage stage = Stage.REQUESTED;
@@ -53,6 +59,11 @@ final class Read {
         this.sizeBytes = sizeBytes;
         this.large = large;
         this.remainingBytes = sizeBytes;
+    }
+
+    /** It reads into the cache, so it reports no progress and takes no steering. */
+    boolean isStaging() {
+        return fetch instanceof Stager.Staging;
     }
 
     Block block() {

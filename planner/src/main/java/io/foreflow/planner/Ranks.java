@@ -1,0 +1,65 @@
+package io.foreflow.planner;
+
+import io.foreflow.core.model.Steering;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/**
+ * Turns slack into a rank for the disks and one of the few classes that links have.
+ *
+ * @param classLimits the last rank of each class but the lowest
+ */
+record Ranks(int[] classLimits) {
+    static final Ranks NONE = new Ranks(new int[0]);
+
+    /** Class 0 is left to control messages, small fetches and those that have waited too long. */
+    private static final int FIRST_CLASS = 1;
+
+    private static final int LIMITS = Steering.CLASSES - FIRST_CLASS - 1;
+    /** Ranks move in steps of 9% of the slack, so that they change seldom. */
+    private static final double STEPS_PER_NEPER = 8 / Math.log(2);
+
+    private static final int TIE_BITS = 12;
+
+    /** Each class holds twice the reducers of the one above, since links fill up long before the last is served. */
+    static Ranks of(List<ShuffleState> shuffles) {
+        IntArrayList ranks = new IntArrayList();
+        for (ShuffleState shuffle : shuffles) {
+            int shuffleRank = rank(shuffle.slackSeconds, shuffle.serial);
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                ranks.add(reducer.lifted ? rank(reducer.slackSeconds, reducer.index) : shuffleRank);
+            }
+        }
+        ranks.unstableSort(null);
+        int[] limits = new int[ranks.isEmpty() ? 0 : LIMITS];
+        for (int i = 0; i < limits.length; i++) {
+            limits[i] = ranks.getInt((int) (ranks.size() * Math.pow(2, i - LIMITS)));
+        }
+        return new Ranks(limits);
+    }
+
+    void apply(ShuffleState shuffle) {
+        shuffle.ranked = true;
+        shuffle.rank = rank(shuffle.slackSeconds, shuffle.serial);
+        shuffle.priority = classOf(shuffle.rank);
+        for (ReducerState reducer : shuffle.reducers.values()) {
+            if (reducer.lifted) {
+                reducer.ownRank = rank(reducer.slackSeconds, reducer.index);
+                reducer.ownPriority = classOf(reducer.ownRank);
+            }
+        }
+    }
+
+    private int classOf(int rank) {
+        int above = 0;
+        while (above < classLimits.length && rank > classLimits[above]) {
+            above++;
+        }
+        return FIRST_CLASS + above;
+    }
+
+    private static int rank(double slackSeconds, int tieBreak) {
+        return (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds)) << TIE_BITS
+                | (tieBreak & ((1 << TIE_BITS) - 1));
+    }
+}

@@ -1,0 +1,178 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.core.model.Block;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a critical reducer's blocks into the cache before it asks for them. A reducer keeps only a few fetches open, so
+ * it can draw on only a few disks at once; staged blocks come from all of its hosts' disks at once, and then as fast as
+ * its link takes them.
+ */
+final class Stager {
+    /** The rest is for bytes on their way. */
+    private static final double MEMORY_SHARE = 0.95;
+
+    private static final int WANTED_MAX = 256;
+
+    /** What staging needs of the scheduler. */
+    interface Host {
+        /** Ranks the read, as its reducer's fetch would be. */
+        void guide(Read read);
+
+        void enqueue(Read read, long nowNanos);
+
+        void dequeue(Read read);
+
+        /** Lets a fetch go without the disk. */
+        void serveFromCache(Read read);
+
+        void drop(Block block);
+    }
+
+    /** One block, from when it is wanted until it has been sent. It passes the gate as a fetch of its own. */
+    static final class Staging extends Fetch {
+        private final Read own;
+        private boolean cached;
+        /** The real fetch, once it has come. */
+        private @Nullable Read claimant;
+
+        Staging(LocalOutput output, Block block) {
+            super(block, UNKNOWN_HOST);
+            own = new Read(this, output, block.sizeBytes(), true);
+        }
+
+        private boolean isAwaited() {
+            return own.output.awaitedAt(block().firstPartition()) != Read.UNANNOUNCED;
+        }
+    }
+
+    private final Host host;
+    private final List<Staging> wanted = new ArrayList<>();
+    /** Those that take memory. */
+    private final List<Staging> begun = new ArrayList<>();
+
+    private final long memoryBytes;
+    private long usedBytes;
+    private boolean changed;
+
+    Stager(long memoryBytes, Host host) {
+        this.memoryBytes = (long) (MEMORY_SHARE * (double) memoryBytes);
+        this.host = host;
+    }
+
+    void want(LocalShuffle shuffle, int firstPartition, Announcements announcements) {
+        for (LocalOutput output : shuffle.outputs) {
+            long sequence = output.awaitedAt(firstPartition);
+            if (sequence != Read.UNANNOUNCED && wanted.size() < WANTED_MAX) {
+                Block block =
+                        new Block(output.file, firstPartition, firstPartition + announcements.partitions(sequence));
+                if (block.sizeBytes() <= memoryBytes && find(wanted, block) == null && find(begun, block) == null) {
+                    wanted.add(new Staging(output, block));
+                    changed = true;
+                }
+            }
+        }
+    }
+
+    /** Takes charge of a ready fetch if its block is in the cache, or on its way there. */
+    boolean claim(Read read) {
+        Staging staging = find(begun, read.block());
+        if (staging == null || staging.claimant != null) {
+            return false;
+        }
+        if (staging.own.stage == Read.Stage.WAITING) {
+            host.dequeue(staging.own);
+            free(staging);
+            return false;
+        }
+        staging.claimant = read;
+        read.stage = Read.Stage.STAGING;
+        if (staging.cached) {
+            host.serveFromCache(read);
+        }
+        return true;
+    }
+
+    void readEnded(Block block, boolean complete, long nowNanos) {
+        Staging staging = find(begun, block);
+        if (staging == null || staging.cached) {
+            return;
+        }
+        host.dequeue(staging.own);
+        staging.cached = complete;
+        if (!complete) {
+            free(staging);
+        }
+        if (staging.claimant != null && complete) {
+            host.serveFromCache(staging.claimant);
+        } else if (staging.claimant != null) {
+            host.enqueue(staging.claimant, nowNanos);
+        }
+    }
+
+    void fetchEnded(Read read) {
+        Staging staging = find(begun, read.block());
+        if (staging != null && read.equals(staging.claimant)) {
+            staging.claimant = null;
+            if (staging.cached) {
+                host.drop(staging.block());
+                free(staging);
+            }
+        }
+    }
+
+    /** Gives up what is no longer predicted. */
+    void sweep() {
+        for (Staging staging : begun.isEmpty() ? List.<Staging>of() : List.copyOf(begun)) {
+            if (staging.claimant == null && staging.cached && !staging.isAwaited()) {
+                host.drop(staging.block());
+                free(staging);
+            }
+        }
+    }
+
+    void forgetWanted() {
+        wanted.clear();
+    }
+
+    boolean isIdle() {
+        return begun.isEmpty();
+    }
+
+    /** Begins the most urgent blocks that fit. */
+    void advance(long nowNanos) {
+        if (!changed) {
+            return;
+        }
+        changed = false;
+        wanted.removeIf(staging -> !staging.isAwaited());
+        wanted.forEach(staging -> host.guide(staging.own));
+        wanted.sort(Comparator.comparingLong(staging -> staging.own.rank));
+        for (Staging staging : List.copyOf(wanted)) {
+            if (usedBytes + staging.own.sizeBytes <= memoryBytes) {
+                usedBytes += staging.own.sizeBytes;
+                wanted.remove(staging);
+                begun.add(staging);
+                host.enqueue(staging.own, nowNanos);
+            }
+        }
+    }
+
+    private void free(Staging staging) {
+        begun.remove(staging);
+        usedBytes -= staging.own.sizeBytes;
+        changed = true;
+    }
+
+    private static @Nullable Staging find(List<Staging> list, Block block) {
+        for (int i = 0; i < list.size(); i++) {
+            if (list.get(i).block().equals(block)) {
+                return list.get(i);
+            }
+        }
+        return null;
+    }
+}
