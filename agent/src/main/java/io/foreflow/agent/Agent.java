@@ -98,6 +98,12 @@ public final class Agent implements AutoCloseable {
                 .action("/api/mode", loop, query -> setMode(parameter(query, "mode", Mode.class)))
                 .action("/api/drain", loop, query -> drain(parameter(query, "limit", Duration.class)))
                 .listen(config.status(), network, state.map(StateDirectory::adminToken));
+        LOG.info(
+                "Serving host {}: {} on {} disk(s), mode {}",
+                config.host(),
+                Scalars.format(framework.name()),
+                framework.disks().size(),
+                Scalars.format(mode));
     }
 
     /** Completes when the agent has been drained, and exceptionally if the agent can no longer be trusted to carry on. */
@@ -220,6 +226,7 @@ public final class Agent implements AutoCloseable {
         public void resumed(long nowNanos) {
             recordSteered();
             term = control.status().session().term();
+            LOG.info("Guided by the leader of term {}", term);
             dispatcher.resumed(nowNanos);
         }
 
@@ -237,6 +244,7 @@ public final class Agent implements AutoCloseable {
         public void lapsed(long nowNanos) {
             gateway.tunnel().ifPresent(Tunnel::unsteer);
             dispatcher.lapsed(nowNanos);
+            LOG.info("The lease has lapsed: on default routing");
             recordSteered();
         }
     }

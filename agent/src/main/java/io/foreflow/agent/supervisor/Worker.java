@@ -59,6 +59,7 @@ public final class Worker {
                     SettingsFile.read(config.topology(), Topology.class).value();
             Forwarder forwarder = new Forwarder(config.gateway(), topology, config.host(), Network.of(config.tls()));
             forwarder.start(config.status());
+            LOG.warn("Serving host {} by plain forwarding", config.host());
             beatFrom(forwarder.loop());
             forwarder.loop().terminationFuture().awaitUninterruptibly();
         }

@@ -93,8 +93,11 @@ final class DatapathBench {
                         "framework", Map.of("disks", disks, "logs", List.of(logs)),
                         "scheduler", Map.of("read_ahead", false),
                         "status", sandbox.address()));
-        Child agent =
-                sandbox.start("agent", Jvm.foreflow("agent", "--config", config).optimising());
+        Child agent = sandbox.start(
+                "agent",
+                Jvm.foreflow("agent", "--config", config)
+                        .optimising()
+                        .options("@" + Jvm.home().resolve("agent/jvm.options")));
         agent.awaitListening(gateway);
         return agent;
     }

@@ -28,6 +28,7 @@ public final class Blueprint {
 
     /** Holds a disk's whole slice at scale 64. A slice split in two doubles the packets, and they are the lab's main cost. */
     private static final long CHUNK_MIN_BYTES = 10_000;
+
     private static final long WINDOW_BYTES = 2_000_000;
     private static final long WINDOW_MIN_BYTES = 20_000;
     private static final long SOCKET_BUFFER_BYTES = 1_000_000;
