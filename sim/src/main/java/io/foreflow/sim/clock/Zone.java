@@ -45,7 +45,6 @@ public final class Zone {
     private static final class Mailbox implements Executor {
         private List<Runnable> posted = new ArrayList<>();
         private List<Runnable> collected = new ArrayList<>();
-        Class<?> lastKind = Runnable.class;
 
         @Override
         public void execute(Runnable work) {
@@ -62,10 +61,6 @@ public final class Zone {
 
         void open() {
             if (!collected.isEmpty()) {
-                // Another core wrote these. A loop that only looks at each lets the misses overlap.
-                for (int i = 0; i < collected.size(); i++) {
-                    lastKind = collected.get(i).getClass();
-                }
                 collected.forEach(Runnable::run);
                 collected.clear();
             }
