@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -88,6 +89,22 @@ class OperationsTest {
 
             assertThat(cluster.leader().notebook().numbers()).contains(1);
             assertThat(cluster.leader().notebook().ledTerm()).isGreaterThan(1_000_000);
+        }
+    }
+
+    @Test
+    void growsFromThreeReplicasToFiveThroughARestart() {
+        try (LocalCluster cluster = new LocalCluster(root, 5, id -> Network.PLAIN)) {
+            IntStream.range(0, 3)
+                    .forEach(id -> cluster.start(id, cluster.addresses().subList(0, 3)));
+            cluster.commit(1, 4);
+            soon().until(() -> IntStream.range(0, 3)
+                    .allMatch(id -> cluster.member(id).notebook().numbers().contains(1)));
+
+            cluster.close();
+            cluster.startAll();
+
+            soon().until(() -> cluster.member(4).notebook().numbers().contains(1));
         }
     }
 

@@ -89,6 +89,22 @@ class ControllerTest {
     }
 
     @Test
+    void anAnnouncementIsTimedFromWhenItWasMadeThoughItWaitsBehindAnother() {
+        rig.committing = false;
+        agent.announce(0, 1);
+        rig.pass(10);
+        agent.announce(1, 1);
+        rig.pass(100);
+        Rig.drain(rig.commits, true);
+
+        rig.pass(59);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(1);
+        assertThat(agent.leased).isTrue();
+        rig.pass(1);
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
     void aNewTermAssignsTheLiveTransfersAgain() {
         agent.announce(0, 3);
         agent.receiver.ended(Fixtures.completed(0L));

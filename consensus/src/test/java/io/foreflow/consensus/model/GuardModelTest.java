@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.consensus.model.GuardModel.Guard;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,10 +22,34 @@ class GuardModelTest {
 
     @Tag("long")
     @ParameterizedTest
-    @CsvSource({"3, 3, 2, 1, 1, true", "3, 2, 2, 2, 1, true", "5, 2, 1, 1, 1, true", "5, 2, 2, 1, 1, false"})
+    @CsvSource({
+        "3, 2, 2, 2, 1, true",
+        "3, 3, 2, 2, 1, false",
+        "5, 2, 1, 1, 1, true",
+        "5, 1, 1, 2, 1, true",
+        "5, 2, 2, 1, 1, false",
+        "5, 1, 1, 2, 2, false"
+    })
     void norDoesAnyInLargerModels(
             int replicas, int candidacies, int entries, int restarts, int lostDisks, boolean replacing) {
         noStateBreaksAPromise(replicas, candidacies, entries, restarts, lostDisks, replacing);
+    }
+
+    @Tag("long")
+    @Test
+    void twoLostDisksOfFiveNeedTheRoundToStartOver() {
+        assertThat(Exploration.of(new GuardModel(Guard.STALE_ANSWERS, 5, 1, 1, 2, 2, false))
+                        .violation())
+                .isNotEmpty();
+    }
+
+    /** The known limit, which docs/replication.md states. */
+    @Tag("long")
+    @Test
+    void aReplacedMachineThatStillRunsLeavesNoRoomForASecondLostDisk() {
+        assertThat(Exploration.of(new GuardModel(Guard.WHOLE, 5, 1, 1, 2, 2, true))
+                        .violation())
+                .isNotEmpty();
     }
 
     @ParameterizedTest
