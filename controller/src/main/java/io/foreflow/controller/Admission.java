@@ -4,12 +4,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /**
- * Bounds the work that waits for the planning thread. Connections' threads ask it before they decode anything, so a
+ * Bounds the work that waits for the log and the planner. Connections' threads ask it before they decode anything, so a
  * refusal is quick however long the queue is.
  */
 final class Admission {
     /** About 600,000 transfers: more than a storm, and what a leader answers well within a lease. */
     private static final long WAITING_MAX_BYTES = 8L << 20;
+
+    private static final long BUSY_BYTES = 128 << 10;
 
     /** What a message costs apart from its bytes. */
     private static final int OVERHEAD_BYTES = 128;
@@ -39,13 +41,14 @@ final class Admission {
         waitingBytes.addAndGet(-(bytes + OVERHEAD_BYTES));
     }
 
-    /** Bytes are a poor measure of delay on a slow machine, so the planning thread also says when it is behind. */
+    /** Bytes are a poor measure of delay on a slow machine, so the office also says when it is behind. */
     void setLate(boolean isLate) {
         late = isLate;
     }
 
-    long waitingBytes() {
-        return waitingBytes.get();
+    /** Whether a storm is under way. */
+    boolean isBusy() {
+        return waitingBytes.get() > BUSY_BYTES;
     }
 
     private boolean admit(int bytes, long limitBytes) {

@@ -17,20 +17,26 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * One replica's logic, with no socket, thread or clock of its own. Three kinds of thread drive it: the log's, through
- * {@link StateMachine}; one for each {@link Lane}; and the planning thread, through {@link #runCycle}. A simulation may
- * play them all on one.
+ * One replica's logic, with no socket, thread or clock of its own. Four kinds of thread drive it: the log's, through
+ * {@link StateMachine}; one for each {@link Lane}; the office's, through {@link #runOffice}; and the planning thread,
+ * through {@link #runPlanner}. A simulation may play them all on one.
  */
 public final class Controller implements StateMachine {
-    /** The longest that the planning thread may idle. */
+    /** The longest that the office and the planning thread may idle. */
     public static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Past this, what is admitted might not be answered within a lease. */
     private static final long LATE_NANOS = Protocol.LEASE_NANOS * 3 / 8;
+
+    /** Placements follow the last plan, so they go on while the planner thinks, but not for ever. */
+    private static final long PLANNER_STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /**
      * What a controller is made from.
@@ -38,14 +44,16 @@ public final class Controller implements StateMachine {
      * @param planners gives a new planner for each term
      * @param transfersMax announcements are refused while this many transfers are live
      * @param lanes a single thread for each lane
-     * @param wake asks, from any thread, for {@link #runCycle} to be called soon
+     * @param wakeOffice asks, from any thread, for {@link #runOffice} to be called soon
+     * @param wakePlanner the same for {@link #runPlanner}
      */
     public record Parts(
             Topology topology,
             Supplier<Planner> planners,
             long transfersMax,
             List<? extends Executor> lanes,
-            Runnable wake,
+            Runnable wakeOffice,
+            Runnable wakePlanner,
             LongSupplier clockNanos,
             History history,
             MeterRegistry registry) {}
@@ -55,13 +63,12 @@ public final class Controller implements StateMachine {
      *
      * @param term 0 while this replica does not lead
      * @param inOffice whether every older leader's lease is known to be over
-     * @param waitingBytes of messages that are admitted and not yet answered
      */
-    public record Leadership(long term, boolean inOffice, int agentsLeased, int switchesLeased, long waitingBytes) {
-        static final Leadership NONE = new Leadership(0, false, 0, 0, 0);
+    public record Leadership(long term, boolean inOffice, int agentsLeased, int switchesLeased) {
+        static final Leadership NONE = new Leadership(0, false, 0, 0);
     }
 
-    private record Tenure(Term term, Office office) {}
+    private record Tenure(Term term, Office office, PlannerFeed feed) {}
 
     private final Parts parts;
     private final Ledger ledger;
@@ -69,10 +76,10 @@ public final class Controller implements StateMachine {
     private final List<Lane> lanes;
 
     private volatile long leadingTerm;
+    private volatile @Nullable Tenure tenure;
     private volatile Leadership leadership = Leadership.NONE;
 
-    // The planning thread's.
-    private @Nullable Tenure tenure;
+    // The office's.
     private long roundNanos;
     private long sweptNanos;
 
@@ -82,7 +89,7 @@ public final class Controller implements StateMachine {
         this.meters = new Meters(parts.registry());
         Roster roster = Roster.of(parts.topology());
         this.lanes = parts.lanes().stream()
-                .map(thread -> new Lane(thread, roster, meters, parts.wake()))
+                .map(thread -> new Lane(thread, roster, meters, parts.wakeOffice()))
                 .toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
@@ -102,42 +109,46 @@ public final class Controller implements StateMachine {
         return leadership;
     }
 
-    /**
-     * Does a bounded piece of the planning thread's work. Returns true if more is ready; otherwise the caller may wait
-     * for a wake, or for {@link #ROUND_NANOS}.
-     */
-    public boolean runCycle(ReplicatedLog log) {
+    /** Does all that the office has to do. The caller may then wait for a wake, or for {@link #ROUND_NANOS}. */
+    public void runOffice(ReplicatedLog log) {
+        Tenure held = followLog(log);
         long nowNanos = parts.clockNanos().getAsLong();
-        long wanted = leadingTerm;
-        if (wanted != (tenure == null ? 0 : tenure.term().number)) {
-            tenure = wanted == 0 ? null : begin(wanted, log);
-            Term term = tenure == null ? null : tenure.term();
-            lanes.forEach(lane -> lane.lead(term));
-        }
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
             sweptNanos = nowNanos;
             lanes.forEach(lane -> lane.sweep(nowNanos));
         }
-        if (tenure == null) {
+        if (held == null) {
             leadership = Leadership.NONE;
-            return false;
+            return;
         }
-        Office office = tenure.office();
-        boolean busy = office.runCycle();
-        long delayNanos = office.delayNanos(nowNanos);
-        tenure.term().admission.setLate(delayNanos > LATE_NANOS);
-        // Rounds start here and nowhere else, so a stuck planner or a stuck disk renews nobody's lease.
-        if (nowNanos - roundNanos >= ROUND_NANOS && delayNanos < Protocol.LEASE_NANOS) {
+        held.office().runCycle(nowNanos);
+        long delayNanos = held.office().delayNanos(nowNanos);
+        held.term().admission.setLate(delayNanos > LATE_NANOS);
+        // Rounds start here and nowhere else, so a stuck office, disk or planner renews nobody's lease.
+        boolean sound =
+                delayNanos < Protocol.LEASE_NANOS && nowNanos - held.feed().ranNanos() < PLANNER_STUCK_NANOS;
+        if (sound && nowNanos - roundNanos >= ROUND_NANOS) {
             roundNanos = nowNanos;
-            startRound(tenure.term(), log);
+            startRound(held.term(), log);
         }
-        leadership = office.leadership();
-        return busy;
+        Audience leased = held.feed().audience;
+        leadership = new Leadership(
+                held.term().number, held.office().isInOffice(), leased.agents.get(), leased.switches.get());
+    }
+
+    /**
+     * Does a piece of the planner's work. Returns true if more is ready; otherwise the caller may wait for a wake, or
+     * for {@link #ROUND_NANOS}.
+     */
+    public boolean runPlanner() {
+        Tenure held = tenure;
+        return held != null && held.feed().runSlice(parts.clockNanos().getAsLong());
     }
 
     /** On the planning thread. Empty unless this replica leads. */
     Optional<PlanView> viewPlan() {
-        return Optional.ofNullable(tenure).map(held -> held.office().view());
+        return Optional.ofNullable(tenure)
+                .map(held -> held.feed().view(parts.clockNanos().getAsLong()));
     }
 
     @Override
@@ -159,20 +170,37 @@ public final class Controller implements StateMachine {
     public void startLeading(long term) {
         ledger.recordKnown(term);
         leadingTerm = term;
-        parts.wake().run();
+        parts.wakeOffice().run();
     }
 
     @Override
     public void stopLeading() {
+        LOG.info("No longer leading term {}", leadingTerm);
         parts.history().record("stopped_leading", "term", leadingTerm);
         leadingTerm = 0;
-        parts.wake().run();
+        parts.wakeOffice().run();
+    }
+
+    private @Nullable Tenure followLog(ReplicatedLog log) {
+        Tenure held = tenure;
+        long wanted = leadingTerm;
+        if (wanted == (held == null ? 0 : held.term().number)) {
+            return held;
+        }
+        Tenure next = wanted == 0 ? null : begin(wanted, log);
+        tenure = next;
+        lanes.forEach(lane -> lane.lead(next == null ? null : next.term()));
+        return next;
     }
 
     private Tenure begin(long number, ReplicatedLog log) {
-        Term term = new Term(number, new Admission(() -> ledger.size() >= parts.transfersMax()));
-        Proposals proposals = new Proposals(log, number, meters, parts.wake());
-        return new Tenure(term, new Office(term, ledger, proposals, meters, parts));
+        Admission admission = new Admission(() -> ledger.size() >= parts.transfersMax());
+        Term term = new Term(number, admission, parts.planners().get());
+        long nowNanos = parts.clockNanos().getAsLong();
+        PlannerFeed feed =
+                new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), ledger, meters, nowNanos);
+        Proposals proposals = new Proposals(log, number, meters, parts.wakeOffice());
+        return new Tenure(term, new Office(term, ledger, proposals, feed, meters, parts), feed);
     }
 
     /** One question to the quorum answers every nonce that has arrived so far. */

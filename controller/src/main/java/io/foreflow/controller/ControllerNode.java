@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import org.slf4j.LoggerFactory;
 
 /** One running controller: its replica of the log, its server and its status port. */
 public final class ControllerNode implements AutoCloseable {
@@ -46,7 +47,7 @@ public final class ControllerNode implements AutoCloseable {
         // Before the replica starts, so that one whose port is taken never stands for election.
         server.listen(network, config.listen());
         log = logs.start(config.replica(), network, server.controller(), failure::complete);
-        server.plan(log, failure::complete);
+        server.start(log, failure::complete);
         registerGauges();
         watch = new Watch(
                 status,
@@ -58,6 +59,8 @@ public final class ControllerNode implements AutoCloseable {
         // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
         Rehearsal.run(topology, config.planner());
         rehearsed = true;
+        LoggerFactory.getLogger(ControllerNode.class)
+                .info("controller{} takes agents and switches on {}", id, config.listen());
     }
 
     public ControllerStatus status() {

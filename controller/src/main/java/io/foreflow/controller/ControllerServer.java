@@ -15,10 +15,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Gives a {@link Controller} its threads and its port. */
 public final class ControllerServer implements AutoCloseable {
@@ -30,8 +29,8 @@ public final class ControllerServer implements AutoCloseable {
     private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
     private final EventLoopGroup loops;
     private final Controller controller;
-    private volatile @Nullable Thread planning;
-    private volatile boolean closed;
+    private final Worker office = new Worker();
+    private final Worker planning = new Worker();
 
     public ControllerServer(
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
@@ -44,7 +43,8 @@ public final class ControllerServer implements AutoCloseable {
                 planners,
                 transfersMax,
                 threads,
-                () -> LockSupport.unpark(planning),
+                office::wake,
+                planning::wake,
                 System::nanoTime,
                 history,
                 registry));
@@ -54,31 +54,20 @@ public final class ControllerServer implements AutoCloseable {
         return controller;
     }
 
-    /** Starts the planning thread, over the log whose state machine is {@link #controller}. */
-    public void plan(ReplicatedLog log, Consumer<Throwable> onFailure) {
-        Thread thread = new Thread(
-                () -> {
-                    while (!closed) {
-                        Runnable errand = errands.poll();
-                        if (errand != null) {
-                            errand.run();
-                        }
-                        if (!controller.runCycle(log)) {
-                            LockSupport.parkNanos(Controller.ROUND_NANOS);
-                        }
-                    }
-                },
-                "planning");
-        thread.setDaemon(true);
-        thread.setUncaughtExceptionHandler((failed, cause) -> onFailure.accept(cause));
-        planning = thread;
-        thread.start();
+    /** Starts the office and the planning thread, over the log whose state machine is {@link #controller}. */
+    public void start(ReplicatedLog log, Consumer<Throwable> onFailure) {
+        BooleanSupplier officeStep = () -> {
+            controller.runOffice(log);
+            return false;
+        };
+        office.start("office", officeStep, onFailure);
+        planning.start("planning", this::plan, onFailure);
     }
 
     /** Runs a short task between two cycles. Throws if many are waiting. */
     void onPlanningThread(Runnable errand) {
         errands.add(errand);
-        LockSupport.unpark(planning);
+        planning.wake();
     }
 
     /** Blocks until bound. */
@@ -91,16 +80,16 @@ public final class ControllerServer implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
-        Thread thread = planning;
-        if (thread != null) {
-            LockSupport.unpark(thread);
-            try {
-                thread.join();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-        }
+        office.close();
+        planning.close();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private boolean plan() {
+        Runnable errand = errands.poll();
+        if (errand != null) {
+            errand.run();
+        }
+        return controller.runPlanner();
     }
 }

@@ -11,11 +11,11 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections that one thread serves. Decoding, encoding and lease renewals happen here, spread over the lanes, so
- * the planning thread does none of it and a renewal never waits behind a placement.
+ * The connections that one thread serves. Decoding, placing, encoding and lease renewals happen here, spread over the
+ * lanes, so no single thread handles a whole storm.
  */
 public final class Lane {
-    /** A message from the planning thread, still to be stamped. */
+    /** A message from another thread, still to be stamped. */
     record Outgoing(Session session, FromController.Builder message) {}
 
     private record Ask(Session session, long nonce, long round) {}
@@ -24,17 +24,17 @@ public final class Lane {
     final Meters meters;
 
     private final Executor thread;
-    private final Runnable wakePlanning;
+    private final Runnable wakeOffice;
     private final Set<Peer> peers = new LinkedHashSet<>();
     private final Queue<Ask> asks = new ArrayDeque<>();
     private final List<Peer> unflushed = new ArrayList<>();
     private @Nullable Term term;
 
-    Lane(Executor thread, Roster roster, Meters meters, Runnable wakePlanning) {
+    Lane(Executor thread, Roster roster, Meters meters, Runnable wakeOffice) {
         this.thread = thread;
         this.roster = roster;
         this.meters = meters;
-        this.wakePlanning = wakePlanning;
+        this.wakeOffice = wakeOffice;
     }
 
     /** On this lane's thread. */
@@ -85,7 +85,7 @@ public final class Lane {
 
     void submit(Request request) {
         request.session().term.inbox.add(request);
-        wakePlanning.run();
+        wakeOffice.run();
     }
 
     void remove(Peer peer) {

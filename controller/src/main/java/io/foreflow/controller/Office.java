@@ -2,7 +2,6 @@ package io.foreflow.controller;
 
 import io.foreflow.control.Protocol;
 import io.foreflow.core.history.History;
-import io.foreflow.planner.PlanView;
 import io.foreflow.wire.Answer;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.FromController;
@@ -10,77 +9,79 @@ import io.foreflow.wire.Transfers;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A leader's work for one term, on the planning thread. A report goes to the log first and to the planner while it
- * commits. Its assignments leave at once, and its acknowledgement when both are done.
+ * A leader's promises for one term: who may speak for each host, what goes into the log, and what is acknowledged. It
+ * touches no transfer, so its thread is always free.
  */
 final class Office {
+    private static final Logger LOG = LoggerFactory.getLogger(Office.class);
+
     /** A lease, and a hundredth more for clocks that run at different rates. */
     private static final long HANDOVER_NANOS = Protocol.LEASE_NANOS * 101 / 100;
+
+    private record Owed(Request.Reported report, long takenNanos) {}
 
     private final Term term;
     private final Ledger ledger;
     private final Proposals proposals;
-    private final LongSupplier clockNanos;
+    private final PlannerFeed feed;
+    private final Controller.Parts parts;
     private final History history;
     private final Meters meters;
-    private final Members members;
-    private final PlannerFeed feed;
+    private final Seats seats;
     private final SilenceWatch silence;
     private final long electedNanos;
-
+    private final Outbox outbox = new Outbox();
     private final Queue<Owed> owed = new ArrayDeque<>();
+    private final Queue<Request> forPlanner = new ArrayDeque<>();
     private boolean inOffice;
 
-    Office(Term term, Ledger ledger, Proposals proposals, Meters meters, Controller.Parts parts) {
-        this.term = term;
+    Office(Term term, Ledger ledger, Proposals proposals, PlannerFeed feed, Meters meters, Controller.Parts parts) {
         Roster roster = Roster.of(parts.topology());
+        this.term = term;
         this.ledger = ledger;
         this.proposals = proposals;
-        this.clockNanos = parts.clockNanos();
+        this.feed = feed;
+        this.parts = parts;
         this.history = parts.history();
         this.meters = meters;
-        this.members = new Members(roster);
-        this.electedNanos = clockNanos.getAsLong();
+        this.seats = new Seats(roster);
+        this.electedNanos = parts.clockNanos().getAsLong();
         this.silence = new SilenceWatch(roster.hosts(), electedNanos);
-        this.feed = new PlannerFeed(parts.planners(), members, ledger, term.admission, meters, electedNanos);
     }
 
-    /** Does a bounded piece of work, and returns whether more is ready. */
-    boolean runCycle() {
-        long nowNanos = clockNanos.getAsLong();
+    void runCycle(long nowNanos) {
         proposals.runCommitted(nowNanos);
+        outbox.flush();
         for (Request request = term.inbox.poll(); request != null; request = term.inbox.poll()) {
             take(request, nowNanos);
         }
-        silence.check(nowNanos, host -> members.at(host) != null, host -> giveUpOn(host, nowNanos));
+        silence.check(nowNanos, host -> seats.at(host) != null, host -> giveUpOn(host, nowNanos));
         proposals.proposeIfIdle(nowNanos);
-        if (!inOffice && (members.areAllFenced() || nowNanos - electedNanos >= HANDOVER_NANOS)) {
+        outbox.flush();
+        if (!inOffice && (seats.areAllFenced() || nowNanos - electedNanos >= HANDOVER_NANOS)) {
             inOffice = true;
-            history.record("took_office", "term", term.number, "all_fenced", members.areAllFenced());
+            history.record("took_office", "term", term.number, "all_fenced", seats.areAllFenced());
+            LOG.info("In office for term {}, with {} live transfers", term.number, ledger.size());
         }
-        if (inOffice) {
-            feed.runSlice(nowNanos);
+        // No lease begins until the planner hears of its receiver, so this is what keeps two leaders apart.
+        if (inOffice && !forPlanner.isEmpty()) {
+            forPlanner.forEach(feed::add);
+            forPlanner.clear();
+            parts.wakePlanner().run();
         }
-        acknowledge(clockNanos.getAsLong());
-        members.flush();
-        return inOffice && feed.hasWork();
+    }
+
+    boolean isInOffice() {
+        return inOffice;
     }
 
     /** How long the oldest unanswered report has waited. */
     long delayNanos(long nowNanos) {
-        return owed.isEmpty() ? 0 : nowNanos - owed.element().takenNanos;
-    }
-
-    Controller.Leadership leadership() {
-        return new Controller.Leadership(
-                term.number, inOffice, members.agentsLeased(), members.switchesLeased(), term.admission.waitingBytes());
-    }
-
-    PlanView view() {
-        return feed.view(clockNanos.getAsLong());
+        return owed.isEmpty() ? 0 : nowNanos - owed.element().takenNanos();
     }
 
     private void take(Request request, long nowNanos) {
@@ -88,16 +89,14 @@ final class Office {
         if (request instanceof Request.Joined joined) {
             join(joined, nowNanos);
         } else if (!(request instanceof Request.Admitted admitted)) {
-            feed.dismiss(session, nowNanos);
-        } else if (!members.isLeased(session)) {
+            unseat(session);
+        } else if (!seats.isSeated(session)) {
             term.admission.release(admitted.bytes());
         } else if (admitted instanceof Request.Reported report) {
-            Owed debt = new Owed(report, nowNanos);
-            owed.add(debt);
-            feed.add(debt);
-            proposals.add(changeOf(session).setReport(report.encoded()), () -> debt.committed = true, nowNanos);
+            owed.add(new Owed(report, nowNanos));
+            proposals.add(changeOf(session).setReport(report.encoded()), this::acknowledgeOldest, nowNanos);
         } else {
-            feed.addSoftState(admitted, nowNanos);
+            forPlanner.add(admitted);
         }
     }
 
@@ -107,46 +106,57 @@ final class Office {
      */
     private void join(Request.Joined joined, long nowNanos) {
         Session session = joined.session();
-        if (!members.isLatest(session, joined.join())) {
-            feed.dismiss(session, nowNanos);
+        if (!seats.isLatest(session, joined.join())) {
+            outbox.close(session);
             return;
         }
-        Session earlier = members.at(session.slot);
+        Session earlier = seats.at(session.slot);
         if (earlier != null) {
-            feed.dismiss(earlier, nowNanos);
+            outbox.close(earlier);
+            unseat(earlier);
         }
-        members.seat(session, joined.join());
+        seats.seat(session, joined.join());
         if (session.isAgent()) {
             silence.heard(session.slot);
-            proposals.add(changeOf(session).setJoined(true), () -> feed.addJoiner(session), nowNanos);
+            proposals.add(changeOf(session).setJoined(true), committed -> forPlanner.add(joined), nowNanos);
         } else {
-            feed.addJoiner(session);
+            forPlanner.add(joined);
+        }
+    }
+
+    private void unseat(Session session) {
+        if (seats.isSeated(session)) {
+            seats.vacate(session.slot);
+            session.unseated = true;
+            forPlanner.add(new Request.Left(session));
         }
     }
 
     private void giveUpOn(int host, long nowNanos) {
         Ledger.Book book = ledger.bookOf(host);
         if (book.transfers().size() > 0) {
+            LOG.warn(
+                    "Cancelling {} transfers of agent{}, which has been silent",
+                    book.transfers().size(),
+                    host);
             history.record("agent_silent", "term", term.number, "host", host, "incarnation", book.incarnation());
             Change.Builder change = Change.newBuilder().setHost(host).setIncarnation(book.incarnation());
-            proposals.add(change.setSilent(true), () -> {}, nowNanos);
+            proposals.add(change.setSilent(true), committed -> {}, nowNanos);
         }
     }
 
-    /** Reports are committed in the order taken, and planned in that order too. */
-    private void acknowledge(long nowNanos) {
-        while (!owed.isEmpty() && owed.element().committed && owed.element().placed) {
-            Owed paid = owed.remove();
-            members.send(paid.report.session(), FromController.newBuilder().setAnswer(Answer.ACKNOWLEDGED));
-            term.admission.release(paid.report.bytes());
-            meters.answer.record(nowNanos - paid.takenNanos, TimeUnit.NANOSECONDS);
-            for (Transfers batch : paid.report.batches()) {
-                meters.transfersAcknowledged.increment(batch.getSizeBytesCount());
-            }
+    /** Reports commit in the order that they were taken. */
+    private void acknowledgeOldest(long nowNanos) {
+        Owed paid = owed.remove();
+        outbox.send(paid.report().session(), FromController.newBuilder().setAnswer(Answer.ACKNOWLEDGED));
+        forPlanner.add(paid.report());
+        meters.answer.record(nowNanos - paid.takenNanos(), TimeUnit.NANOSECONDS);
+        for (Transfers batch : paid.report().batches()) {
+            meters.transfersAcknowledged.increment(batch.getSizeBytesCount());
         }
     }
 
     private Change.Builder changeOf(Session session) {
-        return Change.newBuilder().setHost(session.slot).setIncarnation(members.incarnationOf(session));
+        return Change.newBuilder().setHost(session.slot).setIncarnation(seats.incarnationOf(session));
     }
 }

@@ -3,6 +3,7 @@ package io.foreflow.controller;
 import io.foreflow.control.Protocol;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.wire.Answer;
+import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Close;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Hello;
@@ -10,6 +11,7 @@ import io.foreflow.wire.Report;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,7 @@ public final class Peer {
             close(to.id);
             return;
         }
+        to.resumed |= message.hasResume();
         write(message.setSession(to.id)
                 .setIndex(to.sent++)
                 .setTerm(to.term.number)
@@ -150,15 +153,15 @@ public final class Peer {
                 lane.submit(new Request.Joined(current, message.getJoin()));
             }
             case REPORT -> {
-                require(current.joined && current.isAgent(), message);
+                require(current.resumed && current.isAgent(), message);
                 reported(current, message.getReport());
             }
             case OBSERVATION -> {
-                require(current.joined && current.isAgent(), message);
+                require(current.resumed && current.isAgent(), message);
                 submitSoftState(new Request.Observed(current, message.getObservation(), bytes));
             }
             case COUNTERS -> {
-                require(current.joined && !current.isAgent(), message);
+                require(current.resumed && !current.isAgent(), message);
                 submitSoftState(new Request.Counted(current, message.getCounters(), bytes));
             }
             case CLOSE -> endSession();
@@ -176,9 +179,16 @@ public final class Peer {
         }
         try {
             List<Transfers> batches = ReportReader.read(report, current.nextSequence, lane.roster.hosts());
-            batches.forEach(batch -> current.nextSequence = batch.getFirstSequence() + batch.getSizeBytesCount());
-            lane.submit(new Request.Reported(current, report.toByteString(), batches, report.getEndingsList()));
-        } catch (BadMessageException e) {
+            List<Assignments> assignments = new ArrayList<>(batches.size());
+            for (Transfers batch : batches) {
+                Assignments chosen = current.term.planner.choose(current.slot, batch);
+                assignments.add(chosen);
+                send(current, FromController.newBuilder().setAssignments(chosen));
+                current.nextSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
+            }
+            lane.submit(new Request.Reported(
+                    current, report.toByteString(), batches, assignments, report.getEndingsList()));
+        } catch (BadMessageException | RuntimeException e) {
             admission.release(bytes);
             throw e;
         }

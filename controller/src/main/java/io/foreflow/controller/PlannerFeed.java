@@ -1,208 +1,165 @@
 package io.foreflow.controller;
 
+import io.foreflow.control.TransferTable;
 import io.foreflow.planner.PlanView;
 import io.foreflow.planner.Planner;
 import io.foreflow.wire.Endings;
-import io.foreflow.wire.FromController;
-import io.foreflow.wire.Resume;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides what the planner works on next. Agents are waiting for placements, so in a storm those go first, and what
- * nobody waits for goes after: observations, endings, advice, and the replay of the ledger for agents that join.
+ * The planning thread's work for one term: telling the planner what has happened, and sending out what it decides. No
+ * announcement waits for any of it, so a plan may take as long as it needs.
  */
 final class PlannerFeed {
     private static final Logger LOG = LoggerFactory.getLogger(PlannerFeed.class);
 
-    /** How much is done before commits and new requests are looked at again, in rows. */
-    private static final int SLICE_ROWS = 8192;
+    /** How much is done between two looks at the clock, in rows. */
+    private static final int SLICE_ROWS = 16_384;
 
     /** What a call costs the planner apart from its rows. */
     private static final int CALL_ROWS = 32;
 
-    /** Up to this many waiting placements are no storm, and get the benefit of the latest observations. */
-    private static final int CALM_PLACEMENTS = 16;
-
-    /** How long placements may hold other work back. With a round's idling, still the 50 ms that the planner asks. */
-    private static final long DEFER_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-
+    private static final long ADVICE_DELAY_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
     private static final long FAN_OUT_NANOS_PER_MESSAGE = 10_000;
 
-    /** An observation, counters, or a report for the sake of its endings. */
-    private record Note(Request.Admitted request, long takenNanos) {}
+    final Audience audience;
 
+    private final Term term;
     private final Supplier<Planner> planners;
-    private final Members members;
     private final Ledger ledger;
-    private final Admission admission;
     private final Meters meters;
-    private final Queue<Owed> placements = new ArrayDeque<>();
-    private final Queue<Note> notes = new ArrayDeque<>();
-    private final Queue<Session> resuming = new ArrayDeque<>();
-
-    private Planner planner;
+    private final Queue<Request> inbox = new ConcurrentLinkedQueue<>();
+    private final Queue<Session> joiners = new ArrayDeque<>();
+    private volatile long ranNanos;
     private long advancedNanos;
-    private long fanOut;
+    private int fanOut;
 
-    PlannerFeed(
-            Supplier<Planner> planners,
-            Members members,
-            Ledger ledger,
-            Admission admission,
-            Meters meters,
-            long nowNanos) {
+    PlannerFeed(Term term, Roster roster, Supplier<Planner> planners, Ledger ledger, Meters meters, long nowNanos) {
+        this.term = term;
+        this.audience = new Audience(roster);
         this.planners = planners;
-        this.members = members;
         this.ledger = ledger;
-        this.admission = admission;
         this.meters = meters;
-        this.planner = planners.get();
+        this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
     }
 
-    /** An ending never overtakes its transfer, whose report was answered before the ending's was sent. */
-    void add(Owed owed) {
-        placements.add(owed);
-        if (!owed.report.endings().isEmpty()) {
-            notes.add(new Note(owed.report, owed.takenNanos));
-        }
+    /** From the office. A join must wait until the ledger holds all that the agent's earlier sessions reported. */
+    void add(Request request) {
+        inbox.add(request);
     }
 
-    void addSoftState(Request.Admitted request, long nowNanos) {
-        notes.add(new Note(request, nowNanos));
+    /** When the last slice began. Safe from any thread. */
+    long ranNanos() {
+        return ranNanos;
     }
 
-    /** The ledger must hold all that the agent's earlier sessions reported. */
-    void addJoiner(Session session) {
-        resuming.add(session);
-    }
-
-    void dismiss(Session session, long nowNanos) {
-        if (members.dismiss(session)) {
-            planner.left(session.node, nowNanos);
-        }
-    }
-
-    boolean hasWork() {
-        return !placements.isEmpty() || !notes.isEmpty() || !resuming.isEmpty();
-    }
-
-    void runSlice(long nowNanos) {
+    /** Returns whether more is ready. */
+    boolean runSlice(long nowNanos) {
+        ranNanos = nowNanos;
         int rows = 0;
-        boolean calm = placements.size() <= CALM_PLACEMENTS;
-        while (rows < SLICE_ROWS / 2
-                && !notes.isEmpty()
-                && (calm || nowNanos - notes.element().takenNanos() > DEFER_MAX_NANOS)) {
-            rows += CALL_ROWS + tell(notes.remove().request(), nowNanos);
-        }
-        while (rows < SLICE_ROWS && !placements.isEmpty()) {
-            rows += CALL_ROWS + place(placements.remove(), nowNanos);
-        }
         try {
-            // Replaying a whole ledger takes longer than a lease. One receiver a slice keeps a storm from starving it.
-            for (boolean first = true; !resuming.isEmpty() && (first || rows < SLICE_ROWS); first = false) {
-                rows += CALL_ROWS + resume(resuming.remove(), nowNanos);
+            while (rows < SLICE_ROWS && !inbox.isEmpty()) {
+                rows += CALL_ROWS + take(inbox.remove(), nowNanos);
+            }
+            // Replaying a whole ledger is long, so it yields. One receiver a slice keeps a storm from starving it.
+            for (boolean first = true; !joiners.isEmpty() && (first || rows < SLICE_ROWS); first = false) {
+                rows += CALL_ROWS + resume(joiners.remove(), nowNanos);
             }
             advanceIfDue(nowNanos);
         } catch (RuntimeException e) {
             meters.plannerFailures.increment();
             LOG.error("The planner failed; every session starts again with a new one", e);
-            members.dismissAll();
-            planner = planners.get();
+            audience.removeAll();
+            term.planner = planners.get();
         }
+        audience.outbox.flush();
+        return !inbox.isEmpty() || !joiners.isEmpty();
     }
 
     PlanView view(long nowNanos) {
-        return planner.view(nowNanos);
+        return term.planner.view(nowNanos);
+    }
+
+    private int take(Request request, long nowNanos) {
+        Session session = request.session();
+        if (request instanceof Request.Admitted admitted) {
+            term.admission.release(admitted.bytes());
+            return audience.contains(session) ? tell(admitted, nowNanos) : 0;
+        } else if (request instanceof Request.Joined) {
+            joiners.add(session);
+        } else if (audience.contains(session)) {
+            remove(session, nowNanos);
+        }
+        return 0;
     }
 
     private int tell(Request.Admitted request, long nowNanos) {
         Session session = request.session();
-        if (!(request instanceof Request.Reported)) {
-            admission.release(request.bytes());
-        }
+        Planner planner = term.planner;
         try {
-            if (!members.isLeased(session)) {
-                return 0;
-            } else if (request instanceof Request.Reported report) {
-                report.endings().forEach(endings -> planner.ended(session.slot, endings, nowNanos));
-                return report.endings().stream()
-                        .mapToInt(Endings::getSequenceCount)
-                        .sum();
+            if (request instanceof Request.Reported report) {
+                for (Endings endings : report.endings()) {
+                    planner.ended(session.slot, endings, nowNanos);
+                }
+                for (int i = 0; i < report.batches().size(); i++) {
+                    planner.placed(
+                            session.slot,
+                            report.batches().get(i),
+                            report.assignments().get(i),
+                            nowNanos);
+                }
             } else if (request instanceof Request.Observed observed) {
                 planner.observed(session.slot, observed.observation(), nowNanos);
             } else if (request instanceof Request.Counted counted) {
                 planner.counted(session.node, counted.counters(), nowNanos);
             }
         } catch (RuntimeException e) {
-            blame(session, e, nowNanos);
+            meters.plannerFailures.increment();
+            LOG.warn("Ending the session of {}, whose message the planner could not take", session.node, e);
+            remove(session, nowNanos);
         }
-        return request.bytes() / 4;
-    }
-
-    private int place(Owed owed, long nowNanos) {
-        Session session = owed.report.session();
-        owed.placed = true;
-        try {
-            return members.isLeased(session) ? place(session, owed.report.batches(), nowNanos) : 0;
-        } catch (RuntimeException e) {
-            blame(session, e, nowNanos);
-            return 0;
-        }
+        return request.bytes() / 8;
     }
 
     private int resume(Session session, long nowNanos) {
-        if (!members.isSeated(session)) {
+        if (session.unseated) {
             return 0;
         }
-        members.lease(session);
+        TransferTable live = session.isAgent() ? ledger.bookOf(session.slot).transfers() : new TransferTable();
         meters.sessionsResumed.increment();
-        Resume.Builder resume = Resume.newBuilder();
-        List<Transfers> live = List.of();
-        if (session.isAgent()) {
-            Ledger.Book book = ledger.bookOf(session.slot);
-            resume.setNextSequence(book.transfers().nextSequence());
-            live = book.transfers().all();
+        audience.add(session, live.nextSequence());
+        term.planner.joined(session.node, nowNanos);
+        for (Transfers batch : live.all()) {
+            audience.reassign(session.slot, term.planner.place(session.slot, batch, nowNanos));
         }
-        members.send(session, FromController.newBuilder().setResume(resume));
-        planner.joined(session.node, nowNanos);
-        return place(session, live, nowNanos);
+        return live.size();
     }
 
-    private int place(Session session, List<Transfers> batches, long nowNanos) {
-        int rows = 0;
-        for (Transfers batch : batches) {
-            members.reassign(session.slot, planner.place(session.slot, batch, nowNanos));
-            rows += batch.getSizeBytesCount();
-        }
-        return rows;
+    private void remove(Session session, long nowNanos) {
+        audience.remove(session);
+        term.planner.left(session.node, nowNanos);
     }
 
     /**
-     * One new reducer can mean a message to every host. So after a large fan-out, advice waits until the lanes have had
-     * time to send it. What piles up meanwhile leaves in fewer messages.
+     * One new reducer can mean a message to every host. So advice waits out a storm, which needs the lanes, and after
+     * a large fan-out it waits until they have had time to send that. What piles up leaves in fewer messages.
      */
     private void advanceIfDue(long nowNanos) {
         long sinceNanos = nowNanos - advancedNanos;
-        boolean idle = placements.isEmpty() && notes.isEmpty();
-        if (sinceNanos >= DEFER_MAX_NANOS || (idle && sinceNanos >= fanOut * FAN_OUT_NANOS_PER_MESSAGE)) {
-            long before = members.sent();
-            planner.advance(nowNanos, members);
-            fanOut = members.sent() - before;
+        if (sinceNanos >= ADVICE_DELAY_MAX_NANOS
+                || (sinceNanos >= fanOut * FAN_OUT_NANOS_PER_MESSAGE && !term.admission.isBusy())) {
+            int before = audience.outbox.size();
+            term.planner.advance(nowNanos, audience);
+            fanOut = audience.outbox.size() - before;
             advancedNanos = nowNanos;
         }
-    }
-
-    private void blame(Session session, RuntimeException cause, long nowNanos) {
-        meters.plannerFailures.increment();
-        LOG.warn("Ending the session of {}, whose message the planner could not take", session.node, cause);
-        dismiss(session, nowNanos);
     }
 }

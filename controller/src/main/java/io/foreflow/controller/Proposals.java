@@ -8,16 +8,17 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * Gathers many agents' changes into few log entries. A lone change goes at once; while the log is busy, changes wait
- * for each other. The planning thread owns it.
+ * for each other. The office owns it.
  */
 final class Proposals {
     private static final int SMALL_ENTRIES_IN_FLIGHT_MAX = 2;
     private static final int FULL_ENTRY_BYTES = 256 << 10;
 
-    private record Proposed(List<Runnable> onCommit, long atNanos) {}
+    private record Proposed(List<LongConsumer> onCommit, long atNanos) {}
 
     private final ReplicatedLog log;
     private final long term;
@@ -25,7 +26,7 @@ final class Proposals {
     private final Runnable wake;
     private final Queue<Proposed> committed = new ConcurrentLinkedQueue<>();
     private final LedgerEntry.Builder entry = LedgerEntry.newBuilder().setFormat(Ledger.FORMAT);
-    private List<Runnable> onCommit = new ArrayList<>();
+    private List<LongConsumer> onCommit = new ArrayList<>();
     private int entryBytes;
     private int inFlight;
 
@@ -36,8 +37,8 @@ final class Proposals {
         this.wake = wake;
     }
 
-    /** Runs {@code then} once the change is durable and in this replica's ledger, and never if the term ends first. */
-    void add(Change.Builder draft, Runnable then, long nowNanos) {
+    /** Tells {@code then} the time once the change is durable and in this replica's ledger, and never if the term ends first. */
+    void add(Change.Builder draft, LongConsumer then, long nowNanos) {
         Change change = draft.build();
         entry.addChanges(change);
         onCommit.add(then);
@@ -51,7 +52,7 @@ final class Proposals {
         for (Proposed done = committed.poll(); done != null; done = committed.poll()) {
             inFlight--;
             meters.commit.record(nowNanos - done.atNanos(), TimeUnit.NANOSECONDS);
-            done.onCommit().forEach(Runnable::run);
+            done.onCommit().forEach(then -> then.accept(nowNanos));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.foreflow.controller;
 
 import com.google.protobuf.ByteString;
+import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Join;
@@ -8,7 +9,7 @@ import io.foreflow.wire.Observation;
 import io.foreflow.wire.Transfers;
 import java.util.List;
 
-/** What a lane hands to the planning thread, decoded and checked. */
+/** What a lane hands to the office, decoded and checked, and the office to the planner. */
 sealed interface Request {
     Session session();
 
@@ -21,7 +22,13 @@ sealed interface Request {
 
     record Left(Session session) implements Request {}
 
-    record Reported(Session session, ByteString encoded, List<Transfers> batches, List<Endings> endings)
+    /** Its assignments, one for each batch, have been sent. */
+    record Reported(
+            Session session,
+            ByteString encoded,
+            List<Transfers> batches,
+            List<Assignments> assignments,
+            List<Endings> endings)
             implements Admitted {
         @Override
         public int bytes() {

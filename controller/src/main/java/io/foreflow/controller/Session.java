@@ -2,7 +2,7 @@ package io.foreflow.controller;
 
 import io.foreflow.core.model.NodeId;
 
-/** One receiver's session in one term. The planning thread reads only the final fields; the rest are its lane's. */
+/** One receiver's session in one term. Its plain fields are its lane's. */
 final class Session {
     final long id;
     final NodeId node;
@@ -10,12 +10,16 @@ final class Session {
     final Term term;
     final Peer peer;
 
+    /** Set by the office, for the planning thread. */
+    volatile boolean unseated;
+
     long sent;
     long received;
     long confirmedNonce;
     int unconfirmedNonces;
     long lastNonceNanos;
     boolean joined;
+    boolean resumed;
 
     /** One past the last transfer that this session has been let announce. */
     long nextSequence;

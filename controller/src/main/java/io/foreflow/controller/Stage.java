@@ -30,7 +30,7 @@ public final class Stage implements AutoCloseable {
         InetSocketAddress bound = (InetSocketAddress)
                 server.listen(Network.PLAIN, Address.loopback(0)).localAddress();
         address = Address.loopback(bound.getPort());
-        server.plan(new MemoryLog(server.controller(), applying), cause -> LoggerFactory.getLogger(Stage.class)
+        server.start(new MemoryLog(server.controller(), applying), cause -> LoggerFactory.getLogger(Stage.class)
                 .warn("The rehearsal failed", cause));
         server.controller().startLeading(1);
     }

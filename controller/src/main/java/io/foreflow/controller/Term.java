@@ -1,21 +1,26 @@
 package io.foreflow.controller;
 
+import io.foreflow.planner.Planner;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** All that the lanes and the planning thread share while this replica leads one term. It is dropped with the term. */
+/** All that a replica's threads share while this replica leads one term. It is dropped with the term. */
 final class Term {
     final long number;
     final Admission admission;
 
-    /** From the lanes to the planning thread. {@link #admission} bounds it. */
+    /** From the lanes to the office. {@link #admission} bounds it. */
     final Queue<Request> inbox = new ConcurrentLinkedQueue<>();
+
+    /** The planning thread owns it, and replaces it if it fails. Lanes call only {@link Planner#choose}. */
+    volatile Planner planner;
 
     private final AtomicLong sequence = new AtomicLong();
     private final AtomicLong rounds = new AtomicLong();
 
-    Term(long number, Admission admission) {
+    Term(long number, Admission admission, Planner planner) {
+        this.planner = planner;
         this.number = number;
         this.admission = admission;
     }

@@ -52,7 +52,7 @@ class ControllerTest {
     void aQuorumAskedBeforeANonceArrivedRenewsNothing() {
         rig.confirming = false;
         rig.pass(10);
-        rig.planning = false;
+        rig.officeRunning = false;
         rig.pass(90);
         Rig.drain(rig.confirmations, true);
         rig.pass(70);
@@ -61,10 +61,23 @@ class ControllerTest {
     }
 
     @Test
-    void aStuckPlanningThreadRenewsNothing() {
-        rig.planning = false;
+    void aStuckOfficeRenewsNothing() {
+        rig.officeRunning = false;
         rig.pass(160);
 
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void aLongPlanHoldsUpNoAnnouncementButAStuckPlannerEndsEveryLease() {
+        rig.planning = false;
+        rig.pass(500);
+        agent.announce(0, 2);
+        rig.pass(3);
+        assertThat(agent.assigned).containsExactly(0L, 1L);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(2);
+
+        rig.pass(660);
         assertThat(agent.leased).isFalse();
     }
 

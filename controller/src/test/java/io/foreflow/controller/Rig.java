@@ -83,6 +83,7 @@ final class Rig implements ReplicatedLog {
     final Queue<Runnable> confirmations = new ArrayDeque<>();
     boolean committing = true;
     boolean confirming = true;
+    boolean officeRunning = true;
     boolean planning = true;
     long nowNanos;
 
@@ -96,6 +97,7 @@ final class Rig implements ReplicatedLog {
                 planners,
                 transfersMax,
                 List.<Executor>of(events::add),
+                () -> {},
                 () -> {},
                 () -> nowNanos,
                 History.NONE,
@@ -114,8 +116,11 @@ final class Rig implements ReplicatedLog {
             nowNanos += MILLISECONDS.toNanos(1);
             agents.stream().filter(agent -> agent.running).forEach(agent -> agent.receiver.tick(nowNanos));
             drain(events, true);
+            if (officeRunning) {
+                controller.runOffice(this);
+            }
             if (planning) {
-                controller.runCycle(this);
+                controller.runPlanner();
             }
             drain(commits, committing);
             drain(confirmations, confirming);

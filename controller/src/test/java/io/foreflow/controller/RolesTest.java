@@ -42,7 +42,7 @@ class RolesTest {
 
     @BeforeEach
     void lead() {
-        server.plan(new MemoryLog(server.controller(), Runnable::run), Throwable::printStackTrace);
+        server.start(new MemoryLog(server.controller(), Runnable::run), Throwable::printStackTrace);
         server.controller().startLeading(1);
     }
 

@@ -1,7 +1,6 @@
 package io.foreflow.planner;
 
 import io.foreflow.core.model.NodeId;
-import io.foreflow.core.model.Steering;
 import io.foreflow.core.model.Topology;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
@@ -41,6 +40,7 @@ public final class ClusterPlanner implements Planner {
     private final Disks disks;
     private final Ordering ordering;
     private final Paths paths;
+    private final Placer placer;
     private final Mover mover;
     private final BitSet agents = new BitSet();
     private final BitSet agentsWithoutPlan = new BitSet();
@@ -52,7 +52,6 @@ public final class ClusterPlanner implements Planner {
     private SpineWeights weights;
     private Advice advice =
             Advice.newBuilder().setPlan(StandingPlan.getDefaultInstance()).build();
-    private long trickleBytesPerSecond;
     private boolean started;
     private long roundNanos;
     private long roundIntervalNanos = ROUND_MIN_NANOS;
@@ -68,7 +67,8 @@ public final class ClusterPlanner implements Planner {
         disks = new Disks(layout);
         ordering = new Ordering(layout, disks);
         paths = new Paths(layout, ledger);
-        mover = new Mover(layout, ledger, paths, this::assign);
+        placer = new Placer(layout, paths, settings.order() ? Ranks.FIRST_CLASS : 0);
+        mover = new Mover(layout, ledger, paths, placer::assign);
         rules = new Rules[layout.racks];
         accuracy = new Accuracy[layout.hosts];
         Arrays.fill(accuracy, Accuracy.getDefaultInstance());
@@ -103,7 +103,7 @@ public final class ClusterPlanner implements Planner {
     @Override
     public void observed(int host, Observation observation, long nowNanos) {
         for (int i = 0; i < observation.getDemandsCount(); i++) {
-            shuffles.demanded(host, observation.getDemands(i), nowNanos);
+            rankIfNew(shuffles.demanded(host, observation.getDemands(i), nowNanos));
         }
         for (int i = 0; i < observation.getReducersCount(); i++) {
             shuffles.hinted(observation.getReducers(i), nowNanos);
@@ -115,38 +115,31 @@ public final class ClusterPlanner implements Planner {
     }
 
     @Override
-    public Assignments place(int host, Transfers transfers, long nowNanos) {
+    public Assignments choose(int host, Transfers transfers) {
+        return placer.choose(host, transfers);
+    }
+
+    @Override
+    public void placed(int host, Transfers transfers, Assignments assignments, long nowNanos) {
         ShuffleState[] named = new ShuffleState[transfers.getShufflesCount()];
         for (int i = 0; i < named.length; i++) {
             named[i] = shuffles.touch(transfers.getShuffles(i), nowNanos);
-            if (!named[i].ranked && settings.order()) {
-                ordering.rankNewcomer(named[i]);
-            }
+            rankIfNew(named[i]);
         }
-        Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(transfers.getFirstSequence());
-        int rack = layout.rackOf(host);
         for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
             long sequence = transfers.getFirstSequence() + i;
             long sizeBytes = transfers.getSizeBytes(i);
             int destination = transfers.getDestination(i);
-            ReducerState reducer = sizeBytes > 0 && layout.isHost(destination)
-                    ? ledger.reducer(named[transfers.getShuffle(i)], transfers.getPartition(i), destination, nowNanos)
-                    : null;
-            if (reducer == null) {
-                addBlank(rows);
-                continue;
+            if (ledger.row(host, sequence) != 0) {
+                ledger.relabel(host, sequence, assignments.getLabel(i));
+            } else if (sizeBytes > 0 && layout.isHost(destination)) {
+                ReducerState reducer = ledger.reducer(
+                        named[transfers.getShuffle(i)], transfers.getPartition(i), destination, nowNanos);
+                if (reducer != null) {
+                    ledger.add(host, sequence, reducer, assignments.getLabel(i), sizeBytes);
+                }
             }
-            long known = ledger.row(host, sequence);
-            int label = Ledger.labelOf(known);
-            if (known == 0) {
-                label = settings.paths()
-                        ? paths.choose(layout.pair(rack, layout.rackOf(destination)), sizeBytes)
-                        : Steering.HASHED;
-                ledger.add(host, sequence, reducer, label, sizeBytes);
-            }
-            assign(rows, reducer, label);
         }
-        return rows.build();
     }
 
     @Override
@@ -197,16 +190,12 @@ public final class ClusterPlanner implements Planner {
                 .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves());
     }
 
-    /** The row for a transfer that has ended or cannot be placed. */
-    static void addBlank(Assignments.Builder rows) {
-        rows.addLabel(Steering.HASHED).addPriority(0).addRank(0).addRateCapBytesPerSecond(0);
-    }
-
-    private void assign(Assignments.Builder rows, ReducerState reducer, int label) {
-        rows.addLabel(label)
-                .addPriority(reducer.priority())
-                .addRank(reducer.rank())
-                .addRateCapBytesPerSecond(trickleBytesPerSecond);
+    private void rankIfNew(ShuffleState shuffle) {
+        // Once its transfers have come, it keeps that rank until the next round.
+        if (settings.order() && shuffle.reducers.isEmpty() && !placer.isPlanned(shuffle.key)) {
+            ordering.rankNewcomer(shuffle);
+            placer.admit(shuffle);
+        }
     }
 
     private void reconsiderPaths(long nowNanos) {
@@ -252,6 +241,7 @@ public final class ClusterPlanner implements Planner {
             PlanWriter.addWeights(plan, weights);
         }
         Advice next = Advice.newBuilder().setPlan(plan).build();
+        placer.follow(next.getPlan());
         if (!next.equals(advice)) {
             advice = next;
             agentsWithoutPlan.or(agents);
@@ -259,6 +249,6 @@ public final class ClusterPlanner implements Planner {
     }
 
     private void setTrickle() {
-        trickleBytesPerSecond = settings.rateCaps() ? (long) Math.ceil(TRICKLE * disks.typicalRate()) : 0;
+        placer.setRateCap(settings.rateCaps() ? (long) Math.ceil(TRICKLE * disks.typicalRate()) : 0);
     }
 }

@@ -114,7 +114,7 @@ final class Mover {
             for (long sequence = moved.getLong(first); sequence <= moved.getLong(last); sequence++) {
                 long row = ledger.row(host, sequence);
                 if (row == 0) {
-                    ClusterPlanner.addBlank(rows);
+                    Placer.addBlank(rows);
                 } else {
                     assigner.assign(rows, ledger.reducerOf(row), Ledger.labelOf(row));
                 }

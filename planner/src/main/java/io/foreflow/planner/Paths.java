@@ -6,6 +6,7 @@ import io.foreflow.wire.Rules;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses labels so that each rack pair's bytes follow the spine weights, and makes the rules that the labels need. A
@@ -19,35 +20,50 @@ final class Paths {
     /** By pair and spine: bytes placed since the shares were set, over the share. The lowest is next. */
     private final double[] turns;
 
+    private final Object[] locks;
+
     Paths(Layout layout, Ledger ledger) {
         this.layout = layout;
         this.ledger = ledger;
         shares = new float[layout.racks * layout.racks * layout.spines];
         turns = new double[shares.length];
+        locks = Stream.generate(Object::new).limit(layout.racks).toArray();
     }
 
     boolean allPairsFit() {
         return (layout.racks - 1) * layout.spines <= layout.ruleCapacity;
     }
 
+    /** Guards the shares and turns of the pairs that start at a rack. The planner's thread may read shares without it. */
+    Object lockOf(int source) {
+        return locks[source];
+    }
+
     void follow(SpineWeights weights) {
-        double[] pairShares = new double[layout.spines];
         for (int source = 0; source < layout.racks; source++) {
-            for (int destination = 0; destination < layout.racks; destination++) {
-                weights.shares(source, destination, pairShares);
-                int first = layout.pair(source, destination) * layout.spines;
-                for (int spine = 0; spine < layout.spines; spine++) {
-                    shares[first + spine] = source == destination ? 0 : (float) pairShares[spine];
-                    // Otherwise every pair would begin with spine 0.
-                    turns[first + spine] = (spine + source + destination) % layout.spines;
-                }
-            }
-            if (!allPairsFit()) {
-                keepWithinTable(source);
+            synchronized (lockOf(source)) {
+                follow(weights, source);
             }
         }
     }
 
+    private void follow(SpineWeights weights, int source) {
+        double[] pairShares = new double[layout.spines];
+        for (int destination = 0; destination < layout.racks; destination++) {
+            weights.shares(source, destination, pairShares);
+            int first = layout.pair(source, destination) * layout.spines;
+            for (int spine = 0; spine < layout.spines; spine++) {
+                shares[first + spine] = source == destination ? 0 : (float) pairShares[spine];
+                // Otherwise every pair would begin with spine 0.
+                turns[first + spine] = (spine + source + destination) % layout.spines;
+            }
+        }
+        if (!allPairsFit()) {
+            keepWithinTable(source);
+        }
+    }
+
+    /** The caller holds the lock of the pair's source. Until {@link #follow}, everything is hashed. */
     int choose(int pair, long sizeBytes) {
         int first = pair * layout.spines;
         int best = -1;

@@ -35,15 +35,28 @@ public interface Planner {
 
     void observed(int host, Observation observation, long nowNanos);
 
-    /** Returns one row for each of the batch's. A host's batches come in the order of their sequence numbers. */
-    Assignments place(int host, Transfers transfers, long nowNanos);
+    /**
+     * Returns one row for each of the batch's, by the plan in force. It alone is safe from any thread, beside any other
+     * call. The owning thread must soon pass the result to {@link #placed}.
+     */
+    Assignments choose(int host, Transfers transfers);
+
+    /** Makes the transfers live. A host's batches come in the order of their sequence numbers. */
+    void placed(int host, Transfers transfers, Assignments assignments, long nowNanos);
+
+    /** Both steps at once. */
+    default Assignments place(int host, Transfers transfers, long nowNanos) {
+        Assignments assignments = choose(host, transfers);
+        placed(host, transfers, assignments, nowNanos);
+        return assignments;
+    }
 
     /** May name transfers that the planner never saw. */
     void ended(int host, Endings endings, long nowNanos);
 
     void counted(NodeId fabricSwitch, Counters counters, long nowNanos);
 
-    /** Call after each batch of the calls above, and at least every 50 ms. Cheap when nothing is due. */
+    /** Call after each batch of the calls above, and at least every 100 ms. Cheap when nothing is due. */
     void advance(long nowNanos, Output output);
 
     /** An immutable copy for people. It takes a pass over map outputs and reducers, so ask about once a second. */

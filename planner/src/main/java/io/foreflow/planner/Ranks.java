@@ -13,7 +13,7 @@ record Ranks(int[] classLimits) {
     static final Ranks NONE = new Ranks(new int[0]);
 
     /** Class 0 is left to control messages, small fetches and those that have waited too long. */
-    private static final int FIRST_CLASS = 1;
+    static final int FIRST_CLASS = 1;
 
     private static final int LIMITS = Steering.CLASSES - FIRST_CLASS - 1;
     /** Ranks move in steps of 9% of the slack, so that they change seldom. */
@@ -39,7 +39,6 @@ record Ranks(int[] classLimits) {
     }
 
     void apply(ShuffleState shuffle) {
-        shuffle.ranked = true;
         shuffle.rank = rank(shuffle.slackSeconds, shuffle.serial);
         shuffle.priority = classOf(shuffle.rank);
         for (ReducerState reducer : shuffle.reducers.values()) {

@@ -28,7 +28,6 @@ final class ShuffleState {
     final List<Reducer> unrelayed = new ArrayList<>();
 
     // What Ordering has decided.
-    boolean ranked;
     double slackSeconds;
     /** When it would end if only the smaller shuffles went first. */
     double finishSeconds;

@@ -34,7 +34,7 @@ final class Shuffles {
         return shuffle;
     }
 
-    void demanded(int host, Demand demand, long nowNanos) {
+    ShuffleState demanded(int host, Demand demand, long nowNanos) {
         ShuffleState shuffle = touch(demand.getShuffle(), nowNanos);
         if (shuffle.name.isEmpty()) {
             shuffle.name = demand.getName();
@@ -50,6 +50,7 @@ final class Shuffles {
         if (earlier == null && bytes > 0 && shuffle.hints.size() > shuffle.unrelayed.size()) {
             newcomers.add(new Newcomer(host, shuffle));
         }
+        return shuffle;
     }
 
     void hinted(Reducer reducer, long nowNanos) {

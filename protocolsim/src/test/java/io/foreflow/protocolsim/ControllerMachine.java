@@ -32,6 +32,7 @@ final class ControllerMachine extends Node {
     List<Life.Strand> lanes;
 
     private Life.Strand network;
+    private Life.Strand office;
     private Life.Strand planning;
     private ReplicatedLog log;
     private MeterRegistry meters;
@@ -48,6 +49,7 @@ final class ControllerMachine extends Node {
     @Override
     void boot() {
         network = life.newStrand();
+        office = life.newStrand();
         planning = life.newStrand();
         lanes = List.of(life.newStrand(), life.newStrand());
         meters = new SimpleMeterRegistry();
@@ -56,6 +58,7 @@ final class ControllerMachine extends Node {
                 () -> new ClusterPlanner(PlannerSettings.DEFAULT, World.TOPOLOGY),
                 world.transfersMax,
                 lanes,
+                () -> office.execute(() -> controller.runOffice(log)),
                 () -> planning.execute(this::plan),
                 time::now,
                 history,
@@ -75,6 +78,7 @@ final class ControllerMachine extends Node {
                         this::failed));
         log = world.sabotage.onLog(replica);
         replica.start();
+        office.every(Controller.ROUND_NANOS, () -> controller.runOffice(log));
         planning.every(Controller.ROUND_NANOS, this::plan);
     }
 
@@ -96,7 +100,7 @@ final class ControllerMachine extends Node {
     }
 
     private void plan() {
-        if (controller.runCycle(log)) {
+        if (controller.runPlanner()) {
             planning.execute(this::plan);
         }
         if (time.chance(0.02)) {
