@@ -6,6 +6,7 @@ import io.foreflow.scheduler.SchedulerSettings.Announce;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Cause;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Arrays;
 
 /**
  * Joins map outputs, which give sizes, with reducers, which give destinations, into announced transfers. Reducers are
@@ -25,7 +26,7 @@ final class Predictor {
     private long announcedBytes;
     private long fetchedBytes;
     private long cancelledBytes;
-    private long predictedFetches;
+    private final long[] fetchesByLead = new long[LeadTimes.BUCKETS];
     private double leadNanos;
 
     Predictor(SchedulerSettings settings, int host, Announcements announcements) {
@@ -121,8 +122,7 @@ final class Predictor {
                 predictedBytes,
                 announcedBytes,
                 announcedBytes - fetchedBytes,
-                predictedFetches,
-                leadNanos,
+                new LeadTimes(Arrays.stream(fetchesByLead).boxed().toList(), leadNanos),
                 moves,
                 holdMaxNanos);
     }
@@ -138,8 +138,9 @@ final class Predictor {
         read.output.stopAwaiting(first);
         if (announcements.isSent(sequence)) {
             predictedBytes += read.sizeBytes;
-            predictedFetches++;
-            leadNanos += (double) (nowNanos - announcements.announcedNanos(sequence));
+            long lead = nowNanos - announcements.announcedNanos(sequence);
+            fetchesByLead[LeadTimes.bucketOf(lead)]++;
+            leadNanos += (double) lead;
         }
         return sequence;
     }

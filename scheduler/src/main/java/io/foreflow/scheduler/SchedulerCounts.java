@@ -7,8 +7,7 @@ package io.foreflow.scheduler;
  * @param predictedBytes of those, the bytes whose size and both ends were announced before they arrived
  * @param announcedBytes of all announced transfers, predicted or not
  * @param unfetchedBytes of those, the bytes that have not been fetched as announced
- * @param predictedFetches how many fetches {@code predictedBytes} counts
- * @param leadNanos from announcement to arrival, summed over those fetches
+ * @param leads of the fetches that {@code predictedBytes} counts
  * @param moves path changes of running fetches
  * @param holdMaxNanos the longest that the gate held a fetch
  */
@@ -17,11 +16,10 @@ public record SchedulerCounts(
         long predictedBytes,
         long announcedBytes,
         long unfetchedBytes,
-        long predictedFetches,
-        double leadNanos,
+        LeadTimes leads,
         long moves,
         long holdMaxNanos) {
-    public static final SchedulerCounts ZERO = new SchedulerCounts(0, 0, 0, 0, 0, 0, 0, 0);
+    public static final SchedulerCounts ZERO = new SchedulerCounts(0, 0, 0, 0, LeadTimes.NONE, 0, 0);
 
     public SchedulerCounts plus(SchedulerCounts other) {
         return new SchedulerCounts(
@@ -29,8 +27,7 @@ public record SchedulerCounts(
                 predictedBytes + other.predictedBytes,
                 announcedBytes + other.announcedBytes,
                 unfetchedBytes + other.unfetchedBytes,
-                predictedFetches + other.predictedFetches,
-                leadNanos + other.leadNanos,
+                leads.plus(other.leads),
                 moves + other.moves,
                 Math.max(holdMaxNanos, other.holdMaxNanos));
     }
@@ -41,9 +38,5 @@ public record SchedulerCounts(
 
     public double predictedPrecision() {
         return announcedBytes == 0 ? 0 : 1 - (double) unfetchedBytes / announcedBytes;
-    }
-
-    public double leadMeanS() {
-        return predictedFetches == 0 ? 0 : leadNanos / predictedFetches / 1e9;
     }
 }

@@ -34,7 +34,9 @@ class PredictionTest {
         assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 0));
         assertThat(host.scheduler.counts().predictedShare()).isEqualTo(1);
         assertThat(host.scheduler.counts().predictedPrecision()).isBetween(0.33, 0.34);
-        assertThat(host.scheduler.counts().leadMeanS()).isEqualTo(2);
+        assertThat(host.scheduler.counts().leads().figures())
+                .containsEntry("prediction_lead_mean_s", 2.0)
+                .containsEntry("prediction_lead_1s_to_10s", 1.0);
     }
 
     @Test

@@ -68,7 +68,8 @@ final class Tpch {
                 }
                 SparkSession session = sessionFor(spark, order);
                 String script = new String(text.readAllBytes(), StandardCharsets.UTF_8)
-                        .replaceAll("--.*", "") .replaceAll("decimal '([\\d.]+)'", "$1")
+                        .replaceAll("--.*", "")
+                        .replaceAll("decimal '([\\d.]+)'", "$1")
                         .replace("REPLACE VIEW", "REPLACE TEMPORARY VIEW");
                 for (String statement : script.strip().split(";\\s*(?=\\S)", -1)) {
                     rows = session.sql(statement).collectAsList();

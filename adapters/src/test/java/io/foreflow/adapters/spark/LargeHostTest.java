@@ -1,5 +1,8 @@
 package io.foreflow.adapters.spark;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.foreflow.adapters.Adapter;
 import io.foreflow.adapters.Adapters;
 import io.foreflow.adapters.Conversation;
@@ -23,8 +26,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 /** A host with 100,000 outputs of 10,000 partitions, whose indexes would take 8 GB if they were all in memory. */
 @Tag("long")
@@ -53,7 +54,8 @@ class LargeHostTest implements Observer {
         Path directory = writeIndexes(root);
         long baseBytes = heapBytes();
         ExecutorService loop = Executors.newSingleThreadExecutor();
-        Adapter adapter = Adapters.open(new FrameworkSettings(Framework.SPARK, List.of(root), List.of(root.resolve("work"))), loop, this);
+        Adapter adapter = Adapters.open(
+                new FrameworkSettings(Framework.SPARK, List.of(root), List.of(root.resolve("work"))), loop, this);
         Files.write(
                 Files.createDirectories(root.resolve("work/app-1/0")).resolve("stderr"),
                 List.of("Created local directory at " + directory, "Starting executor ID 0 on host h0"));
@@ -80,7 +82,8 @@ class LargeHostTest implements Observer {
         long startedNanos = System.nanoTime();
         try (Conversation conversation = adapter.serve(transcript)) {
             for (int map = 0; map < OUTPUTS; map++) {
-                conversation.fromClient(Unpooled.wrappedBuffer(Wire.call(map, Wire.fetch(EXECUTOR, 0, map, false, partition))));
+                conversation.fromClient(
+                        Unpooled.wrappedBuffer(Wire.call(map, Wire.fetch(EXECUTOR, 0, map, false, partition))));
                 conversation.fromServer(Unpooled.wrappedBuffer(Wire.handle(map, map, 1)));
                 conversation.fromClient(Unpooled.wrappedBuffer(Wire.ask(map, 0)));
                 conversation.fromServer(Unpooled.wrappedBuffer(Wire.chunk(map, 0, 10)));

@@ -28,7 +28,7 @@ public record Figures(Policy policy, int scale, FabricReport fabric, SchedulerCo
         counts.put("read_ahead_bytes", tally.readAheadBytes() * scale);
         counts.put("read_ahead_unused_bytes", tally.readAheadUnusedBytes() * scale);
         counts.put("hold_max_s", (double) agents.holdMaxNanos() / 1e9);
-        counts.put("prediction_lead_mean_s", agents.leadMeanS());
+        counts.putAll(agents.leads().figures());
         return new RunReport(
                 policy.toString(),
                 boundS,
