@@ -61,13 +61,14 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     final Safeguards safeguards;
 
     private final Wire wire;
-    private final RandomGenerator random;
+
     private final Replicas replicas;
 
     /** Not stored: after a start, the first answer to a fresh nonce comes from the current leader, and sets it. */
     private Epoch held = Epoch.NONE;
 
     private @Nullable Session session;
+    private long lastSessionId;
     private long triedTerm;
     private long renewalDueNanos;
     private long lapses;
@@ -77,10 +78,11 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         this.history = surroundings.history();
         this.safeguards = surroundings.safeguards();
         this.wire = surroundings.wire();
-        this.random = surroundings.random();
+        RandomGenerator random = surroundings.random();
         this.replicas = new Replicas(self, surroundings.controllers(), wire);
         // 53 bits, so that every reader of a history's JSON sees the same number.
         this.incarnation = random.nextLong(1, 1L << 53);
+        this.lastSessionId = random.nextLong(Long.MAX_VALUE / 2);
         // A phase of its own, kept across sessions, so that a failover does not line all renewals up.
         this.renewalDueNanos = nowNanos + random.nextLong(Protocol.RENEWAL_NANOS);
         history.record("receiver_started", "incarnation", incarnation);
@@ -195,7 +197,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         if (term != 0 && safeguards.fence().admits(new Epoch(term, Long.MAX_VALUE), held)) {
             Lease lease = new Lease(safeguards.leaseNanos(), nowNanos);
             triedTerm = term;
-            session = new Session(random.nextLong(), controller, term, lease);
+            session = new Session(++lastSessionId, controller, term, lease);
             send(ToController.newBuilder().setNonce(lease.nextNonce(nowNanos)));
         }
     }

@@ -26,6 +26,7 @@ public final class Peer {
     private final Connection connection;
     private @Nullable NodeId node;
     private @Nullable Session session;
+    private long lastSessionId = Long.MIN_VALUE;
     private long heardNanos;
     private boolean unflushed;
 
@@ -121,9 +122,10 @@ public final class Peer {
 
     private void route(NodeId from, ToController message, long nowNanos) throws BadMessageException {
         Term term = lane.term();
-        boolean known = session != null && session.id == message.getSession();
-        if (!known && term != null && message.getIndex() == 0 && message.hasNonce()) {
+        // A receiver's session ids ascend, so a repeat of a first message cannot reopen a session that has ended.
+        if (message.getSession() > lastSessionId && term != null && message.getIndex() == 0 && message.hasNonce()) {
             endSession();
+            lastSessionId = message.getSession();
             session = new Session(message.getSession(), from, lane.roster.slotOf(from), term, this);
         }
         Session current = session;

@@ -31,8 +31,8 @@ final class Line implements Connection {
             try {
                 peer.received(message, server.time.now());
             } catch (BadMessageException e) {
-                // An honest receiver seems to offend if its greeting is lost, or if a repeat reopens an ended session.
-                if (!e.getMessage().contains("not Hello") && !e.getMessage().contains("may not send JOIN")) {
+                // A lost greeting is the only way for an honest receiver to offend.
+                if (!e.getMessage().contains("not Hello")) {
                     throw new IllegalStateException(client + " was thrown out by " + server, e);
                 }
                 close();
