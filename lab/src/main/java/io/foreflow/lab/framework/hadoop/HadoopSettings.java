@@ -4,11 +4,14 @@ import io.foreflow.core.settings.Address;
 import io.foreflow.lab.cluster.Layout;
 import io.foreflow.lab.launch.Sandbox;
 import io.foreflow.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The configuration of a YARN cluster that fits on one machine. */
 final class HadoopSettings {
@@ -19,12 +22,13 @@ final class HadoopSettings {
     private final Layout layout;
     private final Map<String, Object> settings = new TreeMap<>();
 
-    HadoopSettings(Sandbox sandbox, Layout layout, String classPath) {
+    HadoopSettings(Sandbox sandbox, Layout layout, String classPath) throws IOException {
         this.sandbox = sandbox;
         this.layout = layout;
         settings.put("fs.defaultFS", "file:///");
         settings.put("hadoop.tmp.dir", sandbox.directory("hadoop/tmp"));
         addYarn();
+        pinMaps();
         addMapReduce(classPath, layout.scenario());
         addQuickRecovery();
     }
@@ -74,6 +78,21 @@ final class HadoopSettings {
         settings.put("yarn.nodemanager.disk-health-checker.max-disk-utilization-per-disk-percentage", 100);
         // Containers get a fresh environment, and the sandbox finds its processes by theirs.
         settings.put("yarn.nodemanager.env-whitelist", "JAVA_HOME,HADOOP_CONF_DIR,PATH,LANG,FOREFLOW_SANDBOX");
+    }
+
+    /**
+     * A map runs where the scenario says, so that every policy loads the same disks. YARN gives up on a host after a few
+     * heartbeats, but can be made to hold out for a rack, so it is told that each host is one.
+     */
+    private void pinMaps() throws IOException {
+        List<String> racks = IntStream.range(0, layout.hosts())
+                .mapToObj(host -> layout.address(host) + " /" + layout.name(host))
+                .toList();
+        settings.put("net.topology.node.switch.mapping.impl", "org.apache.hadoop.net.TableMapping");
+        settings.put(
+                "net.topology.table.file.name",
+                Files.write(sandbox.directory("hadoop").resolve("racks"), racks));
+        settings.put("yarn.scheduler.capacity.rack-locality-additional-delay", 300 * layout.hosts());
     }
 
     private void addMapReduce(String classPath, Scenario scenario) {
