@@ -1,5 +1,7 @@
 package io.foreflow.scheduler;
 
+import io.foreflow.scheduler.readahead.ReadAhead;
+import io.foreflow.scheduler.readahead.Memory;
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
@@ -35,6 +37,8 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Rehasher rehasher = new Rehasher();
     private final Valves valves = new Valves();
     private final Stager stager;
+ private final SmallReads smallReads;
+ private final ReadAhead readAhead;
     /** Large fetches that are served from the cache, and so are at no gate. */
     private final List<Read> cached = new ArrayList<>();
 
@@ -56,7 +60,10 @@ public final class PredictiveScheduler implements HostScheduler {
         predictor = new Predictor(settings, host, announcements);
         observations = new Observations(reports, inventory, predictor, gates);
         guide = new Guide(announcements, topology, host);
-        stager = new Stager(settings.memory().bytes(), valves);
+        Memory memory = new Memory(settings.memory().bytes());
+ stager = new Stager(memory, valves);
+ smallReads = new SmallReads(settings, memory, inventory, gates, valves);
+ readAhead = smallReads.readAhead;
     }
 
     @Override
@@ -69,6 +76,7 @@ public final class PredictiveScheduler implements HostScheduler {
         LocalOutput local = inventory.find(output);
         if (local != null) {
             predictor.outputRemoved(local);
+ readAhead.outputRemoved(output);
             inventory.remove(local);
         }
     }
@@ -77,7 +85,8 @@ public final class PredictiveScheduler implements HostScheduler {
     public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
         if (settings.announce() == Announce.PREDICTIONS) {
             observations.reducerSeen(shuffle, firstPartition, endPartition, host, nowNanos);
-        }
+}
+ expect(shuffle.key(), firstPartition, endPartition, host, nowNanos);
     }
 
     @Override
@@ -93,6 +102,7 @@ public final class PredictiveScheduler implements HostScheduler {
             if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
                 predictor.reducerKnown(
                         shuffle, reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
+ expect(reducer.getShuffle(), reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
             }
         }
         for (int i = 0; i < advice.getGoneCount(); i++) {
@@ -143,6 +153,10 @@ public final class PredictiveScheduler implements HostScheduler {
                 fetch, output, sizeBytes, sizeBytes >= settings.largeFetch().bytes());
         fetch.read = read;
         predictor.requested(read, nowNanos);
+ if (sizeBytes < readAhead.blockBytesMax()) {
+ Block block = fetch.block();
+ readAhead.reducerSeen(output.shuffle.id.key(), block.firstPartition(), block.endPartition(), nowNanos);
+}
         reads++;
         startTicking(nowNanos);
     }
@@ -152,7 +166,7 @@ public final class PredictiveScheduler implements HostScheduler {
         Read read = fetch.read;
         if (read != null && read.stage == Read.Stage.REQUESTED) {
             guide.apply(read);
-            if (!stager.claim(read)) {
+            if (!stager.claim(read) && !smallReads.claim(read, nowNanos)) {
                 valves.enqueue(read, nowNanos);
             }
         }
@@ -218,6 +232,9 @@ public final class PredictiveScheduler implements HostScheduler {
         touch(gateOf(read)).remove(read);
         cached.remove(read);
         stager.fetchEnded(read);
+ if (read.sizeBytes < readAhead.blockBytesMax()) {
+ readAhead.fetchEnded(fetch, complete);
+}
         predictor.ended(read, complete);
         if (complete) {
             inventory.served(read.output, read.sizeBytes);
@@ -229,7 +246,9 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void readAheadEnded(Block range, boolean complete, long nowNanos) {
-        stager.readEnded(range, complete, nowNanos);
+        if (!smallReads.readEnded(range, complete, nowNanos)) {
+ stager.readEnded(range, complete, nowNanos);
+}
     }
 
     @Override
@@ -239,13 +258,14 @@ public final class PredictiveScheduler implements HostScheduler {
             tick(nowNanos);
         }
         stager.advance(nowNanos);
+ long readAheadNanos = readAhead.advance(nowNanos);
         valves.releaseCached();
         for (int i = 0; i < dirtyGates.size(); i++) {
             dirtyGates.get(i).decide(nowNanos);
         }
         dirtyGates.clear();
         announcements.flush();
-        long dueNanos = observations.flush(nowNanos);
+        long dueNanos = Math.min(readAheadNanos, observations.flush(nowNanos));
         return ticking ? Math.min(dueNanos, tickNanos - (nowNanos - tickedNanos)) : dueNanos;
     }
 
@@ -274,8 +294,17 @@ public final class PredictiveScheduler implements HostScheduler {
             while (gates.size() <= file.disk()) {
                 gates.add(new DiskGate(settings.streamsPerDisk(), settings.alone() == Alone.PLAIN, valves));
             }
+            readAhead.outputWritten(file);
         }
         return output;
+    }
+
+    private void expect(long shuffle, int firstPartition, int endPartition, int destination, long nowNanos) {
+        if (destination == host && !predictor.servesOwnHost()) {
+            readAhead.reducerBypasses(shuffle, firstPartition, endPartition, nowNanos);
+        } else {
+            readAhead.reducerSeen(shuffle, firstPartition, endPartition, nowNanos);
+        }
     }
 
     private boolean rehashes() {
@@ -380,7 +409,9 @@ public final class PredictiveScheduler implements HostScheduler {
         @Override
         public void serveFromCache(Read read) {
             read.stage = Read.Stage.CACHED;
-            cached.add(read);
+            if (read.large) {
+ cached.add(read);
+}
             unreleased.add(read);
         }
 

@@ -103,7 +103,11 @@ final class Predictor {
         }
     }
 
-    /** No transfer after this one has had its request yet. */
+    boolean servesOwnHost() {
+ return servesOwnHost;
+}
+
+ /** No transfer after this one has had its request yet. */
     long newestArrival() {
         return newestArrival;
     }

@@ -63,7 +63,7 @@ final class Read {
 
     /** It reads into the cache, so it reports no progress and takes no steering. */
     boolean isStaging() {
-        return fetch instanceof Stager.Staging;
+        return fetch instanceof Stager.Staging || fetch instanceof SmallReads.Range;
     }
 
     Block block() {

@@ -22,7 +22,10 @@ public record SchedulerSettings(
         Alone alone,
 
         @Setting(value = "Whether to read small blocks ahead of their fetches.", byDefault = "true")
-        boolean readAhead) {
+        boolean readAhead,
+
+        @Setting(value = "For comparison: reads this far on from each miss instead, as an operating system would.", min = 1)
+        Optional<Size> fixedReadAhead) {
 
     /** Which large fetches the controller hears of. */
     public enum Announce {
@@ -41,33 +44,39 @@ public record SchedulerSettings(
     }
 
     private static final Size LARGE_FETCH = new Size(1_000_000);
+    private static final int FIXED_READS_IN_MEMORY = 256;
 
     public static SchedulerSettings foreflow(Size memory) {
-        return new SchedulerSettings(memory, LARGE_FETCH, Optional.empty(), Announce.PREDICTIONS, Alone.ADAPTIVE, true);
+        return new SchedulerSettings(memory, LARGE_FETCH, Optional.empty(), Announce.PREDICTIONS, Alone.ADAPTIVE, true, Optional.empty());
     }
 
     /** A first-come gate that is told the disks' knee. */
     public static SchedulerSettings local(Size memory, int knee) {
-        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false);
+        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false, Optional.empty());
+    }
+
+    /** {@link #local} with the fixed read-ahead that did best on small blocks: a 256th of the memory. */
+    public static SchedulerSettings localReadAhead(Size memory, int knee) {
+        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false, Optional.of(divide(memory, FIXED_READS_IN_MEMORY)));
     }
 
     /** The best that a host can do with no controller, told the disks' knee. */
     public static SchedulerSettings localAdaptive(Size memory, int knee) {
-        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.ADAPTIVE, false);
+        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.ADAPTIVE, false, Optional.empty());
     }
 
     public SchedulerSettings withAnnounce(Announce other) {
-        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, other, alone, readAhead);
-    }
+        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, other, alone, readAhead, fixedReadAhead);
+}
 
-    public SchedulerSettings withReadAhead(boolean other) {
-        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, announce, alone, other);
+ public SchedulerSettings withReadAhead(boolean other) {
+        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, announce, alone, other, fixedReadAhead);
     }
 
     /** With every byte count divided by {@code scale}. */
     public SchedulerSettings scaledDown(double scale) {
         return new SchedulerSettings(
-                divide(memory, scale), divide(largeFetch, scale), streamsPerDisk, announce, alone, readAhead);
+                divide(memory, scale), divide(largeFetch, scale), streamsPerDisk, announce, alone, readAhead, fixedReadAhead.map(length -> divide(length, scale)));
     }
 
     private static Size divide(Size size, double scale) {

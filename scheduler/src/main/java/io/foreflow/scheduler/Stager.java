@@ -1,5 +1,6 @@
 package io.foreflow.scheduler;
 
+import io.foreflow.scheduler.readahead.Memory;
 import io.foreflow.core.model.Block;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,12 +55,13 @@ final class Stager {
     /** Those that take memory. */
     private final List<Staging> begun = new ArrayList<>();
 
-    private final long memoryBytes;
-    private long usedBytes;
+    private final Memory memory;
+ private final long memoryBytes;
     private boolean changed;
 
-    Stager(long memoryBytes, Host host) {
-        this.memoryBytes = (long) (MEMORY_SHARE * (double) memoryBytes);
+    Stager(Memory memory, Host host) {
+ this.memory = memory;
+        this.memoryBytes = (long) (MEMORY_SHARE * (double) memory.capacityBytes());
         this.host = host;
     }
 
@@ -152,8 +154,8 @@ final class Stager {
         wanted.forEach(staging -> host.guide(staging.own));
         wanted.sort(Comparator.comparingLong(staging -> staging.own.rank));
         for (Staging staging : List.copyOf(wanted)) {
-            if (usedBytes + staging.own.sizeBytes <= memoryBytes) {
-                usedBytes += staging.own.sizeBytes;
+            if (memory.usedBytes() + staging.own.sizeBytes <= memoryBytes) {
+                memory.take(staging.own.sizeBytes);
                 wanted.remove(staging);
                 begun.add(staging);
                 host.enqueue(staging.own, nowNanos);
@@ -163,7 +165,7 @@ final class Stager {
 
     private void free(Staging staging) {
         begun.remove(staging);
-        usedBytes -= staging.own.sizeBytes;
+        memory.giveBack(staging.own.sizeBytes);
         changed = true;
     }
 

@@ -1,0 +1,307 @@
+package io.foreflow.scheduler.readahead;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.MapOutput;
+import io.foreflow.scheduler.Fetch;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Reads each file in long stretches that follow the wave of reducers. {@link Waves} chooses the partitions that fit in
+ * memory. Each disk then sweeps its files for their blocks, and spends only its spare time on single fetches of other
+ * partitions. So when memory is short the reducers take turns, a batch at a time, and each batch costs one seek a file.
+ */
+public final class WaveReadAhead implements ReadAhead {
+    /** A block that takes as long as this many seeks gains too little. */
+    private static final int BLOCK_SEEKS_MAX = 6;
+    /** A read that takes as long as this many seeks loses little to its own, and holds nobody up for long. */
+    private static final int READ_SEEKS_MAX = 16;
+    /** The second is there for when the first ends. */
+    private static final int READS_PER_DISK = 2;
+
+    private static final int STREAMS_PER_DISK = 4;
+    private static final long HOLD_MAX_NANOS = 15_000_000_000L;
+    /** No spinning disk seeks this fast, or reads a seek's worth of bytes this fast. */
+    private static final long SEEKLESS_NANOS = 2_500_000;
+    /** A quick read may also have come from the page cache, so flash is tried again after this long. */
+    private static final long SEEKLESS_PAUSE_NANOS = 2_000_000_000L;
+
+    private static final long SWEEP_NANOS = 250_000_000;
+    /** So many fetches in a row of blocks that were served already mean that the shuffle is being read again. */
+    private static final int REPEATS_MAX = 64;
+
+    private static final BitSet NOTHING = new BitSet(0);
+
+    private record Held(Fetch fetch, Wave wave, Blocks blocks, long sinceNanos) {}
+
+    /** One disk's held fetches, and what it is doing for us. */
+    private static final class DiskWork {
+        /** Oldest first. */
+        final List<Held> held = new ArrayList<>();
+
+        final List<Fetch> fetches = new ArrayList<>();
+        final List<Blocks> reading = new ArrayList<>();
+        /** Something has changed since it was last given work. */
+        boolean due;
+        /** Nothing was left to read ahead, and nothing has been admitted since. */
+        boolean swept;
+ /** A read was so quick that reading ahead has paused. */
+ boolean seekless;
+
+ long seeklessSinceNanos;
+    }
+
+    private final Memory memory;
+    private final Host host;
+    private final Waves waves;
+    private final long seekBytes;
+    private final List<DiskWork> disks = new ArrayList<>();
+    private final Set<Fetch> leavingCache = new ReferenceOpenHashSet<>();
+    private int repeats;
+    private long sweptNanos;
+
+    /** @param seekBytes about what a spinning disk could read in the time of one seek */
+ public WaveReadAhead(Memory memory, long seekBytes, Host host) {
+        this.memory = memory;
+        this.host = host;
+        this.waves = new Waves(memory, host, BLOCK_SEEKS_MAX * seekBytes);
+        this.seekBytes = seekBytes;
+    }
+
+    @Override
+ public long blockBytesMax() {
+ return BLOCK_SEEKS_MAX * seekBytes;
+}
+
+ @Override
+ public void outputWritten(MapOutput output) {
+        waves.outputWritten(output);
+        reconsider(disk(output.disk()));
+    }
+
+    @Override
+    public void outputRemoved(MapOutput output) {
+        waves.outputRemoved(output);
+    }
+
+    @Override
+    public void reducerSeen(long shuffle, int firstPartition, int endPartition, long nowNanos) {
+        Wave wave = waves.follow(shuffle, nowNanos);
+        if (wave != null && firstPartition >= 0) {
+            wave.see(firstPartition, endPartition, nowNanos);
+        }
+    }
+
+    @Override
+    public void reducerBypasses(long shuffle, int firstPartition, int endPartition, long nowNanos) {
+        reducerSeen(shuffle, firstPartition, endPartition, nowNanos);
+        Wave wave = waves.find(shuffle);
+        for (int partition = Math.max(0, firstPartition);
+                wave != null && partition < Math.min(endPartition, wave.partitions());
+                partition++) {
+            wave.giveUp(partition);
+        }
+    }
+
+    @Override
+    public boolean hold(Fetch fetch, long nowNanos) {
+        Block block = fetch.block();
+        Wave wave = waves.find(block.output().shuffle().key());
+        Blocks blocks = waves.blocksOf(block.output());
+        if (wave == null || blocks == null) {
+            return false;
+        }
+        repeats = blocks.isServed(block.firstPartition()) ? repeats + 1 : 0;
+        if (repeats == REPEATS_MAX) {
+            repeats = 0;
+            waves.end(wave);
+            return false;
+        }
+        DiskWork disk = disk(block.output().disk());
+ if (blocks.isCached(block)) {
+            serveFromCache(fetch, wave, blocks);
+        } else if (!disk.seekless || blocks.isOnItsWay(block)) {
+            disk.held.add(new Held(fetch, wave, blocks, nowNanos));
+            disk.due = true;
+        } else {
+            passOver(block, wave, blocks);
+            return false;
+        }
+        return true;
+    }
+
+    @Override
+    public void fetchEnded(Fetch fetch, boolean complete) {
+        Block block = fetch.block();
+        if (leavingCache.remove(fetch)) {
+            memory.giveBack(block.sizeBytes());
+            if (!complete) {
+                host.drop(block);
+            }
+            return;
+        }
+        DiskWork disk = disk(block.output().disk());
+        disk.due = true;
+        if (disk.fetches.remove(fetch)) {
+            return;
+        }
+        disk.held.removeIf(held -> held.fetch() == fetch);
+        // The server may have sent it unasked, as the later blocks of one request.
+        Wave wave = waves.find(block.output().shuffle().key());
+        Blocks blocks = waves.blocksOf(block.output());
+        if (complete && wave != null && blocks != null) {
+            passOver(block, wave, blocks);
+        }
+    }
+
+    @Override
+    public void readEnded(Block range, boolean complete, long tookNanos, long nowNanos) {
+        DiskWork disk = disk(range.output().disk());
+        Blocks blocks = disk.reading.stream()
+                .filter(candidate -> candidate.file == range.output())
+                .findFirst()
+                .orElseThrow();
+        disk.reading.remove(blocks);
+        if (complete && tookNanos < SEEKLESS_NANOS * Math.max(1, range.sizeBytes() / seekBytes)) {
+            disk.seekless = true;
+            disk.seeklessSinceNanos = nowNanos;
+        }
+        Wave wave = waves.find(range.output().shuffle().key());
+        if (complete && wave != null && waves.blocksOf(blocks.file) == blocks) {
+            wave.readEnded(blocks, range, nowNanos);
+            disk.swept = false;
+        } else {
+            blocks.readEnded(NOTHING);
+            // Asking again at once could spin. The next sweep tries.
+            disk.swept = !complete;
+        }
+        disk.due = true;
+        disk.held.removeIf(held -> {
+            boolean hit = held.blocks() == blocks && blocks.isCached(held.fetch().block());
+            if (hit) {
+                serveFromCache(held.fetch(), held.wave(), blocks);
+            }
+            return hit;
+        });
+    }
+
+    @Override
+    public long advance(long nowNanos) {
+        boolean sweeping = !waves.inOrder().isEmpty() && Math.abs(nowNanos - sweptNanos) >= SWEEP_NANOS;
+        if (sweeping) {
+            sweptNanos = nowNanos;
+            waves.sweep(nowNanos);
+        }
+        boolean admitted = waves.admit(nowNanos);
+        for (int number = 0; number < disks.size(); number++) {
+            DiskWork disk = disks.get(number);
+            if (admitted || sweeping) {
+                reconsider(disk);
+            }
+            if (disk.due) {
+                disk.due = false;
+                keepBusy(disk, number, nowNanos);
+            }
+        }
+        return waves.inOrder().isEmpty() ? Long.MAX_VALUE : SWEEP_NANOS - (nowNanos - sweptNanos);
+    }
+
+    private DiskWork disk(int number) {
+        while (disks.size() <= number) {
+            disks.add(new DiskWork());
+        }
+        return disks.get(number);
+    }
+
+    private static void reconsider(DiskWork disk) {
+        disk.due = true;
+        disk.swept = false;
+    }
+
+    private void keepBusy(DiskWork disk, int number, long nowNanos) {
+        disk.seekless &= nowNanos - disk.seeklessSinceNanos < SEEKLESS_PAUSE_NANOS;
+ while (!disk.held.isEmpty() && nowNanos - disk.held.get(0).sinceNanos() > HOLD_MAX_NANOS) {
+            serveFromDisk(disk, disk.held.remove(0));
+        }
+        disk.swept |= disk.seekless;
+ while (disk.seekless || disk.reading.size() + disk.fetches.size() < STREAMS_PER_DISK) {
+            if (!disk.swept && disk.reading.size() == READS_PER_DISK) {
+                return;
+            }
+            disk.swept = disk.swept || !readAhead(disk, number, nowNanos);
+            if (disk.swept && !serveMostUrgent(disk)) {
+                return;
+            }
+        }
+    }
+
+    /** Starts a read of the file that is furthest behind in the oldest wave. Returns whether there was one to start. */
+    private boolean readAhead(DiskWork disk, int number, long nowNanos) {
+        return readAhead(disk, number, true, nowNanos) || (!host.isContended(number) && readAhead(disk, number, false, nowNanos));
+    }
+
+    private boolean readAhead(DiskWork disk, int number, boolean onlyRunning, long nowNanos) {
+        for (Wave wave : waves.inOrder()) {
+            Blocks behind = null;
+            int first = Integer.MAX_VALUE;
+            for (Blocks blocks : wave.filesOn(number)) {
+                int unread = blocks.isReading() ? Wave.NONE : wave.nextUnread(blocks, 0);
+                if (unread != Wave.NONE && unread < first) {
+                    behind = blocks;
+                    first = unread;
+                }
+            }
+            if (behind != null && (wave.isRunning(first) || !onlyRunning)) {
+                Block range = wave.rangeFrom(behind, first, seekBytes, Math.min(READ_SEEKS_MAX * seekBytes, memory.freeBytes()));
+                if (range != null) {
+                    disk.reading.add(behind);
+                    behind.read(range, nowNanos);
+                }
+                return range != null;
+            }
+        }
+        return false;
+    }
+
+    /** Sends the disk the held fetch that comes first in the order of admission. Returns whether there was one. */
+    private boolean serveMostUrgent(DiskWork disk) {
+        int best = -1;
+        long bestRank = Long.MAX_VALUE;
+        for (int i = 0; i < disk.held.size(); i++) {
+            Held held = disk.held.get(i);
+            Block block = held.fetch().block();
+            long rank = (long) waves.inOrder().indexOf(held.wave()) << Integer.SIZE | block.firstPartition();
+            if (rank < bestRank && !held.blocks().isOnItsWay(block)) {
+                best = i;
+                bestRank = rank;
+            }
+        }
+        if (best >= 0) {
+            serveFromDisk(disk, disk.held.remove(best));
+        }
+        return best >= 0;
+    }
+
+    private void serveFromDisk(DiskWork disk, Held held) {
+        passOver(held.fetch().block(), held.wave(), held.blocks());
+        disk.fetches.add(held.fetch());
+        host.serveFromDisk(held.fetch());
+    }
+
+    private void serveFromCache(Fetch fetch, Wave wave, Blocks blocks) {
+        Block block = fetch.block();
+        wave.serve(blocks, block.firstPartition(), block.endPartition());
+        wave.countHit(block.sizeBytes());
+        leavingCache.add(fetch);
+        host.serveFromCache(fetch);
+    }
+
+    /** The block goes without our help, so whatever part of it was read ahead is of no more use. */
+    private static void passOver(Block block, Wave wave, Blocks blocks) {
+        blocks.evict(block.firstPartition(), block.endPartition());
+        wave.serve(blocks, block.firstPartition(), block.endPartition());
+    }
+}
