@@ -1,7 +1,5 @@
 package io.foreflow.scheduler;
 
-import io.foreflow.scheduler.readahead.ReadAhead;
-import io.foreflow.scheduler.readahead.Memory;
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
@@ -10,6 +8,8 @@ import io.foreflow.core.model.Topology;
 import io.foreflow.core.plan.Reports;
 import io.foreflow.scheduler.SchedulerSettings.Alone;
 import io.foreflow.scheduler.SchedulerSettings.Announce;
+import io.foreflow.scheduler.readahead.Memory;
+import io.foreflow.scheduler.readahead.ReadAhead;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Reducer;
@@ -37,8 +37,8 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Rehasher rehasher = new Rehasher();
     private final Valves valves = new Valves();
     private final Stager stager;
- private final SmallReads smallReads;
- private final ReadAhead readAhead;
+    private final SmallReads smallReads;
+    private final ReadAhead readAhead;
     /** Large fetches that are served from the cache, and so are at no gate. */
     private final List<Read> cached = new ArrayList<>();
 
@@ -61,9 +61,9 @@ public final class PredictiveScheduler implements HostScheduler {
         observations = new Observations(reports, inventory, predictor, gates);
         guide = new Guide(announcements, topology, host);
         Memory memory = new Memory(settings.memory().bytes());
- stager = new Stager(memory, valves);
- smallReads = new SmallReads(settings, memory, inventory, gates, valves);
- readAhead = smallReads.readAhead;
+        stager = new Stager(memory, valves);
+        smallReads = new SmallReads(settings, memory, inventory, gates, valves);
+        readAhead = smallReads.readAhead;
     }
 
     @Override
@@ -76,7 +76,7 @@ public final class PredictiveScheduler implements HostScheduler {
         LocalOutput local = inventory.find(output);
         if (local != null) {
             predictor.outputRemoved(local);
- readAhead.outputRemoved(output);
+            readAhead.outputRemoved(output);
             inventory.remove(local);
         }
     }
@@ -85,8 +85,8 @@ public final class PredictiveScheduler implements HostScheduler {
     public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
         if (settings.announce() == Announce.PREDICTIONS) {
             observations.reducerSeen(shuffle, firstPartition, endPartition, host, nowNanos);
-}
- expect(shuffle.key(), firstPartition, endPartition, host, nowNanos);
+        }
+        expect(shuffle.key(), firstPartition, endPartition, host, nowNanos);
     }
 
     @Override
@@ -102,7 +102,12 @@ public final class PredictiveScheduler implements HostScheduler {
             if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
                 predictor.reducerKnown(
                         shuffle, reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
- expect(reducer.getShuffle(), reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
+                expect(
+                        reducer.getShuffle(),
+                        reducer.getFirstPartition(),
+                        reducer.getEndPartition(),
+                        reducer.getHost(),
+                        nowNanos);
             }
         }
         for (int i = 0; i < advice.getGoneCount(); i++) {
@@ -153,10 +158,10 @@ public final class PredictiveScheduler implements HostScheduler {
                 fetch, output, sizeBytes, sizeBytes >= settings.largeFetch().bytes());
         fetch.read = read;
         predictor.requested(read, nowNanos);
- if (sizeBytes < readAhead.blockBytesMax()) {
- Block block = fetch.block();
- readAhead.reducerSeen(output.shuffle.id.key(), block.firstPartition(), block.endPartition(), nowNanos);
-}
+        if (sizeBytes < readAhead.blockBytesMax()) {
+            Block block = fetch.block();
+            readAhead.reducerSeen(output.shuffle.id.key(), block.firstPartition(), block.endPartition(), nowNanos);
+        }
         reads++;
         startTicking(nowNanos);
     }
@@ -232,9 +237,9 @@ public final class PredictiveScheduler implements HostScheduler {
         touch(gateOf(read)).remove(read);
         cached.remove(read);
         stager.fetchEnded(read);
- if (read.sizeBytes < readAhead.blockBytesMax()) {
- readAhead.fetchEnded(fetch, complete);
-}
+        if (read.sizeBytes < readAhead.blockBytesMax()) {
+            readAhead.fetchEnded(fetch, complete);
+        }
         predictor.ended(read, complete);
         if (complete) {
             inventory.served(read.output, read.sizeBytes);
@@ -247,8 +252,8 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void readAheadEnded(Block range, boolean complete, long nowNanos) {
         if (!smallReads.readEnded(range, complete, nowNanos)) {
- stager.readEnded(range, complete, nowNanos);
-}
+            stager.readEnded(range, complete, nowNanos);
+        }
     }
 
     @Override
@@ -258,7 +263,7 @@ public final class PredictiveScheduler implements HostScheduler {
             tick(nowNanos);
         }
         stager.advance(nowNanos);
- long readAheadNanos = readAhead.advance(nowNanos);
+        long readAheadNanos = readAhead.advance(nowNanos);
         valves.releaseCached();
         for (int i = 0; i < dirtyGates.size(); i++) {
             dirtyGates.get(i).decide(nowNanos);
@@ -410,8 +415,8 @@ public final class PredictiveScheduler implements HostScheduler {
         public void serveFromCache(Read read) {
             read.stage = Read.Stage.CACHED;
             if (read.large) {
- cached.add(read);
-}
+                cached.add(read);
+            }
             unreleased.add(read);
         }
 

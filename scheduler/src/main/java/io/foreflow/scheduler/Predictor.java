@@ -104,10 +104,10 @@ final class Predictor {
     }
 
     boolean servesOwnHost() {
- return servesOwnHost;
-}
+        return servesOwnHost;
+    }
 
- /** No transfer after this one has had its request yet. */
+    /** No transfer after this one has had its request yet. */
     long newestArrival() {
         return newestArrival;
     }

@@ -24,7 +24,9 @@ public record SchedulerSettings(
         @Setting(value = "Whether to read small blocks ahead of their fetches.", byDefault = "true")
         boolean readAhead,
 
-        @Setting(value = "For comparison: reads this far on from each miss instead, as an operating system would.", min = 1)
+        @Setting(
+                value = "For comparison: reads this far on from each miss instead, as an operating system would.",
+                min = 1)
         Optional<Size> fixedReadAhead) {
 
     /** Which large fetches the controller hears of. */
@@ -47,36 +49,52 @@ public record SchedulerSettings(
     private static final int FIXED_READS_IN_MEMORY = 256;
 
     public static SchedulerSettings foreflow(Size memory) {
-        return new SchedulerSettings(memory, LARGE_FETCH, Optional.empty(), Announce.PREDICTIONS, Alone.ADAPTIVE, true, Optional.empty());
+        return new SchedulerSettings(
+                memory, LARGE_FETCH, Optional.empty(), Announce.PREDICTIONS, Alone.ADAPTIVE, true, Optional.empty());
     }
 
     /** A first-come gate that is told the disks' knee. */
     public static SchedulerSettings local(Size memory, int knee) {
-        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false, Optional.empty());
+        return new SchedulerSettings(
+                memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false, Optional.empty());
     }
 
     /** {@link #local} with the fixed read-ahead that did best on small blocks: a 256th of the memory. */
     public static SchedulerSettings localReadAhead(Size memory, int knee) {
-        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false, Optional.of(divide(memory, FIXED_READS_IN_MEMORY)));
+        return new SchedulerSettings(
+                memory,
+                LARGE_FETCH,
+                Optional.of(knee),
+                Announce.NOTHING,
+                Alone.PLAIN,
+                false,
+                Optional.of(divide(memory, FIXED_READS_IN_MEMORY)));
     }
 
     /** The best that a host can do with no controller, told the disks' knee. */
     public static SchedulerSettings localAdaptive(Size memory, int knee) {
-        return new SchedulerSettings(memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.ADAPTIVE, false, Optional.empty());
+        return new SchedulerSettings(
+                memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.ADAPTIVE, false, Optional.empty());
     }
 
     public SchedulerSettings withAnnounce(Announce other) {
         return new SchedulerSettings(memory, largeFetch, streamsPerDisk, other, alone, readAhead, fixedReadAhead);
-}
+    }
 
- public SchedulerSettings withReadAhead(boolean other) {
+    public SchedulerSettings withReadAhead(boolean other) {
         return new SchedulerSettings(memory, largeFetch, streamsPerDisk, announce, alone, other, fixedReadAhead);
     }
 
     /** With every byte count divided by {@code scale}. */
     public SchedulerSettings scaledDown(double scale) {
         return new SchedulerSettings(
-                divide(memory, scale), divide(largeFetch, scale), streamsPerDisk, announce, alone, readAhead, fixedReadAhead.map(length -> divide(length, scale)));
+                divide(memory, scale),
+                divide(largeFetch, scale),
+                streamsPerDisk,
+                announce,
+                alone,
+                readAhead,
+                fixedReadAhead.map(length -> divide(length, scale)));
     }
 
     private static Size divide(Size size, double scale) {

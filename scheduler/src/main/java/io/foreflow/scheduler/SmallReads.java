@@ -37,7 +37,8 @@ final class SmallReads implements ReadAhead.Host {
         this.gates = gates;
         this.scheduler = scheduler;
         if (settings.fixedReadAhead().isPresent()) {
-            readAhead = new FixedReadAhead(memory, settings.fixedReadAhead().get().bytes(), this);
+            readAhead =
+                    new FixedReadAhead(memory, settings.fixedReadAhead().get().bytes(), this);
         } else {
             readAhead = settings.readAhead()
                     ? new WaveReadAhead(memory, settings.largeFetch().bytes(), this)

@@ -1,7 +1,7 @@
 package io.foreflow.scheduler;
 
-import io.foreflow.scheduler.readahead.Memory;
 import io.foreflow.core.model.Block;
+import io.foreflow.scheduler.readahead.Memory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -56,11 +56,11 @@ final class Stager {
     private final List<Staging> begun = new ArrayList<>();
 
     private final Memory memory;
- private final long memoryBytes;
+    private final long memoryBytes;
     private boolean changed;
 
     Stager(Memory memory, Host host) {
- this.memory = memory;
+        this.memory = memory;
         this.memoryBytes = (long) (MEMORY_SHARE * (double) memory.capacityBytes());
         this.host = host;
     }

@@ -1,17 +1,13 @@
 package io.foreflow.sim;
 
-import picocli.CommandLine.Mixin;
-import io.foreflow.scenario.SettingChanges;
 import io.foreflow.core.BadInputException;
-import io.foreflow.core.settings.SettingsFile;
-import io.foreflow.core.settings.SettingsWriter;
 import io.foreflow.planner.ClusterPlanner;
 import io.foreflow.planner.PlannerSettings;
+import io.foreflow.scenario.SettingChanges;
 import io.foreflow.scheduler.SchedulerSettings;
 import io.foreflow.sim.policy.Tuning;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Options that change the {@code foreflow} policy, to show what each of its parts earns. */
@@ -25,9 +21,9 @@ final class TuningOptions {
     private Duration controllerLatency = Tuning.DEFAULT.controllerLatency();
 
     @Mixin
- private SettingChanges changes;
+    private SettingChanges changes;
 
-Tuning tuning() {
+    Tuning tuning() {
         if (controllerLatency.compareTo(LATENCY_MAX) > 0) {
             throw new BadInputException("--controller-latency may be an hour at most");
         }

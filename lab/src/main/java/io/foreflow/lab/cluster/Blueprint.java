@@ -75,7 +75,7 @@ public final class Blueprint {
     }
 
     public static Policy requireRunnable(Policy policy) {
-        if (policy == Policy.VARYS ) {
+        if (policy == Policy.VARYS) {
             throw new BadInputException(
                     "--policy: " + policy + " exists only in the simulator; use 'foreflow simulate'");
         }
@@ -188,8 +188,9 @@ public final class Blueprint {
         Size memory = hardware.agentMemory();
         return switch (policy) {
             case FOREFLOW -> layout.changes().scheduler(SchedulerSettings.class, memory);
-            case LOCAL_READAHEAD -> SchedulerSettings.localReadAhead(memory, hardware.disk().knee());
- case LOCAL_ADAPTIVE ->
+            case LOCAL_READAHEAD ->
+                SchedulerSettings.localReadAhead(memory, hardware.disk().knee());
+            case LOCAL_ADAPTIVE ->
                 SchedulerSettings.localAdaptive(memory, hardware.disk().knee());
             default -> SchedulerSettings.local(memory, hardware.disk().knee());
         };

@@ -99,7 +99,9 @@ final class Blocks {
     /** Drops what is cached of a range, so that it may be read again. Returns how much that was. */
     long evict(int firstPartition, int endPartition) {
         long evictedBytes = 0;
-        for (int run = cached.nextSetBit(firstPartition); run >= 0 && run < endPartition; run = cached.nextSetBit(run)) {
+        for (int run = cached.nextSetBit(firstPartition);
+                run >= 0 && run < endPartition;
+                run = cached.nextSetBit(run)) {
             Block range = new Block(file, run, Math.min(endPartition, cached.nextClearBit(run)));
             cached.clear(run, range.endPartition());
             settled.clear(run, range.endPartition());

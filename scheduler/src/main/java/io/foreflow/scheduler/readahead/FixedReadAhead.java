@@ -43,12 +43,12 @@ public final class FixedReadAhead implements ReadAhead {
     }
 
     @Override
- public long blockBytesMax() {
- return lengthBytes;
-}
+    public long blockBytesMax() {
+        return lengthBytes;
+    }
 
- @Override
- public boolean hold(Fetch fetch, long nowNanos) {
+    @Override
+    public boolean hold(Fetch fetch, long nowNanos) {
         Block block = fetch.block();
         Extent extent = extentAt(block);
         if (extent == null) {
@@ -114,7 +114,8 @@ public final class FixedReadAhead implements ReadAhead {
     private @Nullable Extent extentAt(Block block) {
         TreeMap<Integer, Extent> extents = extentsByFile.get(block.output());
         Map.Entry<Integer, Extent> before = extents == null ? null : extents.floorEntry(block.firstPartition());
-        return before != null && block.firstPartition() < before.getValue().range.endPartition()
+        return before != null
+                        && block.firstPartition() < before.getValue().range.endPartition()
                 ? before.getValue()
                 : null;
     }

@@ -14,10 +14,10 @@ public final class Memory {
     }
 
     public long usedBytes() {
- return usedBytes;
-}
+        return usedBytes;
+    }
 
- public long freeBytes() {
+    public long freeBytes() {
         return capacityBytes - usedBytes;
     }
 

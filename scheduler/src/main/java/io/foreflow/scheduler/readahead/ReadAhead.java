@@ -33,18 +33,18 @@ public interface ReadAhead {
     }
 
     /** It hears only of fetches smaller than this. */
- long blockBytesMax();
+    long blockBytesMax();
 
- /** Offers a fetch that the server could start on. Returns whether it is now held, to be served through the host. */
+    /** Offers a fetch that the server could start on. Returns whether it is now held, to be served through the host. */
     default boolean hold(Fetch fetch, long nowNanos) {
- return false;
-}
+        return false;
+    }
 
     /** Held or not, and complete or not. */
     default void fetchEnded(Fetch fetch, boolean complete) {}
 
-    /** @param tookNanos from when the gate let it start */
- default void readEnded(Block range, boolean complete, long tookNanos, long nowNanos) {}
+    /** The time that it took counts from when the gate let it start. */
+    default void readEnded(Block range, boolean complete, long tookNanos, long nowNanos) {}
 
     /** A reducer is fetching these partitions, or is about to. */
     default void reducerSeen(long shuffle, int firstPartition, int endPartition, long nowNanos) {}

@@ -48,10 +48,10 @@ public final class WaveReadAhead implements ReadAhead {
         boolean due;
         /** Nothing was left to read ahead, and nothing has been admitted since. */
         boolean swept;
- /** A read was so quick that reading ahead has paused. */
- boolean seekless;
+        /** A read was so quick that reading ahead has paused. */
+        boolean seekless;
 
- long seeklessSinceNanos;
+        long seeklessSinceNanos;
     }
 
     private final Memory memory;
@@ -63,8 +63,8 @@ public final class WaveReadAhead implements ReadAhead {
     private int repeats;
     private long sweptNanos;
 
-    /** @param seekBytes about what a spinning disk could read in the time of one seek */
- public WaveReadAhead(Memory memory, long seekBytes, Host host) {
+    /** Takes about what a spinning disk could read in the time of one seek */
+    public WaveReadAhead(Memory memory, long seekBytes, Host host) {
         this.memory = memory;
         this.host = host;
         this.waves = new Waves(memory, host, BLOCK_SEEKS_MAX * seekBytes);
@@ -72,12 +72,12 @@ public final class WaveReadAhead implements ReadAhead {
     }
 
     @Override
- public long blockBytesMax() {
- return BLOCK_SEEKS_MAX * seekBytes;
-}
+    public long blockBytesMax() {
+        return BLOCK_SEEKS_MAX * seekBytes;
+    }
 
- @Override
- public void outputWritten(MapOutput output) {
+    @Override
+    public void outputWritten(MapOutput output) {
         waves.outputWritten(output);
         reconsider(disk(output.disk()));
     }
@@ -121,7 +121,7 @@ public final class WaveReadAhead implements ReadAhead {
             return false;
         }
         DiskWork disk = disk(block.output().disk());
- if (blocks.isCached(block)) {
+        if (blocks.isCached(block)) {
             serveFromCache(fetch, wave, blocks);
         } else if (!disk.seekless || blocks.isOnItsWay(block)) {
             disk.held.add(new Held(fetch, wave, blocks, nowNanos));
@@ -180,7 +180,8 @@ public final class WaveReadAhead implements ReadAhead {
         }
         disk.due = true;
         disk.held.removeIf(held -> {
-            boolean hit = held.blocks() == blocks && blocks.isCached(held.fetch().block());
+            boolean hit =
+                    held.blocks() == blocks && blocks.isCached(held.fetch().block());
             if (hit) {
                 serveFromCache(held.fetch(), held.wave(), blocks);
             }
@@ -223,11 +224,11 @@ public final class WaveReadAhead implements ReadAhead {
 
     private void keepBusy(DiskWork disk, int number, long nowNanos) {
         disk.seekless &= nowNanos - disk.seeklessSinceNanos < SEEKLESS_PAUSE_NANOS;
- while (!disk.held.isEmpty() && nowNanos - disk.held.get(0).sinceNanos() > HOLD_MAX_NANOS) {
+        while (!disk.held.isEmpty() && nowNanos - disk.held.get(0).sinceNanos() > HOLD_MAX_NANOS) {
             serveFromDisk(disk, disk.held.remove(0));
         }
         disk.swept |= disk.seekless;
- while (disk.seekless || disk.reading.size() + disk.fetches.size() < STREAMS_PER_DISK) {
+        while (disk.seekless || disk.reading.size() + disk.fetches.size() < STREAMS_PER_DISK) {
             if (!disk.swept && disk.reading.size() == READS_PER_DISK) {
                 return;
             }
@@ -240,7 +241,8 @@ public final class WaveReadAhead implements ReadAhead {
 
     /** Starts a read of the file that is furthest behind in the oldest wave. Returns whether there was one to start. */
     private boolean readAhead(DiskWork disk, int number, long nowNanos) {
-        return readAhead(disk, number, true, nowNanos) || (!host.isContended(number) && readAhead(disk, number, false, nowNanos));
+        return readAhead(disk, number, true, nowNanos)
+                || (!host.isContended(number) && readAhead(disk, number, false, nowNanos));
     }
 
     private boolean readAhead(DiskWork disk, int number, boolean onlyRunning, long nowNanos) {
@@ -255,7 +257,8 @@ public final class WaveReadAhead implements ReadAhead {
                 }
             }
             if (behind != null && (wave.isRunning(first) || !onlyRunning)) {
-                Block range = wave.rangeFrom(behind, first, seekBytes, Math.min(READ_SEEKS_MAX * seekBytes, memory.freeBytes()));
+                Block range = wave.rangeFrom(
+                        behind, first, seekBytes, Math.min(READ_SEEKS_MAX * seekBytes, memory.freeBytes()));
                 if (range != null) {
                     disk.reading.add(behind);
                     behind.read(range, nowNanos);

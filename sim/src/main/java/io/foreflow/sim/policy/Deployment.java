@@ -49,7 +49,7 @@ public final class Deployment {
             case STOCK ->
                 everywhere(fetch -> racks.ofHost(fetch.output().host()).start(fetch));
             case LOCAL -> alone(SchedulerSettings.local(memory, knee));
- case LOCAL_READAHEAD -> alone(SchedulerSettings.localReadAhead(memory, knee));
+            case LOCAL_READAHEAD -> alone(SchedulerSettings.localReadAhead(memory, knee));
             case LOCAL_ADAPTIVE -> alone(SchedulerSettings.localAdaptive(memory, knee));
             case VARYS -> everywhere(new Varys(clock, racks, workload.jobs().size()).gate());
             case HEDERA -> {
