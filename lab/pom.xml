@@ -39,6 +39,11 @@
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
       <artifactId>foreflow-scheduler</artifactId>
       <version>${project.version}</version>
     </dependency>

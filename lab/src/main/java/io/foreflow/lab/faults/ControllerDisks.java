@@ -1,5 +1,6 @@
 package io.foreflow.lab.faults;
 
+import io.foreflow.consensus.disk.DiskStorage;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.lab.cluster.Blueprint;
 import io.foreflow.lab.launch.FileTrees;
@@ -39,29 +40,18 @@ final class ControllerDisks {
         free(node);
     }
 
-    /** Logs are filled with zeros ahead of use, so a write that the power cut short ends in zeros. */
+    /** Cuts the log's last record short. */
     void tear(NodeId node) {
-        io(() -> {
-            Files.createDirectories(dataOf(node));
-            try (DirectoryStream<Path> logs = Files.newDirectoryStream(dataOf(node), "log-*")) {
-                Optional<Path> newest = StreamSupport.stream(logs.spliterator(), false)
-                        .max(Comparator.comparingLong(log -> log.toFile().lastModified()));
-                if (newest.isPresent()) {
-                    zeroTail(newest.get());
-                }
+        try (DiskStorage storage = new DiskStorage(dataOf(node), Optional.empty())) {
+            storage.recover();
+            DiskStorage.LogEnd end = storage.logEnd();
+            if (end.offset() > TORN_BYTES) {
+                io(() -> {
+                    try (RandomAccessFile log = new RandomAccessFile(end.file().toFile(), "rw")) {
+                        log.setLength((long) end.offset() - TORN_BYTES);
+                    }
+                });
             }
-        });
-    }
-
-    private static void zeroTail(Path log) throws IOException {
-        byte[] bytes = Files.readAllBytes(log);
-        int end = bytes.length;
-        while (end > 0 && bytes[end - 1] == 0) {
-            end--;
-        }
-        try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
-            file.seek(Math.max(0, end - TORN_BYTES));
-            file.write(new byte[Math.min(end, TORN_BYTES)]);
         }
     }
 
