@@ -106,6 +106,11 @@ final class Reducers {
         }
     }
 
+    /** A task elsewhere has read several partitions. Where local requests are not overheard, this is the only warning. */
+    void coalescingSeen() {
+        coalesces = true;
+    }
+
     private void predict(Stage stage, long nowNanos) {
         int needed = AGREEMENTS_PER_DISAGREEMENT * (stage.disagreements + (coalesces ? 1 : 0));
         if (stage.retried || stage.agreements < needed) {

@@ -53,7 +53,8 @@ public final class SparkAdapter implements Adapter {
 
     @Override
     public Conversation serve(Conversation.Listener listener) {
-        return new SparkConversation(catalog, misses, listener);
+        return new SparkConversation(
+                catalog, application -> reducersOf(application).coalescingSeen(), misses, listener);
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class SparkConversation implements Conversation {
     }
 
     private final Blocks host;
+    private final Consumer<String> coalescing;
     private final Misses misses;
     private final Listener listener;
     private final FrameReader client = new FrameReader(true, new FromClient());
@@ -64,7 +66,9 @@ final class SparkConversation implements Conversation {
     private boolean opaque;
     private boolean closed;
 
-    SparkConversation(Blocks host, Misses misses, Listener listener) {
+    /** {@code coalescing} hears of applications whose tasks read several partitions each. */
+    SparkConversation(Blocks host, Consumer<String> coalescing, Misses misses, Listener listener) {
+        this.coalescing = coalescing;
         this.host = host;
         this.misses = misses;
         this.listener = listener;
@@ -145,6 +149,9 @@ final class SparkConversation implements Conversation {
         if (call instanceof Call.Register register) {
             host.registered(register.executor(), register.directories(), register.subdirectories());
         } else if (call instanceof Call.Open open) {
+            if (open.spansPartitions()) {
+                coalescing.accept(open.writer().application());
+            }
             Messages.StreamHandle handle = Messages.streamHandle(answer);
             List<Block> blocks = resolve(open);
             // A stream is labelled whole or not at all: a chunk that overtook a held one would fail the fetch.

@@ -35,7 +35,7 @@ final class SparkDeparture implements Departure, FrameReader.Sink {
         Reducers reducers = reducersOf.apply(open.writer().application());
         int shuffle = open.chunks().get(0).output().shuffle();
         long nowNanos = System.nanoTime();
-        if (batched || end - first == 1) {
+        if (batched || !open.spansPartitions()) {
             // A batch leaves out a map's empty partitions at either end, so the widest is the task's range.
             reducers.requested(shuffle, first, end, batched, nowNanos);
         } else {

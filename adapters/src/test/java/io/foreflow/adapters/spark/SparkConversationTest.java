@@ -19,8 +19,10 @@ import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,7 @@ class SparkConversationTest {
             join(chunk(52, 0, 100), Wire.streamed("/jars/job.jar", 999), chunk(52, 1, 500)));
 
     private final Host host = new Host();
+    private final Set<String> coalescing = new HashSet<>();
     private final SparkConversation.Misses misses = new SparkConversation.Misses();
 
     @Property(seed = "1", tries = 300)
@@ -87,6 +90,7 @@ class SparkConversationTest {
                         "answered 4 with 100",
                         "started 5",
                         "answered 5 with 500");
+        assertThat(coalescing).containsExactly("app");
     }
 
     @Property(seed = "2", tries = 5000)
@@ -102,7 +106,7 @@ class SparkConversationTest {
         byte[] flush = new byte[1 << 16];
         Arrays.fill(flush, (byte) -1);
         Transcript transcript = new Transcript();
-        try (Conversation conversation = new SparkConversation(host, misses, transcript)) {
+        try (Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             while (!transcript.events.contains("opaque")) {
                 sent.get(0).writeBytes(flush);
@@ -133,6 +137,7 @@ class SparkConversationTest {
                 new Random(1));
         assertThat(transcript.events).isEmpty();
         assertThat(misses.blocks).isEqualTo(1);
+        assertThat(coalescing).isEmpty();
     }
 
     @Test
@@ -155,7 +160,7 @@ class SparkConversationTest {
     @Test
     void saysNothingAfterBeingClosedInMidBlock() {
         Transcript transcript = new Transcript();
-        Conversation conversation = new SparkConversation(host, misses, transcript);
+        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
         byte[] answer = chunk(50, 0, 200);
         feed(
                 conversation,
@@ -172,7 +177,7 @@ class SparkConversationTest {
 
     private Transcript play(List<byte[]> turns, Random random) {
         Transcript transcript = new Transcript();
-        try (Conversation conversation = new SparkConversation(host, misses, transcript)) {
+        try (Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             assertThat(transcript.toServer.toByteArray()).isEqualTo(sent.get(0).toByteArray());
             assertThat(transcript.toClient.toByteArray()).isEqualTo(sent.get(1).toByteArray());

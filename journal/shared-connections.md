@@ -1,0 +1,36 @@
+# Spark's shared connections, and a fair demo
+
+The first run of real Spark had right answers and the wrong winner.
+
+| Makespan / smallest job, seconds, one run each on a shared machine | stock | local | foreflow |
+|---|---|---|---|
+| First run | 34.1 / 13.3 | 19.7 / 4.5 | 24.7 / 17.8 |
+| After both changes below | | 12.1 / 5.0 | 11.4 / 4.1 |
+
+The two changes were made together, so their separate shares were not measured.
+
+## The comparison was noise
+
+Each disk's busy time showed it. Under `local` three disks had 15 s of work and two had 2 s; under `foreflow` all had 5 to
+10 s. Spark had put the maps wherever a core was free, so each policy ran a different problem. Maps now prefer the host that
+the scenario's seed gives them, as a file's blocks would make them, and every disk has 8.2 to 8.7 s under both policies.
+
+## One connection, many jobs
+
+The replay opens a connection for each fetch. A real executor has one for each server, shared by all its tasks, and the
+agent offered the scheduler only the oldest request on it. A request of the largest job, rightly kept waiting, stood before
+the smallest job's: the longest hold was 13.4 s, and the job that should have ended first took four times as long as under
+`local`. A rate cap did the same harm, since it slows the whole connection.
+
+| Option | Verdict |
+|---|---|
+| Offer the first request of every stream to the gates | The server sends one block at a time, so a connection would hold places at several disks and use one. It needs a gate that knows about connections |
+| Lend the urgency of those behind to the one in front | The large block would still go first |
+| Move the most urgent stream's first request to the front | Kept. The longest hold fell to 1.3 s |
+
+A stream with others behind it is no longer capped. `local` stays first come, first served.
+
+## Scale
+
+Spark's `maxSizeInFlight` is in whole MiB, so the demo's scale is 48, which makes it exactly 1. Left at 48 MiB, every task
+would ask for all of its input at once, as no full-size task does.

@@ -1,0 +1,49 @@
+# Watching Spark from outside
+
+## Whose file is this?
+
+A shuffle's key must be the same on every host, so it needs the application's id. In a standalone cluster an index lies
+at `spark-UUID/executor-UUID/blockmgr-UUID/xx/shuffle_0_7_0.index`, and nothing in that path names the application. Two
+applications on one host soon both have a `shuffle_0_7_0.index`.
+
+| Option | Verdict |
+|---|---|
+| Take the directories from `RegisterExecutor` | Exact, but sent once. A restarted agent has missed it, and without the shuffle service it is never sent |
+| Watch the whole disk, and hold outputs back until their owner is known | Rejected on paper: a second table of ownerless outputs, and watches on every spill directory |
+| Read the first lines of the executor's log | Exact, and survives a restart. Needs `INFO` logging |
+| Search the disks for the file that a reducer asks for | Always possible, but ambiguous between applications |
+
+The adapter uses the first, third and fourth, and watches only directories whose owner it knows. When the search finds two
+candidates it gives no answer: a wrong size would mislead the gate, and an ungated fetch only costs time. The demo starts
+new agents for each policy under executors that are already running, so the log path is exercised in every run.
+
+A wrong guess: I expected one fetch to reveal two directories, because an index and its data hash separately. With two
+directories the two names' hashes had the same parity, and the test of the search failed until it fetched a second map.
+
+A registration is believed only after the server has accepted it, so an unauthenticated client cannot make the agent watch
+a directory.
+
+## Whose reducer is this?
+
+`Running task 6.0 in stage 3.0` names no shuffle, and 6 is the partition only in plain first attempts. Requests alone are
+always right, but come later. Logs alone are wrong for every coalesced stage. So each stage keeps a score of requests that
+agree and disagree with its lines, and an application that has once coalesced must earn trust again in each stage.
+
+In the demo's cluster, a sort and a grouping together were predicted with a share and a precision of 1.00. With the skewed
+SQL join beside them the precision fell to 0.83. Two errors remain there: the first tasks of the first coalesced stage
+start before any request can warn of it, and a task that reads part of a split partition looks like one that reads all of
+it.
+
+## Offsets
+
+100,000 indexes of 10,000 partitions are 8 GB. Caching whole indexes in 75 MB would hold 900 of them, and each reducer
+touches all 100,000, so a least-recently-used cache would never hit. Pages of 64 offsets hold one page of every index in the
+same memory, and reducers run in waves of neighbouring partitions. The watcher's thread reads each new index whole; the event
+loop reads one page on a miss, and a whole index only when a request overtakes the watcher. In `LargeHostTest` the first
+reducer of a wave misses on every block and is labelled about seven times slower than the rest.
+
+## Frames are passed whole
+
+The first design streamed any large client frame through in pieces. That is unsafe: the gate may release a held request
+between two pieces, in the middle of the other frame. Client frames are now taken whole up to 4 MB, and anything larger, or
+an upload, makes the connection opaque after the held requests have been let go.
