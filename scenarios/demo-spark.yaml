@@ -10,3 +10,5 @@ jobs:
   - {name: sort, maps: 24, reducers: 32, shuffle: 7GB}
   - {name: skewed-join, maps: 16, reducers: 24, shuffle: 3GB, partition_skew: 1}
   - {name: group, maps: 16, reducers: 16, shuffle: 2GB, partition_skew: 0.3}
+  # 12,000 blocks of 60 kB, where seeks are the limit. It runs alone, so that its own time can be compared.
+  - {name: small-blocks, maps: 64, reducers: 192, shuffle: 700MB, after: [sort, skewed-join, group]}
