@@ -2,6 +2,7 @@ package io.foreflow.protocolsim;
 
 import static io.foreflow.protocolsim.Timeline.MS;
 
+import io.foreflow.consensus.raft.Positions;
 import io.foreflow.core.history.History;
 import io.foreflow.protocolsim.Weather.Spell;
 import io.foreflow.wire.replica.Position;
@@ -16,6 +17,9 @@ import java.util.function.BiPredicate;
 /** Draws faults. Each ends by itself, within {@link #SPAN_MAX_NANOS}. */
 final class Faults {
     static final long SPAN_MAX_NANOS = 2500 * MS;
+
+    /** A replaced machine goes on committing until its successor has joined, so only then is the mark known. */
+    private static final Position UNTIL_JOINED = Positions.of(0, -1);
 
     private enum Kind {
         KILL,
@@ -55,6 +59,12 @@ final class Faults {
     }
 
     void strike() {
+        for (ControllerMachine each : world.controllers) {
+            if (UNTIL_JOINED.equals(forgetful.get(each.id.index()))
+                    && each.disk.recover().ballot().isPresent()) {
+                markForgetful(each.id.index());
+            }
+        }
         world.tally.faults++;
         ControllerMachine backedUp = any(world.controllers);
         backups.computeIfAbsent(backedUp.id.index(), seat -> new ArrayList<>()).add(backedUp.disk.copy());
@@ -122,30 +132,31 @@ final class Faults {
         if (forgetful.size() + (forgetful.containsKey(seat) ? 0 : 1) > world.controllers.size() / 2) {
             return;
         }
-        long lastIndex = world.controllers.stream()
-                .mapToLong(each -> Math.max(
-                        each.replica.status().lastIndex(),
-                        each.disk.recover().last().getIndex()))
-                .max()
-                .orElseThrow();
-        forgetful.put(
-                seat,
-                Position.newBuilder()
-                        .setTerm((int) world.promises.latestTerm())
-                        .setIndex(lastIndex)
-                        .build());
         if (kind == Kind.REPLACE) {
             replace(controller, spanNanos);
             return;
+        }
+        if (!UNTIL_JOINED.equals(forgetful.get(seat))) {
+            markForgetful(seat);
         }
         restart(controller, spanNanos);
         List<MemoryDisk> old = backups.getOrDefault(seat, List.of());
         controller.disk = kind == Kind.WIPE || old.isEmpty() ? new MemoryDisk(time) : any(old).copy();
     }
 
+    private void markForgetful(int seat) {
+        long lastIndex = world.controllers.stream()
+                .mapToLong(each -> Math.max(
+                        each.replica.status().lastIndex(),
+                        each.disk.recover().last().getIndex()))
+                .max()
+                .orElseThrow();
+        forgetful.put(seat, Positions.of((int) world.promises.latestTerm(), lastIndex));
+    }
+
     private boolean hasPassed(int seat, Position mark) {
         Position last = world.controllers.get(seat).disk.recover().last();
-        return last.getTerm() >= mark.getTerm() && last.getIndex() > mark.getIndex();
+        return !mark.equals(UNTIL_JOINED) && last.getTerm() >= mark.getTerm() && last.getIndex() > mark.getIndex();
     }
 
     /** The old machine runs on for a while, and the others learn the new address one by one. */
@@ -153,6 +164,7 @@ final class Faults {
         int seat = old.id.index();
         ControllerMachine newcomer = new ControllerMachine(world, seat);
         backups.remove(seat);
+        forgetful.put(seat, UNTIL_JOINED);
         world.controllers.set(seat, newcomer);
         newcomer.peers.addAll(world.controllers);
         newcomer.start();

@@ -55,23 +55,18 @@ final class ReplaceCommand implements Callable<Integer> {
         try (OperatorClient client = cluster.connect()) {
             // The newcomer hears from all or joins none, so nothing is changed unless all are there.
             IntStream.range(0, peers.size()).forEach(replica -> requireRunning(client, replica));
-            long appliedIndex = 0;
             for (int replica = 0; replica < peers.size(); replica++) {
-                if (replica != replaced) {
-                    Optional<Hello> answer = client.tellOfMove(peers.get(replica), replaced, address);
-                    if (answer.isEmpty()) {
-                        out.println(
-                                "Replica " + replica + " did not take the new address. See its log, and try again.");
-                        return 1;
-                    }
-                    appliedIndex =
-                            Math.max(appliedIndex, answer.get().getStanding().getAppliedIndex());
+                if (replica != replaced
+                        && client.tellOfMove(peers.get(replica), replaced, address)
+                                .isEmpty()) {
+                    out.println("Replica " + replica + " did not take the new address. See its log, and try again.");
+                    return 1;
                 }
             }
             out.println("The others now reach replica " + replaced + " at " + address + ".");
             out.println("Put that in 'replica.peers' of every controller, and its client port in 'controllers' of"
                     + " agents and switches.");
-            return awaitCatchingUp(client, address, Math.max(1, appliedIndex), out);
+            return awaitCatchingUp(client, address, out);
         }
     }
 
@@ -87,11 +82,22 @@ final class ReplaceCommand implements Callable<Integer> {
         }
     }
 
-    private int awaitCatchingUp(OperatorClient client, Address address, long index, PrintWriter out)
-            throws InterruptedException {
+    private int awaitCatchingUp(OperatorClient client, Address address, PrintWriter out) throws InterruptedException {
         long startNanos = System.nanoTime();
+        long index = Long.MAX_VALUE;
         while (true) {
             Optional<Hello> answer = client.ask(address);
+            // The old machine may go on committing until the newcomer has joined, so only then is the goal known.
+            if (index == Long.MAX_VALUE
+                    && answer.filter(newcomer -> newcomer.getStanding().getAppliedIndex() > 0)
+                            .isPresent()) {
+                index = cluster.peers().stream()
+                        .flatMap(peer -> client.ask(peer).stream())
+                        .filter(ListCommand::leads)
+                        .mapToLong(leader -> leader.getStanding().getAppliedIndex())
+                        .max()
+                        .orElse(index);
+            }
             boolean caughtUp = answer.isPresent() && answer.get().getStanding().getAppliedIndex() >= index;
             if (caughtUp || System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(waitSeconds)) {
                 out.println("It has " + (caughtUp ? "" : "not yet ") + "caught up: " + ListCommand.describe(answer));
