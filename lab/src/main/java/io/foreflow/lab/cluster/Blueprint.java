@@ -181,6 +181,7 @@ public final class Blueprint {
         settings.put("scheduler", scheduler().scaledDown(scale));
         settings.put("controllers", controllersFrom(id, "listen"));
         settings.put("cache", local(host, "cache"));
+        settings.put("state", id + ".state");
         add(id, Node.Kind.AGENT, settings);
     }
 
