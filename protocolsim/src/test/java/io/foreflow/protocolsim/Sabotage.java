@@ -19,7 +19,7 @@ enum Sabotage {
     ACKNOWLEDGE_BEFORE_COMMIT,
     /** Every answer to a probe claims an empty log and no term, so a replica starts from its own disk alone. */
     NO_VOTE_GUARD,
-    /** Epochs are not compared, and a leader renews leases without asking its quorum. Either alone keeps the promise. */
+    /** Epochs are not compared, and a leader renews leases without asking its quorum. */
     NO_FENCE,
     /** Chunks are numbered as they arrive. */
     NO_REORDERING,
