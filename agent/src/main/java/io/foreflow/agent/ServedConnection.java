@@ -68,6 +68,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         for (Block block : request.blocks()) {
             fetches.add(new ServedFetch(block, clientHost, this));
         }
+        fetches.get(0).followers = fetches.subList(1, fetches.size());
         held.add(new Ticket(request, fetches));
         mayReorder = true;
         if (streaming != null && streaming.steering.rateCapBytesPerSecond() > 0) {

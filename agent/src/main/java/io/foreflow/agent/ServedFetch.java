@@ -3,6 +3,7 @@ package io.foreflow.agent;
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.Steering;
 import io.foreflow.scheduler.Fetch;
+import java.util.List;
 
 /** A fetch, with the connection that it came on and what the scheduler has said of it. */
 final class ServedFetch extends Fetch {
@@ -22,10 +23,16 @@ final class ServedFetch extends Fetch {
     Steering steering = Steering.DEFAULT;
     long receivedBytes;
     boolean heldBack;
+    List<ServedFetch> followers = List.of();
 
     ServedFetch(Block block, int destination, ServedConnection connection) {
         super(block, destination);
         this.connection = connection;
         this.sizeBytes = block.sizeBytes();
+    }
+
+    @Override
+    protected List<ServedFetch> followers() {
+        return followers;
     }
 }

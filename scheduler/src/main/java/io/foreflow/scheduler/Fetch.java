@@ -1,6 +1,7 @@
 package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Block;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request for one block, as the serving host sees it. Callers extend it with state of their own. */
@@ -21,6 +22,14 @@ public class Fetch {
 
     public final Block block() {
         return block;
+    }
+
+    /**
+     * The fetches that the server goes on to unasked once this one is released, in order. They are requested with it and
+     * are never ready, and a release of one of them means nothing.
+     */
+    protected List<? extends Fetch> followers() {
+        return List.of();
     }
 
     /** The reducer's host, or {@link #UNKNOWN_HOST} if the topology does not list it. */

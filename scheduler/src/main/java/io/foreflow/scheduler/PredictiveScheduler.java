@@ -15,6 +15,7 @@ import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Reducer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Routes one host's events to the parts that predict, guide and gate, and their decisions to the caller. */
@@ -37,6 +38,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Rehasher rehasher = new Rehasher();
     private final Valves valves = new Valves();
     private final Stager stager;
+    private final Bundles bundles;
     private final SmallReads smallReads;
     private final ReadAhead readAhead;
     /** Large fetches that are served from the cache, and so are at no gate. */
@@ -64,6 +66,7 @@ public final class PredictiveScheduler implements HostScheduler {
         stager = new Stager(memory, valves);
         smallReads = new SmallReads(settings, memory, inventory, gates, valves);
         readAhead = smallReads.readAhead;
+        bundles = new Bundles(memory, valves, this::admit);
     }
 
     @Override
@@ -169,11 +172,8 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void ready(Fetch fetch, long nowNanos) {
         Read read = fetch.read;
-        if (read != null && read.stage == Read.Stage.REQUESTED) {
-            guide.apply(read);
-            if (!stager.claim(read) && !smallReads.claim(read, nowNanos)) {
-                valves.enqueue(read, nowNanos);
-            }
+        if (read != null && read.stage == Read.Stage.REQUESTED && !bundle(read, nowNanos)) {
+            admit(read, nowNanos);
         }
     }
 
@@ -237,6 +237,7 @@ public final class PredictiveScheduler implements HostScheduler {
         touch(gateOf(read)).remove(read);
         cached.remove(read);
         stager.fetchEnded(read);
+        bundles.fetchEnded(read, nowNanos);
         if (read.sizeBytes < readAhead.blockBytesMax()) {
             readAhead.fetchEnded(fetch, complete);
         }
@@ -251,7 +252,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void readAheadEnded(Block range, boolean complete, long nowNanos) {
-        if (!smallReads.readEnded(range, complete, nowNanos)) {
+        if (!smallReads.readEnded(range, complete, nowNanos) && !bundles.readEnded(range, complete)) {
             stager.readEnded(range, complete, nowNanos);
         }
     }
@@ -262,8 +263,10 @@ public final class PredictiveScheduler implements HostScheduler {
         if (ticking && nowNanos - tickedNanos >= tickNanos) {
             tick(nowNanos);
         }
+        bundles.admit(nowNanos);
         stager.advance(nowNanos);
         long readAheadNanos = readAhead.advance(nowNanos);
+        bundles.releaseSettled(nowNanos);
         valves.releaseCached();
         for (int i = 0; i < dirtyGates.size(); i++) {
             dirtyGates.get(i).decide(nowNanos);
@@ -276,7 +279,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public SchedulerCounts counts() {
-        return predictor.counts(moves, holdMaxNanos);
+        return predictor.counts(moves, Math.max(holdMaxNanos, bundles.holdMaxNanos()));
     }
 
     @Override
@@ -312,6 +315,26 @@ public final class PredictiveScheduler implements HostScheduler {
         }
     }
 
+    private void admit(Read read, long nowNanos) {
+        guide.apply(read);
+        if (!stager.claim(read) && !smallReads.claim(read, nowNanos)) {
+            valves.enqueue(read, nowNanos);
+        }
+    }
+
+    /** Large blocks of one disk need no bundle, since each leaves its place at the gate to the next. */
+    private boolean bundle(Read first, long nowNanos) {
+        if (!settings.readAhead() || first.fetch.followers().isEmpty()) {
+            return false;
+        }
+        List<Read> request = new ArrayList<>(List.of(first));
+        first.fetch.followers().forEach(follower -> request.add(Objects.requireNonNull(follower.read)));
+        return request.stream()
+                        .anyMatch(read ->
+                                read.output.disk != first.output.disk || read.sizeBytes < readAhead.blockBytesMax())
+                && bundles.offer(request, nowNanos);
+    }
+
     private boolean rehashes() {
         return settings.alone() == Alone.ADAPTIVE && guide.isAlone();
     }
@@ -325,7 +348,8 @@ public final class PredictiveScheduler implements HostScheduler {
 
     private void tick(long nowNanos) {
         stager.sweep();
-        ticking = reads > 0 || !stager.isIdle();
+        bundles.sweep(nowNanos);
+        ticking = reads > 0 || !stager.isIdle() || !bundles.isIdle();
         tickedNanos = nowNanos;
         double waitingBytes = 0;
         for (DiskGate gate : gates) {
@@ -402,6 +426,10 @@ public final class PredictiveScheduler implements HostScheduler {
 
         @Override
         public void enqueue(Read read, long nowNanos) {
+            if (read.bundle != null) {
+                bundles.stage(read, nowNanos);
+                return;
+            }
             touch(gateOf(read)).enqueue(read, nowNanos);
             startTicking(nowNanos);
         }
@@ -413,6 +441,10 @@ public final class PredictiveScheduler implements HostScheduler {
 
         @Override
         public void serveFromCache(Read read) {
+            if (read.bundle != null) {
+                bundles.settle(read, true);
+                return;
+            }
             read.stage = Read.Stage.CACHED;
             if (read.large) {
                 cached.add(read);

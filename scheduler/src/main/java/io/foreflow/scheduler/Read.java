@@ -2,6 +2,7 @@ package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.Steering;
+import org.jspecify.annotations.Nullable;
 
 /** One stream that wants a disk, or has it. */
 final class Read {
@@ -22,6 +23,8 @@ final class Read {
     final long sizeBytes;
     final boolean large;
     long sequence = UNANNOUNCED;
+    /** The request for several blocks that it is being read into the cache for. */
+    Bundles.@Nullable Bundle bundle;
 
     // What Guide has decided.
     long rank;
@@ -63,7 +66,7 @@ final class Read {
 
     /** It reads into the cache, so it reports no progress and takes no steering. */
     boolean isStaging() {
-        return fetch instanceof Stager.Staging || fetch instanceof SmallReads.Range;
+        return fetch instanceof Stager.Staging || fetch instanceof SmallReads.Range || fetch instanceof Bundles.Part;
     }
 
     Block block() {

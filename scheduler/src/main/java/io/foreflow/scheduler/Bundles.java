@@ -1,0 +1,246 @@
+package io.foreflow.scheduler;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.scheduler.readahead.Memory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gates requests for several blocks, such as Hadoop's. Once such a request is released, the server walks from disk to
+ * disk unasked, and requests pile up on whichever disk is slowest. So the request is held while each block is read into
+ * the cache through its own disk's gate, and then it needs no disk at all.
+ */
+final class Bundles {
+    /** With less, one request would have to be sent before the next could be read. */
+    private static final int BUNDLES_IN_MEMORY_MIN = 3;
+
+    private static final long OVERDUE_NANOS = 20_000_000_000L;
+
+    /** A reducer that is short of memory abandons a reply, and asks for the rest when it has merged. */
+    private static final long UNCLAIMED_KEPT_NANOS = 10_000_000_000L;
+
+    /** One request's reads, from when it is ready until it is released. */
+    static final class Bundle {
+        private final List<Read> reads;
+        private final long readyNanos;
+        private final List<Read> cached = new ArrayList<>();
+        private int unsettled;
+
+        private Bundle(List<Read> reads, long readyNanos) {
+            this.reads = reads;
+            this.readyNanos = readyNanos;
+            unsettled = reads.size();
+        }
+    }
+
+    /** One block, for as long as it takes memory. It passes the gate as a fetch of its own. */
+    static final class Part extends Fetch {
+        private final Read own;
+        private boolean cached;
+        private @Nullable Read claimant;
+        private long unclaimedNanos;
+
+        private Part(Read read) {
+            super(read.block(), UNKNOWN_HOST);
+            own = new Read(this, read.output, read.sizeBytes, read.large);
+        }
+    }
+
+    private final Memory memory;
+    private final Stager.Host host;
+    private final ObjLongConsumer<Read> admission;
+    private final List<Bundle> waiting = new ArrayList<>();
+    private final List<Bundle> settled = new ArrayList<>();
+    private final Map<Block, Part> parts = new LinkedHashMap<>();
+    private boolean changed;
+    private long holdMaxNanos;
+
+    /** @param admission treats a read as ready. It comes back to {@link #stage} or to {@link #settle} */
+    Bundles(Memory memory, Stager.Host host, ObjLongConsumer<Read> admission) {
+        this.memory = memory;
+        this.host = host;
+        this.admission = admission;
+    }
+
+    /** Takes charge of as many of a request's first reads as fit, and returns whether that is any. */
+    boolean offer(List<Read> request, long nowNanos) {
+        List<Read> reads = new ArrayList<>();
+        long bytes = 0;
+        for (Read read : request) {
+            bytes += read.sizeBytes;
+            if (bytes <= memory.capacityBytes() / BUNDLES_IN_MEMORY_MIN) {
+                reads.add(read);
+            }
+        }
+        if (reads.size() < 2) {
+            return false;
+        }
+        Bundle bundle = new Bundle(reads, nowNanos);
+        for (Read read : reads) {
+            read.bundle = bundle;
+            read.stage = Read.Stage.STAGING;
+        }
+        waiting.add(bundle);
+        changed = true;
+        return true;
+    }
+
+    /** Begins the most urgent requests that fit. */
+    void admit(long nowNanos) {
+        while (changed && !waiting.isEmpty()) {
+            Bundle next = next(nowNanos);
+            // With no parts, the memory is all another's, and waiting for it might never end.
+            if (missingBytes(next) > memory.freeBytes() && !parts.isEmpty()) {
+                break;
+            }
+            waiting.remove(next);
+            next.reads.forEach(read -> admission.accept(read, nowNanos));
+        }
+        changed = false;
+    }
+
+    /** A bundle's read needs its disk. */
+    void stage(Read read, long nowNanos) {
+        Part part = parts.get(read.block());
+        if (part == null && read.sizeBytes <= memory.freeBytes()) {
+            part = new Part(read);
+            memory.take(read.sizeBytes);
+            parts.put(read.block(), part);
+            host.guide(part.own);
+            host.enqueue(part.own, nowNanos);
+        }
+        if (part == null || part.claimant != null) {
+            settle(read, false);
+            return;
+        }
+        part.claimant = read;
+        if (part.cached) {
+            settle(read, true);
+        }
+    }
+
+    /** Returns whether the block was one of ours. */
+    boolean readEnded(Block block, boolean complete) {
+        Part part = parts.get(block);
+        if (part == null || part.cached) {
+            return false;
+        }
+        host.dequeue(part.own);
+        part.cached = complete;
+        if (!complete) {
+            free(part);
+        }
+        if (part.claimant != null) {
+            settle(part.claimant, complete);
+        }
+        return true;
+    }
+
+    /** A bundle's read is in the cache, or will not be. */
+    void settle(Read read, boolean cached) {
+        Bundle bundle = read.bundle;
+        if (bundle != null && cached) {
+            bundle.cached.add(read);
+        }
+        if (bundle != null && --bundle.unsettled == 0) {
+            settled.add(bundle);
+        }
+    }
+
+    /** Lets the requests go whose reads have all settled. One whose first block is not cached still passes its gate. */
+    void releaseSettled(long nowNanos) {
+        for (Bundle bundle : settled) {
+            holdMaxNanos = Math.max(holdMaxNanos, nowNanos - bundle.readyNanos);
+            dissolve(bundle);
+            bundle.cached.forEach(host::serveFromCache);
+            if (!bundle.cached.contains(bundle.reads.get(0))) {
+                host.enqueue(bundle.reads.get(0), bundle.readyNanos);
+            }
+        }
+        settled.clear();
+    }
+
+    void fetchEnded(Read read, long nowNanos) {
+        if (read.bundle != null) {
+            changed |= waiting.remove(read.bundle);
+            settled.remove(read.bundle);
+            dissolve(read.bundle);
+        }
+        Part part = parts.isEmpty() ? null : parts.get(read.block());
+        if (part == null || !read.equals(part.claimant)) {
+            return;
+        }
+        part.claimant = null;
+        part.unclaimedNanos = nowNanos;
+        if (part.own.stage == Read.Stage.WAITING) {
+            host.dequeue(part.own);
+            free(part);
+        } else if (part.cached && read.remainingBytes < read.sizeBytes) {
+            drop(part);
+        }
+    }
+
+    /** Gives up the blocks that nobody has come back for. Call it about once a second. */
+    void sweep(long nowNanos) {
+        for (Part part : List.copyOf(parts.values())) {
+            if (part.cached && part.claimant == null && nowNanos - part.unclaimedNanos > UNCLAIMED_KEPT_NANOS) {
+                drop(part);
+            }
+        }
+        changed = true;
+    }
+
+    boolean isIdle() {
+        return parts.isEmpty();
+    }
+
+    long holdMaxNanos() {
+        return holdMaxNanos;
+    }
+
+    /** One that came back for blocks which are still here goes first, since they hold memory until it does. */
+    private Bundle next(long nowNanos) {
+        Bundle oldest = waiting.get(0);
+        waiting.forEach(bundle -> host.guide(bundle.reads.get(0)));
+        return waiting.stream()
+                .min(Comparator.comparing(
+                                (Bundle bundle) -> bundle.reads.stream().noneMatch(this::hasPart))
+                        .thenComparing(bundle -> !bundle.equals(oldest) || nowNanos - oldest.readyNanos < OVERDUE_NANOS)
+                        .thenComparingLong(bundle -> bundle.reads.get(0).rank))
+                .orElse(oldest);
+    }
+
+    private long missingBytes(Bundle bundle) {
+        return bundle.reads.stream()
+                .filter(read -> !hasPart(read))
+                .mapToLong(read -> read.sizeBytes)
+                .sum();
+    }
+
+    private boolean hasPart(Read read) {
+        return parts.containsKey(read.block());
+    }
+
+    private void drop(Part part) {
+        host.drop(part.block());
+        free(part);
+    }
+
+    private void free(Part part) {
+        parts.remove(part.block());
+        memory.giveBack(part.own.sizeBytes);
+        changed = true;
+    }
+
+    private static void dissolve(Bundle bundle) {
+        for (Read read : bundle.reads) {
+            read.bundle = null;
+            read.stage = Read.Stage.REQUESTED;
+        }
+    }
+}

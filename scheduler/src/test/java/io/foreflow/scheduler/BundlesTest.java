@@ -1,0 +1,169 @@
+package io.foreflow.scheduler;
+
+import static io.foreflow.scheduler.TestHost.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.core.model.Block;
+import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.model.Shuffle;
+import io.foreflow.core.model.Steering;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.plan.Reports;
+import io.foreflow.core.settings.Rate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Requests for one 100 MB block on each of three disks, with memory for three such requests. */
+class BundlesTest implements HostScheduler.Actions {
+    private static final long SECOND = 1_000_000_000;
+
+    private record Output(int disk) implements MapOutput {
+        @Override
+        public Shuffle shuffle() {
+            return Shuffle.of("job", 0);
+        }
+
+        @Override
+        public long attempt() {
+            return disk;
+        }
+
+        @Override
+        public int partitions() {
+            return 10;
+        }
+
+        @Override
+        public long offsetOf(int partition) {
+            return 100 * MB * partition;
+        }
+    }
+
+    private final List<Output> outputs = List.of(new Output(0), new Output(1), new Output(2));
+    private final List<Block> reading = new ArrayList<>();
+    private final List<Block> dropped = new ArrayList<>();
+    private final List<Fetch> released = new ArrayList<>();
+    private final HostScheduler scheduler = new PredictiveScheduler(
+            SchedulerSettings.foreflow(TestHost.MEMORY),
+            Topology.uniform(1, 2, 1, new Rate(1250 * MB), new Rate(1), 1),
+            0,
+            this,
+            Reports.NONE);
+    private long nowNanos;
+
+    @Test
+    void holdsARequestUntilEachBlockHasPassedItsOwnGate() {
+        List<Fetch> request = request(0, outputs);
+        assertThat(reading).extracting(block -> block.output().disk()).containsExactly(0, 1, 2);
+        finishRead(true);
+        finishRead(true);
+        assertThat(released).isEmpty();
+        finishRead(true);
+        assertThat(released).contains(request.get(0));
+
+        send(request, 3);
+        assertThat(scheduler.disks()).allMatch(disk -> disk.streams() == 0);
+        assertThat(dropped).hasSize(3);
+    }
+
+    @Test
+    void aRequestWaitsForMemory() {
+        List<List<Fetch>> requests = IntStream.range(0, 4)
+                .mapToObj(reducer -> request(reducer, outputs))
+                .toList();
+        assertThat(finishReads()).isEqualTo(9);
+        assertThat(released).doesNotContain(requests.get(3).get(0));
+        send(requests.get(0), 3);
+        assertThat(finishReads()).isEqualTo(3);
+        assertThat(released).contains(requests.get(3).get(0));
+    }
+
+    @Test
+    void aCacheThatRefusesCostsOnlyTheGating() {
+        List<Fetch> request = request(0, outputs);
+        outputs.forEach(output -> finishRead(false));
+        assertThat(released).containsExactly(request.get(0));
+        assertThat(scheduler.disks().get(0).streams()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsTheRestOfAnAbandonedReplyForAWhile() {
+        List<Fetch> abandoned = request(0, outputs);
+        finishReads();
+        send(abandoned, 1);
+
+        List<Fetch> again = request(0, outputs.subList(1, 3));
+        assertThat(reading).isEmpty();
+        assertThat(released).contains(again.get(0));
+
+        send(again, 0);
+        assertThat(dropped).hasSize(1);
+        nowNanos += 11 * SECOND;
+        scheduler.advance(nowNanos);
+        assertThat(dropped).hasSize(3);
+    }
+
+    @Override
+    public void release(Fetch fetch) {
+        released.add(fetch);
+    }
+
+    @Override
+    public void steer(Fetch fetch, Steering steering) {}
+
+    @Override
+    public void rehash(Fetch fetch) {}
+
+    @Override
+    public void readAhead(Block range) {
+        reading.add(range);
+    }
+
+    @Override
+    public void drop(Block range) {
+        dropped.add(range);
+    }
+
+    private List<Fetch> request(int reducer, List<Output> maps) {
+        List<Fetch> fetches = new ArrayList<>();
+        for (Output map : maps) {
+            fetches.add(new Fetch(new Block(map, reducer, reducer + 1), 1) {
+                @Override
+                protected List<Fetch> followers() {
+                    return fetches.subList(1, fetches.size());
+                }
+            });
+        }
+        fetches.forEach(fetch -> scheduler.requested(fetch, nowNanos));
+        scheduler.ready(fetches.get(0), nowNanos);
+        scheduler.advance(nowNanos);
+        return fetches;
+    }
+
+    private void finishRead(boolean complete) {
+        nowNanos += SECOND / 2;
+        scheduler.readAheadEnded(reading.remove(0), complete, nowNanos);
+        scheduler.advance(nowNanos);
+    }
+
+    private int finishReads() {
+        int reads = 0;
+        for (; !reading.isEmpty(); reads++) {
+            finishRead(true);
+        }
+        return reads;
+    }
+
+    /** The reducer takes this many blocks, and closes its connection. */
+    private void send(List<Fetch> request, int blocks) {
+        for (Fetch fetch : request.subList(0, blocks)) {
+            scheduler.started(fetch, nowNanos);
+            scheduler.progressed(fetch, fetch.block().sizeBytes(), nowNanos);
+            scheduler.ended(fetch, true, nowNanos);
+        }
+        request.subList(blocks, request.size()).forEach(fetch -> scheduler.ended(fetch, false, nowNanos));
+        scheduler.advance(nowNanos);
+    }
+}
