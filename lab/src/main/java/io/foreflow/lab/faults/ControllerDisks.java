@@ -7,13 +7,10 @@ import io.foreflow.lab.launch.FileTrees;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.StreamSupport;
 
 /** Damages controllers' storage. Apart from a backup or a full disk, the controller must be dead meanwhile. */
 final class ControllerDisks {

@@ -4,6 +4,7 @@ import io.foreflow.check.Checker;
 import io.foreflow.check.Verdict;
 import io.foreflow.lab.cluster.Figures.Findings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -12,9 +13,9 @@ import java.util.stream.Stream;
 public final class Audit {
     private Audit() {}
 
-    /** Adds to what the workload found. */
-    public static Findings of(Path history, Findings workload) {
-        Verdict verdict = Checker.judge(history);
+    /** Adds to what the workload found. {@code skew} is how far two nodes' wall clocks may differ. */
+    public static Findings of(Path history, Duration skew, Findings workload) {
+        Verdict verdict = Checker.judge(history, skew);
         Map<String, Number> counts = new TreeMap<>(workload.counts());
         counts.putAll(verdict.evidence());
         return new Findings(

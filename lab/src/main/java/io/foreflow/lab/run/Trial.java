@@ -90,7 +90,7 @@ public final class Trial implements AutoCloseable {
             cluster.saveStatuses(sandbox.logs());
         }
         cluster.close();
-        return figures.report(jobs, delivery, boundS, Audit.of(cluster.files().history(), workload));
+        return figures.report(jobs, delivery, boundS, Audit.of(cluster.files().history(), Duration.ZERO, workload));
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.foreflow.report.RunReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,13 @@ final class ReportCommand implements Callable<Integer> {
 
     @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where to write the report.")
     private Path out;
+
+    @Option(
+            names = "--skew",
+            paramLabel = "TIME",
+            defaultValue = "10ms",
+            description = "How far the machines' clocks may differ. Default: ${DEFAULT-VALUE}.")
+    private Duration skew;
 
     @Override
     public Integer call() throws IOException {
@@ -49,7 +57,7 @@ final class ReportCommand implements Callable<Integer> {
                         outcome.jobs(),
                         outcome.delivery(),
                         night.boundS(),
-                        Audit.of(merged.resolve("history"), outcome.findings()));
+                        Audit.of(merged.resolve("history"), skew, outcome.findings()));
         return Comparison.publish(night.name(), List.of(report), Optional.of(out), System.out);
     }
 

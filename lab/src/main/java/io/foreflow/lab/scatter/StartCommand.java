@@ -89,7 +89,8 @@ final class StartCommand implements Callable<Integer> {
 
     private void start(Sandbox sandbox, String name, Jvm jvm) throws IOException {
         // Only the optimising compiler uses the processor's AES instructions, which TLS needs.
-        children.add(sandbox.start(name, jvm.optimising(), Files.createDirectories(folder.resolve(MachineConfig.LOGS))));
+        children.add(
+                sandbox.start(name, jvm.optimising(), Files.createDirectories(folder.resolve(MachineConfig.LOGS))));
     }
 
     private int drive(MachineConfig.Driving config, Scenario scenario) throws IOException {
