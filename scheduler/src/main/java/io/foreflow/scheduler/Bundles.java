@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Bundles {
     /** With less, one request would have to be sent before the next could be read. */
-    private static final int BUNDLES_IN_MEMORY_MIN = 3;
+    private static final int BUNDLES_IN_MEMORY_MIN = 2;
 
     private static final long OVERDUE_NANOS = 20_000_000_000L;
 
@@ -67,17 +67,9 @@ final class Bundles {
         this.admission = admission;
     }
 
-    /** Takes charge of as many of a request's first reads as fit, and returns whether that is any. */
-    boolean offer(List<Read> request, long nowNanos) {
-        List<Read> reads = new ArrayList<>();
-        long bytes = 0;
-        for (Read read : request) {
-            bytes += read.sizeBytes;
-            if (bytes <= memory.capacityBytes() / BUNDLES_IN_MEMORY_MIN) {
-                reads.add(read);
-            }
-        }
-        if (reads.size() < 2) {
+    /** Takes charge of a request, unless it is too large. */
+    boolean offer(List<Read> reads, long nowNanos) {
+        if (reads.stream().mapToLong(read -> read.sizeBytes).sum() > memory.capacityBytes() / BUNDLES_IN_MEMORY_MIN) {
             return false;
         }
         Bundle bundle = new Bundle(reads, nowNanos);

@@ -39,6 +39,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Valves valves = new Valves();
     private final Stager stager;
     private final Bundles bundles;
+    private final Walks walks = new Walks(disk -> gates.get(disk).profile.limit(true), this::admit);
     private final SmallReads smallReads;
     private final ReadAhead readAhead;
     /** Large fetches that are served from the cache, and so are at no gate. */
@@ -172,7 +173,7 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void ready(Fetch fetch, long nowNanos) {
         Read read = fetch.read;
-        if (read != null && read.stage == Read.Stage.REQUESTED && !bundle(read, nowNanos)) {
+        if (read != null && read.stage == Read.Stage.REQUESTED && !holdsWithFollowers(read, nowNanos)) {
             admit(read, nowNanos);
         }
     }
@@ -238,6 +239,7 @@ public final class PredictiveScheduler implements HostScheduler {
         cached.remove(read);
         stager.fetchEnded(read);
         bundles.fetchEnded(read, nowNanos);
+        walks.fetchEnded(read);
         if (read.sizeBytes < readAhead.blockBytesMax()) {
             readAhead.fetchEnded(fetch, complete);
         }
@@ -264,6 +266,7 @@ public final class PredictiveScheduler implements HostScheduler {
             tick(nowNanos);
         }
         bundles.admit(nowNanos);
+        walks.admit();
         stager.advance(nowNanos);
         long readAheadNanos = readAhead.advance(nowNanos);
         bundles.releaseSettled(nowNanos);
@@ -322,17 +325,22 @@ public final class PredictiveScheduler implements HostScheduler {
         }
     }
 
-    /** Large blocks of one disk need no bundle, since each leaves its place at the gate to the next. */
-    private boolean bundle(Read first, long nowNanos) {
-        if (!settings.readAhead() || first.fetch.followers().isEmpty()) {
+    /** Large blocks of one disk need nothing special, since each leaves its place at the gate to the next. */
+    private boolean holdsWithFollowers(Read first, long nowNanos) {
+        if (first.fetch.followers().isEmpty()) {
             return false;
         }
         List<Read> request = new ArrayList<>(List.of(first));
         first.fetch.followers().forEach(follower -> request.add(Objects.requireNonNull(follower.read)));
-        return request.stream()
-                        .anyMatch(read ->
-                                read.output.disk != first.output.disk || read.sizeBytes < readAhead.blockBytesMax())
-                && bundles.offer(request, nowNanos);
+        boolean spans = request.stream().anyMatch(read -> read.output.disk != first.output.disk);
+        boolean small = request.stream().anyMatch(read -> read.sizeBytes < readAhead.blockBytesMax());
+        if (settings.readAhead() && (spans || small) && bundles.offer(request, nowNanos)) {
+            return true;
+        }
+        if (spans) {
+            walks.offer(request, nowNanos);
+        }
+        return spans;
     }
 
     private boolean rehashes() {

@@ -25,6 +25,8 @@ final class Read {
     long sequence = UNANNOUNCED;
     /** The request for several blocks that it is being read into the cache for. */
     Bundles.@Nullable Bundle bundle;
+    /** Its request is one of the {@link Walks}. */
+    boolean walks;
 
     // What Guide has decided.
     long rank;

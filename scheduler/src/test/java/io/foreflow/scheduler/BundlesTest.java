@@ -10,6 +10,8 @@ import io.foreflow.core.model.Steering;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.plan.Reports;
 import io.foreflow.core.settings.Rate;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.StandingPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,13 +46,9 @@ class BundlesTest implements HostScheduler.Actions {
     private final List<Output> outputs = List.of(new Output(0), new Output(1), new Output(2));
     private final List<Block> reading = new ArrayList<>();
     private final List<Block> dropped = new ArrayList<>();
+    private final List<Fetch> requested = new ArrayList<>();
     private final List<Fetch> released = new ArrayList<>();
-    private final HostScheduler scheduler = new PredictiveScheduler(
-            SchedulerSettings.foreflow(TestHost.MEMORY),
-            Topology.uniform(1, 2, 1, new Rate(1250 * MB), new Rate(1), 1),
-            0,
-            this,
-            Reports.NONE);
+    private HostScheduler scheduler = schedulerWith(SchedulerSettings.foreflow(TestHost.MEMORY));
     private long nowNanos;
 
     @Test
@@ -66,6 +64,14 @@ class BundlesTest implements HostScheduler.Actions {
         send(request, 3);
         assertThat(scheduler.disks()).allMatch(disk -> disk.streams() == 0);
         assertThat(dropped).hasSize(3);
+    }
+
+    @Test
+    void aPlanThatComesDuringAReadIntoTheCacheSteersNothing() {
+        request(0, outputs);
+        scheduler.advised(
+                Advice.newBuilder().setPlan(StandingPlan.getDefaultInstance()).build(), nowNanos);
+        assertThat(finishReads()).isEqualTo(3);
     }
 
     @Test
@@ -105,13 +111,31 @@ class BundlesTest implements HostScheduler.Actions {
         assertThat(dropped).hasSize(3);
     }
 
+    @Test
+    void withoutACacheNoDiskIsPromisedToMoreRequestsThanItsKnee() {
+        scheduler = schedulerWith(SchedulerSettings.local(TestHost.MEMORY, 2));
+        List<Fetch> first = request(0, List.of(outputs.get(0), outputs.get(2)));
+        List<Fetch> second = request(1, List.of(outputs.get(1), outputs.get(2)));
+        List<Fetch> abandoned = request(2, outputs);
+        List<Fetch> last = request(3, List.of(outputs.get(0), outputs.get(2)));
+        assertThat(released).containsExactly(first.get(0), second.get(0));
+
+        send(abandoned, 0);
+        assertThat(released).hasSize(2);
+        send(second, 2);
+        assertThat(released).endsWith(last.get(0));
+        assertThat(reading).isEmpty();
+    }
+
     @Override
     public void release(Fetch fetch) {
         released.add(fetch);
     }
 
     @Override
-    public void steer(Fetch fetch, Steering steering) {}
+    public void steer(Fetch fetch, Steering steering) {
+        assertThat(requested).contains(fetch);
+    }
 
     @Override
     public void rehash(Fetch fetch) {}
@@ -126,6 +150,11 @@ class BundlesTest implements HostScheduler.Actions {
         dropped.add(range);
     }
 
+    private HostScheduler schedulerWith(SchedulerSettings settings) {
+        Topology topology = Topology.uniform(1, 2, 1, new Rate(1250 * MB), new Rate(1), 1);
+        return new PredictiveScheduler(settings, topology, 0, this, Reports.NONE);
+    }
+
     private List<Fetch> request(int reducer, List<Output> maps) {
         List<Fetch> fetches = new ArrayList<>();
         for (Output map : maps) {
@@ -136,6 +165,7 @@ class BundlesTest implements HostScheduler.Actions {
                 }
             });
         }
+        requested.addAll(fetches);
         fetches.forEach(fetch -> scheduler.requested(fetch, nowNanos));
         scheduler.ready(fetches.get(0), nowNanos);
         scheduler.advance(nowNanos);
