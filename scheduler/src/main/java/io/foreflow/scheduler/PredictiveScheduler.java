@@ -489,6 +489,9 @@ public final class PredictiveScheduler implements HostScheduler {
 
         @Override
         public void adjust(Read read) {
+            if (read.isStaging()) {
+                return;
+            }
             Steering told = read.steering;
             int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
             long cap = read.yielding ? read.capBytesPerSecond : 0;
