@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ final class Supervisor {
 
     // Silence is counted in polls and not by the clock, so a pause of the whole machine is not held against the agent.
     private static final long POLL_MILLIS = 50;
+    private static final long SUSPECT_POLLS = 500 / POLL_MILLIS;
     private static final long HUNG_POLLS = 1000 / POLL_MILLIS;
     private static final long STARTING_POLLS = 60_000 / POLL_MILLIS;
 
@@ -32,6 +34,9 @@ final class Supervisor {
     private final History history;
     private final Failures failures = new Failures();
 
+    /** Loads its classes while the worker is silent, so that a hang does not cost its detection and a whole start. */
+    private @Nullable Process understudy;
+
     private boolean everServed;
 
     Supervisor(Path configFile, History history) {
@@ -43,7 +48,8 @@ final class Supervisor {
     int run() throws IOException, InterruptedException {
         Duty duty = Duty.AGENT;
         while (true) {
-            Process worker = start(duty);
+            Process worker = understudy == null ? start(duty) : understudy;
+            understudy = null;
             Ending ending;
             try {
                 ending = watch(worker, duty);
@@ -58,6 +64,7 @@ final class Supervisor {
             if (ending != Ending.DRAINED && failures.add(System.nanoTime()) && duty == Duty.AGENT) {
                 LOG.error("The agent keeps failing. Forwarding plainly until the supervisor is restarted.");
                 duty = Duty.FORWARDER;
+                dismissUnderstudy();
             }
         }
     }
@@ -74,6 +81,7 @@ final class Supervisor {
     }
 
     private Ending watch(Process worker, Duty duty) throws IOException, InterruptedException {
+        cue(worker);
         boolean serving = false;
         long silentPolls = 0;
         while (!worker.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
@@ -84,8 +92,11 @@ final class Supervisor {
                 serving = true;
                 everServed = true;
                 silentPolls = 0;
+                dismissUnderstudy();
             } else if (++silentPolls > (serving ? HUNG_POLLS : STARTING_POLLS)) {
                 return Ending.HUNG;
+            } else if (serving && silentPolls == SUSPECT_POLLS) {
+                understudy = start(duty);
             }
         }
         return switch (worker.exitValue()) {
@@ -93,6 +104,22 @@ final class Supervisor {
             case Worker.BAD_INPUT -> Ending.BAD_INPUT;
             default -> Ending.DIED;
         };
+    }
+
+    private void dismissUnderstudy() {
+        if (understudy != null) {
+            understudy.destroyForcibly();
+            understudy = null;
+        }
+    }
+
+    private static void cue(Process worker) {
+        try {
+            worker.getOutputStream().write(0);
+            worker.getOutputStream().flush();
+        } catch (IOException e) {
+            LOG.debug("The worker has already ended, and its exit status says why: {}", e.toString());
+        }
     }
 
     /** Passes on whatever else the worker prints, such as a thread dump. */

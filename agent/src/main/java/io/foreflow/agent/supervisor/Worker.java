@@ -9,15 +9,15 @@ import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.tunnel.Forwarder;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The process that a {@link Supervisor} starts. Its event loop writes a byte to standard output as a heartbeat, and it
- * ends when standard input does, so that it never outlives its supervisor and keeps the ports from the next.
+ * The process that a {@link Supervisor} starts. It binds nothing until a byte comes on standard input, and ends when that
+ * input does, so that it never outlives its supervisor and keeps the ports from the next. Its event loop writes a byte to
+ * standard output as a heartbeat.
  */
 public final class Worker {
     static final int BAD_INPUT = 2;
@@ -31,9 +31,6 @@ public final class Worker {
 
     /** Takes a {@link Duty} and the agent's settings file. */
     public static void main(String[] args) {
-        Thread orphaned = new Thread(Worker::endWithSupervisor, "supervisor-watch");
-        orphaned.setDaemon(true);
-        orphaned.start();
         try {
             work(
                     Duty.valueOf(args[0]),
@@ -51,6 +48,7 @@ public final class Worker {
     private static void work(Duty duty, AgentConfig config) {
         if (duty == Duty.AGENT) {
             Agent agent = new Agent(config);
+            awaitCue();
             agent.start();
             beatFrom(agent.loop());
             agent.stopped().join();
@@ -58,6 +56,7 @@ public final class Worker {
             Topology topology =
                     SettingsFile.read(config.topology(), Topology.class).value();
             Forwarder forwarder = new Forwarder(config.gateway(), topology, config.host(), Network.of(config.tls()));
+            awaitCue();
             forwarder.start(config.status());
             LOG.warn("Serving host {} by plain forwarding", config.host());
             beatFrom(forwarder.loop());
@@ -76,9 +75,18 @@ public final class Worker {
                 TimeUnit.MILLISECONDS);
     }
 
-    private static void endWithSupervisor() {
+    private static void awaitCue() {
+        readOrExit();
+        Thread orphaned = new Thread(Worker::readOrExit, "supervisor-watch");
+        orphaned.setDaemon(true);
+        orphaned.start();
+    }
+
+    private static void readOrExit() {
         try {
-            System.in.transferTo(OutputStream.nullOutputStream());
+            if (System.in.read() >= 0) {
+                return;
+            }
         } catch (IOException e) {
             LOG.debug("Lost the supervisor: {}", e.toString());
         }
