@@ -103,12 +103,12 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static String jobTable(List<RunReport> reports) {
         StringBuilder table = new StringBuilder("%n%-16s".formatted("job"));
-        reports.forEach(report -> table.append("%11s".formatted(report.policy())));
+        reports.forEach(report -> table.append("%16s".formatted(report.policy())));
         for (int job = 0; job < reports.get(0).jobs().size(); job++) {
             table.append("%n%-16s".formatted(reports.get(0).jobs().get(job).name()));
             for (RunReport report : reports) {
                 RunReport.JobSpan span = report.jobs().get(job);
-                table.append(String.format(Locale.ROOT, "%9.1f s", span.endS() - span.startS()));
+                table.append(String.format(Locale.ROOT, "%14.1f s", span.endS() - span.startS()));
             }
         }
         return table.append('\n').toString();
