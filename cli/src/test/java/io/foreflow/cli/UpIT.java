@@ -47,10 +47,11 @@ class UpIT {
             submit = Path.of(script.group());
 
             // Both have a shuffle 0 with the same file names, in different sizes.
-            List<Process> applications = List.of(submit(submit, "a", 20_000_000), submit(submit, "b", 30_000_000));
+            List<Process> applications =
+                    List.of(submit(submit, "plain", 20_000_000), submit(submit, "cancelled", 30_000_000));
             applications.forEach(application ->
                     assertThat(application.onExit().join().exitValue()).isZero());
-            for (String name : List.of("a", "b")) {
+            for (String name : List.of("plain", "cancelled")) {
                 JsonNode job = Json.MAPPER
                         .readTree(directory.resolve(name + ".json").toFile())
                         .get(0);
@@ -74,7 +75,7 @@ class UpIT {
     private Process submit(Path script, String name, long bytes) throws IOException {
         Map<String, Object> job = Map.of(
                 "name",
-                "group",
+                name,
                 "after",
                 List.of(),
                 "bytes",

@@ -1,6 +1,7 @@
 package io.foreflow.lab.framework.spark;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.core.BadInputException;
 import io.foreflow.core.Json;
 import io.foreflow.lab.cluster.Layout;
 import io.foreflow.lab.framework.JobOutcome;
@@ -33,7 +34,7 @@ final class SparkDriver {
     private int batches;
     private int jobsEnded;
 
-    SparkDriver(Sandbox sandbox, Layout layout, SparkHome home, int cores) {
+    SparkDriver(Sandbox sandbox, Layout layout, SparkHome home, Child master, int cores) {
         this.layout = layout;
         this.sandbox = sandbox;
         child = sandbox.start(
@@ -50,7 +51,12 @@ final class SparkDriver {
                                 "io.foreflow.jobs.Driver",
                                 "spark-internal",
                                 sandbox.directory("spark/scratch")));
-        child.await("start its executors", () -> child.readLog().contains("driver ready"));
+        child.await("start its executors", () -> {
+            if (master.readLog().contains("requires more resource than any of Workers")) {
+                throw new BadInputException("--conf: an executor asks for more memory or cores than a host has");
+            }
+            return child.readLog().contains("driver ready");
+        });
     }
 
     void warmUp(Workload workload) {

@@ -29,6 +29,7 @@ public final class SparkInstallation implements Installation {
     private final Sandbox sandbox;
     private final Layout layout;
     private final SparkHome home;
+    private final Child master;
     private final List<Child> workers = new ArrayList<>();
     private @Nullable SparkDriver driver;
 
@@ -41,7 +42,7 @@ public final class SparkInstallation implements Installation {
             throw new UncheckedIOException(e);
         }
         Address address = home.master();
-        Child master = sandbox.start(
+        master = sandbox.start(
                 "spark-master",
                 home.outside("org.apache.spark.deploy.master.Master")
                         .arguments("--host", address.host(), "--port", address.port(), "--webui-port", 0));
@@ -103,7 +104,7 @@ public final class SparkInstallation implements Installation {
 
     private SparkDriver driver() {
         if (driver == null) {
-            driver = new SparkDriver(sandbox, layout, home, cores());
+            driver = new SparkDriver(sandbox, layout, home, master, cores());
         }
         return driver;
     }
