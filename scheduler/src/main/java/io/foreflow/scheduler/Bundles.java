@@ -4,21 +4,25 @@ import io.foreflow.core.model.Block;
 import io.foreflow.scheduler.readahead.Memory;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gates requests for several blocks, such as Hadoop's. Once such a request is released, the server walks from disk to
  * disk unasked, and requests pile up on whichever disk is slowest. So the request is held while each block is read into
- * the cache through its own disk's gate, and then it needs no disk at all.
+ * the cache through its own disk's gate, and then it needs no disk at all. The same reads give a head start
+ * to a reducer that has been launched and has not yet asked.
  */
 final class Bundles {
     /** With less, one request would have to be sent before the next could be read. */
     private static final int BUNDLES_IN_MEMORY_MIN = 2;
 
+    private static final int EXPECTED_MAX = 128;
     private static final long OVERDUE_NANOS = 20_000_000_000L;
 
     /** A reducer that is short of memory abandons a reply, and asks for the rest when it has merged. */
@@ -45,9 +49,13 @@ final class Bundles {
         private @Nullable Read claimant;
         private long unclaimedNanos;
 
-        private Part(Read read) {
-            super(read.block(), UNKNOWN_HOST);
-            own = new Read(this, read.output, read.sizeBytes, read.large);
+        private Part(LocalOutput output, Block block, boolean large) {
+            super(block, UNKNOWN_HOST);
+            own = new Read(this, output, block.sizeBytes(), large);
+        }
+
+        private boolean isAwaited() {
+            return own.output.awaitedAt(block().firstPartition()) != Read.UNANNOUNCED;
         }
     }
 
@@ -56,6 +64,7 @@ final class Bundles {
     private final ObjLongConsumer<Read> admission;
     private final List<Bundle> waiting = new ArrayList<>();
     private final List<Bundle> settled = new ArrayList<>();
+    private final List<Part> expected = new ArrayList<>();
     private final Map<Block, Part> parts = new LinkedHashMap<>();
     private boolean changed;
     private long holdMaxNanos;
@@ -96,15 +105,39 @@ final class Bundles {
         changed = false;
     }
 
+    /** A reducer is starting. If its framework takes a while to ask, idle disks may read its blocks meanwhile. */
+    void expect(LocalShuffle shuffle, int firstPartition, int endPartition) {
+        for (LocalOutput output : shuffle.outputs) {
+            if (output.file.hasSlowStartingReducers()
+                    && expected.size() < EXPECTED_MAX
+                    && endPartition <= output.file.partitions()
+                    && output.awaitedAt(firstPartition) != Read.UNANNOUNCED) {
+                expected.add(new Part(output, new Block(output.file, firstPartition, endPartition), true));
+            }
+        }
+    }
+
+    /** Leaves room for the largest bundle, so that no request waits for a guess. */
+    void readExpected(IntPredicate isDiskIdle, long nowNanos) {
+        long roomBytes = memory.capacityBytes() / BUNDLES_IN_MEMORY_MIN;
+        for (Iterator<Part> each = expected.iterator(); each.hasNext(); ) {
+            Part part = each.next();
+            if (!part.isAwaited() || parts.containsKey(part.block())) {
+                each.remove();
+            } else if (isDiskIdle.test(part.own.output.disk) && memory.freeBytes() - part.own.sizeBytes >= roomBytes) {
+                each.remove();
+                part.unclaimedNanos = nowNanos;
+                begin(part, nowNanos);
+            }
+        }
+    }
+
     /** A bundle's read needs its disk. */
     void stage(Read read, long nowNanos) {
         Part part = parts.get(read.block());
         if (part == null && read.sizeBytes <= memory.freeBytes()) {
-            part = new Part(read);
-            memory.take(read.sizeBytes);
-            parts.put(read.block(), part);
-            host.guide(part.own);
-            host.enqueue(part.own, nowNanos);
+            part = new Part(read.output, read.block(), read.large);
+            begin(part, nowNanos);
         }
         if (part == null || part.claimant != null) {
             settle(read, false);
@@ -214,8 +247,15 @@ final class Bundles {
                 .sum();
     }
 
-    private boolean hasPart(Read read) {
-        return parts.containsKey(read.block());
+    boolean hasPart(Read read) {
+        return !parts.isEmpty() && parts.containsKey(read.block());
+    }
+
+    private void begin(Part part, long nowNanos) {
+        memory.take(part.own.sizeBytes);
+        parts.put(part.block(), part);
+        host.guide(part.own);
+        host.enqueue(part.own, nowNanos);
     }
 
     private void drop(Part part) {

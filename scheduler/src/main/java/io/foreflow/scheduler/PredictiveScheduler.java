@@ -106,6 +106,9 @@ public final class PredictiveScheduler implements HostScheduler {
             if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
                 predictor.reducerKnown(
                         shuffle, reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
+                if (settings.readAhead()) {
+                    bundles.expect(shuffle, reducer.getFirstPartition(), reducer.getEndPartition());
+                }
                 expect(
                         reducer.getShuffle(),
                         reducer.getFirstPartition(),
@@ -269,6 +272,7 @@ public final class PredictiveScheduler implements HostScheduler {
         walks.admit();
         stager.advance(nowNanos);
         long readAheadNanos = readAhead.advance(nowNanos);
+        bundles.readExpected(disk -> gates.get(disk).isIdle(), nowNanos);
         bundles.releaseSettled(nowNanos);
         valves.releaseCached();
         for (int i = 0; i < dirtyGates.size(); i++) {
@@ -327,14 +331,15 @@ public final class PredictiveScheduler implements HostScheduler {
 
     /** Large blocks of one disk need nothing special, since each leaves its place at the gate to the next. */
     private boolean holdsWithFollowers(Read first, long nowNanos) {
-        if (first.fetch.followers().isEmpty()) {
+        if (first.fetch.followers().isEmpty() && !bundles.hasPart(first)) {
             return false;
         }
         List<Read> request = new ArrayList<>(List.of(first));
         first.fetch.followers().forEach(follower -> request.add(Objects.requireNonNull(follower.read)));
         boolean spans = request.stream().anyMatch(read -> read.output.disk != first.output.disk);
-        boolean small = request.stream().anyMatch(read -> read.sizeBytes < readAhead.blockBytesMax());
-        if (settings.readAhead() && (spans || small) && bundles.offer(request, nowNanos)) {
+        boolean cacheHelps =
+                request.stream().anyMatch(read -> read.sizeBytes < readAhead.blockBytesMax() || bundles.hasPart(read));
+        if (settings.readAhead() && (spans || cacheHelps) && bundles.offer(request, nowNanos)) {
             return true;
         }
         if (spans) {

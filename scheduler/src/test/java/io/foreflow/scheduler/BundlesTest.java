@@ -33,6 +33,11 @@ class BundlesTest implements HostScheduler.Actions {
         }
 
         @Override
+        public boolean hasSlowStartingReducers() {
+            return true;
+        }
+
+        @Override
         public int partitions() {
             return 10;
         }
@@ -72,6 +77,27 @@ class BundlesTest implements HostScheduler.Actions {
         scheduler.advised(
                 Advice.newBuilder().setPlan(StandingPlan.getDefaultInstance()).build(), nowNanos);
         assertThat(finishReads()).isEqualTo(3);
+    }
+
+    @Test
+    void idleDisksReadForReducersThatAreStartingUpToHalfOfMemory() {
+        outputs.forEach(output -> scheduler.outputWritten(output, nowNanos));
+        Advice.Builder advice = Advice.newBuilder();
+        for (int partition = 0; partition < 4; partition++) {
+            advice.addReducersBuilder()
+                    .setShuffle(outputs.get(0).shuffle().key())
+                    .setFirstPartition(partition)
+                    .setEndPartition(partition + 1)
+                    .setHost(1);
+        }
+        scheduler.advised(advice.build(), nowNanos);
+        scheduler.advance(nowNanos);
+        assertThat(reading).hasSize(3);
+        assertThat(finishReads()).isEqualTo(5);
+
+        List<Fetch> request = request(0, outputs);
+        assertThat(released).contains(request.get(0));
+        assertThat(reading).isEmpty();
     }
 
     @Test

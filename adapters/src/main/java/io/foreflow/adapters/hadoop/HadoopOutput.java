@@ -36,6 +36,12 @@ final class HadoopOutput extends IndexedOutput {
         return true;
     }
 
+    /** Each is a new JVM. */
+    @Override
+    public boolean hasSlowStartingReducers() {
+        return true;
+    }
+
     @Override
     public Path dataFile() {
         return data;

@@ -20,6 +20,11 @@ public interface MapOutput {
         return false;
     }
 
+    /** Whether a second or more passes between the first sign of a reducer and its first fetch. */
+    default boolean hasSlowStartingReducers() {
+        return false;
+    }
+
     /** The size of partitions {@code [firstPartition, endPartition)}. */
     default long sizeBytes(int firstPartition, int endPartition) {
         return offsetOf(endPartition) - offsetOf(firstPartition);
