@@ -20,7 +20,7 @@ final class Backlog {
     final double[] upSeconds;
     final double[] downSeconds;
     private final double[] sendSeconds;
-    private final double[] receiveSeconds;
+    final double[] receiveSeconds;
     private final Layout layout;
     private final Disks disks;
     private final double[] upSecondsPerByte;

@@ -23,6 +23,8 @@ final class Ordering {
     /** Of the reducer's own length. */
     private static final double SLOT_SLACK = 0.3;
 
+    private static final double SHARED_MAX = 4;
+    private static final double NIGHT_POWER = 4;
     private static final double FEEDER_SLACK = 0.2;
     /** A reducer gets a row of its own in the plan only if it is this far ahead of its shuffle. */
     private static final double LIFT_MIN = 0.7;
@@ -69,7 +71,7 @@ final class Ordering {
             shuffle.braked = Supply.needsBrake(shuffle, feeder);
             shuffle.slackSeconds = (feeder ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
             for (ReducerState reducer : shuffle.reducers.values()) {
-                hurry(reducer, backlog.seconds(reducer), nightSeconds);
+                hurry(reducer, backlog);
             }
         }
         freeSlots(order, backlog);
@@ -82,13 +84,17 @@ final class Ordering {
         order.forEach(ranks::apply);
     }
 
-    private static void hurry(ReducerState reducer, double seconds, double nightSeconds) {
+    private static void hurry(ReducerState reducer, Backlog backlog) {
+        double seconds = backlog.seconds(reducer);
+        double nightSeconds = backlog.longestSeconds();
+        // Reducers of one host share its link.
+        double sharedSeconds = Math.max(seconds, Math.min(SHARED_MAX * seconds, backlog.receiveSeconds[reducer.host]));
         ShuffleState shuffle = reducer.shuffle;
         double ofJob = JOB_MARGIN * seconds / shuffle.finishSeconds;
-        double ofNight = NIGHT_MARGIN * seconds / nightSeconds;
+        double ofNight = NIGHT_MARGIN * sharedSeconds / nightSeconds;
         reducer.slackSeconds = Math.min(
                 shuffle.slackSeconds * Math.max(JOB_SLACK_MIN / (1 + ofJob), 1 - ofJob),
-                nightSeconds * Math.max(NIGHT_SLACK_MIN / ofNight, 1 - ofNight));
+                nightSeconds * Math.max(NIGHT_SLACK_MIN / Math.pow(Math.max(1, ofNight), NIGHT_POWER), 1 - ofNight));
         reducer.critical = seconds > Math.max(STAGE_MIN_SECONDS, STAGE_SHARE * shuffle.finishSeconds);
     }
 

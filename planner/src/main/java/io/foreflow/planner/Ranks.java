@@ -20,6 +20,7 @@ record Ranks(int[] classLimits) {
     private static final double STEPS_PER_NEPER = 8 / Math.log(2);
 
     private static final int TIE_BITS = 12;
+    private static final double CLASS_GROWTH = 2;
 
     /** Each class holds twice the reducers of the one above, since links fill up long before the last is served. */
     static Ranks of(List<ShuffleState> shuffles) {
@@ -33,7 +34,7 @@ record Ranks(int[] classLimits) {
         ranks.unstableSort(null);
         int[] limits = new int[ranks.isEmpty() ? 0 : LIMITS];
         for (int i = 0; i < limits.length; i++) {
-            limits[i] = ranks.getInt((int) (ranks.size() * Math.pow(2, i - LIMITS)));
+            limits[i] = ranks.getInt((int) (ranks.size() * Math.pow(CLASS_GROWTH, i - LIMITS)));
         }
         return new Ranks(limits);
     }

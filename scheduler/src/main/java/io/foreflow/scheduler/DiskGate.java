@@ -255,7 +255,10 @@ final class DiskGate {
         if (saturated) {
             return Regime.SATURATED;
         }
-        return full ? Regime.STARVED : Regime.SLACK;
+        if (running.isEmpty()) {
+            return Regime.SLACK;
+        }
+        return full ? Regime.STARVED : Regime.HELD;
     }
 
     private static long rankOf(Read read) {

@@ -8,7 +8,9 @@ final class DiskMeter {
         SLACK,
         /** Some large stream waited for the disk. */
         SATURATED,
-        /** The network held back every stream, while others waited at a full gate. */
+        /** The network held back every stream. */
+        HELD,
+        /** Likewise, while others waited at a full gate. */
         STARVED,
         SMALL_READS
     }
@@ -80,9 +82,13 @@ final class DiskMeter {
     private void close(long nowNanos) {
         if (regime == Regime.SATURATED && reportedNanos() >= DOUBT_NANOS) {
             profile.saturated(streams, bytes, reportedNanos());
-        } else if (regime == Regime.STARVED) {
-            double rate = reportedNanos() < DOUBT_NANOS ? 0 : (double) bytes * 1e9 / (double) reportedNanos();
-            profile.starved(streams, rate, nowNanos - sinceNanos);
+        } else if (regime == Regime.HELD || regime == Regime.STARVED) {
+            if (reportedNanos() >= 2 * DOUBT_NANOS) {
+                profile.gave(streams, (double) bytes * 1e9 / (double) reportedNanos());
+            }
+            if (regime == Regime.STARVED) {
+                profile.starved(nowNanos - sinceNanos);
+            }
         } else if (regime == Regime.SMALL_READS) {
             profile.busyWithSmallReads(reads, nowNanos - sinceNanos);
         }

@@ -33,7 +33,7 @@ final class DiskProfile {
     private static final double HARMLESS_SHARE = 0.8;
 
     private static final int UNSEEN = Integer.MAX_VALUE;
-    private static final long UNPROVEN_PATIENCE_NANOS = 2_000_000_000L;
+    private static final long PATIENCE_NANOS = 1_000_000_000L;
     private static final long FIRST_RETRY_NANOS = 15_000_000_000L;
     private static final long RETRY_MAX_NANOS = 3_600_000_000_000L;
     /** No disk that seeks ends small reads this often. */
@@ -49,6 +49,9 @@ final class DiskProfile {
     private final long[] sampleBytes = new long[LIMIT_MAX + 1];
     private final long[] sampleNanos = new long[LIMIT_MAX + 1];
     private double usualRate;
+    /** The most that it has given while held back. Behind a slow link that is all there is to go by. */
+    private double floorRate;
+
     private int limit;
     private int width = 1;
     private boolean widthKnown;
@@ -104,7 +107,7 @@ final class DiskProfile {
 
     /** 0 until measured. */
     double bytesPerSecond() {
-        return usualRate;
+        return Math.max(usualRate, floorRate);
     }
 
     /** The disk gave all that it could to this many large streams. */
@@ -124,22 +127,23 @@ final class DiskProfile {
         }
     }
 
-    /** The gate was full and reads were waiting, yet the network held back every stream. */
-    void starved(int streams, double rate, long nanos) {
-        if (told || limit == LIMIT_MAX) {
-            return;
-        }
-        if (usualRate > 0 && rate >= HARMLESS_SHARE * usualRate) {
+    /** The disk gave this rate while the network held back every stream, so it can give at least that. */
+    void gave(int streams, double rate) {
+        floorRate += rate > floorRate ? DOUBTFUL_SMOOTHING * (rate - floorRate) : 0;
+        if (rate >= HARMLESS_SHARE * bytesPerSecond()) {
             harmless = Math.max(harmless, Math.min(streams, limit));
         }
+    }
+
+    /** The gate was full and reads were waiting, yet the network held back every stream. */
+    void starved(long nanos) {
         starvedNanos += nanos;
-        long patienceNanos =
-                limit + 1 >= collapsedAt ? retryNanos : limit <= harmless ? SAMPLE_NANOS : UNPROVEN_PATIENCE_NANOS;
-        if (starvedNanos >= patienceNanos) {
+        boolean retry = limit + 1 >= collapsedAt;
+        if (!told
+                && limit <= Math.max(harmless, FIRST_LIMIT)
+                && starvedNanos >= (retry ? retryNanos : PATIENCE_NANOS)) {
             starvedNanos = 0;
-            if (limit + 1 >= collapsedAt) {
-                collapsedAt = UNSEEN;
-            }
+            collapsedAt = retry ? UNSEEN : collapsedAt;
             limit = Math.min(
                     Math.min(LIMIT_MAX, collapsedAt - 1), limit + (retryNanos == 0 ? Math.max(1, limit / 4) : 1));
         }
@@ -177,6 +181,7 @@ final class DiskProfile {
         if (rates[streams] > 0) {
             suspect = suspect == streams ? 0 : suspect;
             usualRate = usualRate == 0 ? rate : usualRate + COMMON_SMOOTHING * (rate - usualRate);
+            floorRate = Math.min(floorRate, usualRate);
         }
     }
 
@@ -196,7 +201,7 @@ final class DiskProfile {
         double bestRate = 0;
         for (int level = 1; level <= LIMIT_MAX; level++) {
             double share = level > FIRST_LIMIT ? COLLAPSE_SHARE : FIRST_LIMIT_COLLAPSE_SHARE;
-            if (rates[level] >= share * bestRate) {
+            if (rates[level] >= share * (level > FIRST_LIMIT ? Math.max(bestRate, floorRate) : bestRate)) {
                 bestRate = Math.max(bestRate, rates[level]);
                 harmless = rates[level] > 0 ? Math.max(harmless, level) : harmless;
             } else if (rates[level] > 0) {
