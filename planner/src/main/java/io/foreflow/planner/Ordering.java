@@ -95,6 +95,7 @@ final class Ordering {
         reducer.slackSeconds = Math.min(
                 shuffle.slackSeconds * Math.max(JOB_SLACK_MIN / (1 + ofJob), 1 - ofJob),
                 nightSeconds * Math.max(NIGHT_SLACK_MIN / Math.pow(Math.max(1, ofNight), NIGHT_POWER), 1 - ofNight));
+        reducer.braked = ofNight < 1 && Supply.needsFullStop(shuffle);
         reducer.critical = seconds > Math.max(STAGE_MIN_SECONDS, STAGE_SHARE * shuffle.finishSeconds);
     }
 

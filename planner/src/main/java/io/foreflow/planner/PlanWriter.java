@@ -22,7 +22,7 @@ final class PlanWriter {
                             StandingPlans.reducerKey(shuffle.key, reducer.partition),
                             reducer.rank(),
                             reducer.priority(),
-                            false));
+                            reducer.braked));
                 }
             }
         }

@@ -15,6 +15,8 @@ final class ReducerState {
 
     /** It has a rank and class of its own, ahead of its shuffle's. */
     boolean lifted;
+
+    boolean braked;
     /** Its hosts should read its blocks ahead, and have been told so. */
     boolean critical;
 

@@ -20,6 +20,8 @@ final class Supply {
 
     private static final double FEEDER_BRAKE_SECONDS = 40;
 
+    private static final double STOP_SECONDS = 42;
+
     private Supply() {}
 
     /** Whether a critical disk is about to run out of requests that this shuffle could bring it. */
@@ -39,6 +41,11 @@ final class Supply {
             }
         }
         return false;
+    }
+
+    /** Whether even its lifted reducers must be braked. */
+    static boolean needsFullStop(ShuffleState shuffle) {
+        return shuffle.pileUpSeconds > STOP_SECONDS;
     }
 
     static boolean needsBrake(ShuffleState shuffle, boolean feeder) {

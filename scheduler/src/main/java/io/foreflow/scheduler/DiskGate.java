@@ -21,15 +21,16 @@ final class DiskGate {
     }
 
     /** Well inside frameworks' timeouts, with time left for the streams in the way to finish. */
-    private static final long WAIT_MAX_NANOS = (long) (1e9 * 48);
+    private static final long WAIT_MAX_NANOS = 46_000_000_000L;
 
-    private static final long BRAKE_MAX_NANOS = (long) (1e9 * 20);
-    private static final long BRAKE_QUEUE_MAX_NANOS = (long) (1e9 * 10);
+    /** A braked read is held this long, unless so much waits at its disk that holding it would risk the limit above. */
+    private static final long BRAKE_MAX_NANOS = 32_000_000_000L;
+
+    private static final long BRAKE_QUEUE_MAX_NANOS = 10_000_000_000L;
 
     /** Stopping and starting a stream takes a moment, which only a long block repays. */
-    private static final double WORTH_YIELDING_NANOS = 1e9 * 0.5;
+    private static final double WORTH_YIELDING_NANOS = 500_000_000;
 
-    private static final long SILENCE_MAX_NANOS = 20_000_000_000L;
     private static final long OVERDUE_RANK = -1;
 
     /** In order of arrival. */
@@ -64,9 +65,10 @@ final class DiskGate {
     void run(Read read, long nowNanos) {
         if (read.stage == Read.Stage.WAITING) {
             stopWaiting(read);
+        } else {
+            read.activeNanos = nowNanos;
         }
         read.stage = Read.Stage.RUNNING;
-        read.activeNanos = nowNanos;
         read.markNanos = nowNanos;
         read.markRemainingBytes = read.remainingBytes;
         running.add(read);
@@ -189,7 +191,8 @@ final class DiskGate {
             }
         }
         // A mere standby leaves the last place free for something more urgent.
-        return asUrgent < profile.width() || (flowing < profile.flowingTarget() && (room > 1 || running.size() < 2));
+        return asUrgent < profile.width()
+                || (flowing < profile.flowingTarget() && (room > 1 || running.size() < 2 || !profile.isWidthKnown()));
     }
 
     private void pace(@Nullable Read blocked, long nowNanos) {
@@ -206,7 +209,9 @@ final class DiskGate {
         for (int i = 0; i < running.size(); i++) {
             Read read = running.get(i);
             read.yielding = read.capBytesPerSecond > 0 && flowing >= profile.width() && profile.isWidthKnown();
-            flowing += !read.held && (double) read.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * profile.bytesPerSecond()
+            flowing += !read.held
+                            && (double) read.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * profile.bytesPerSecond()
+                            && profile.bytesPerSecond() > 0
                     ? 1
                     : 0;
             valve.adjust(read);
@@ -266,7 +271,6 @@ final class DiskGate {
     }
 
     private static int priorityOf(Read read, long nowNanos) {
-        boolean silent = read.stage == Read.Stage.RUNNING && nowNanos - read.activeNanos > SILENCE_MAX_NANOS;
-        return read.overdue || silent ? 0 : read.priority;
+        return read.overdue || nowNanos - read.activeNanos > WAIT_MAX_NANOS ? 0 : read.priority;
     }
 }

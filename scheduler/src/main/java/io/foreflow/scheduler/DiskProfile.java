@@ -14,6 +14,8 @@ final class DiskProfile {
     private static final int LIMIT_MAX = 64;
     /** A first guess that suits most spinning disks. Measurement moves it either way. */
     private static final int FIRST_LIMIT = 4;
+    /** A poor sample is far likelier than a flattering one, so the rate starts as the best of a few. */
+    private static final int FIRST_SAMPLES = 3;
 
     static final long SAMPLE_NANOS = 250_000_000;
     private static final double COMMON_SMOOTHING = 0.2;
@@ -31,6 +33,8 @@ final class DiskProfile {
     private static final double FIRST_LIMIT_COLLAPSE_SHARE = 0.7;
     /** A disk that gives this part of its rate while the network holds it back has not collapsed. */
     private static final double HARMLESS_SHARE = 0.8;
+    /** Nor has one that gives this many times more than it ever did while held back. */
+    private static final double RECORD_FACTOR = 1.1;
 
     private static final int UNSEEN = Integer.MAX_VALUE;
     private static final long PATIENCE_NANOS = 1_000_000_000L;
@@ -40,7 +44,7 @@ final class DiskProfile {
     private static final long SEEKLESS_READ_NANOS = 500_000;
 
     private static final int SMALL_READS_PER_SAMPLE = 64;
-    private static final int SEEKLESS_LIMIT = 32;
+    private static final int SEEKLESS_LIMIT = 128;
 
     private final boolean told;
     /** Bytes a second by number of streams; 0 where unknown. */
@@ -63,7 +67,12 @@ final class DiskProfile {
 
     private int collapsedAt = UNSEEN;
     private int surprisedAt;
-    private int suspect;
+    /** A bit for each number of streams whose last sample was poor. */
+    private int suspects;
+    /** Every number of streams up to this has been measured, so that there is something to compare the next with. */
+    private int climbed = 1;
+
+    private int samples;
 
     private int smallReads;
     private long smallNanos;
@@ -76,7 +85,7 @@ final class DiskProfile {
 
     /** The limit while some stream is flowing. The disk has nothing to spare then, so it takes no chances. */
     int busyLimit() {
-        return told ? limit : Math.min(limit, Math.max(FIRST_LIMIT, width + 2));
+        return told ? limit : Math.min(Math.min(limit, climbed + 1), Math.max(FIRST_LIMIT, width + 2));
     }
 
     int limit(boolean forLargeRead) {
@@ -107,7 +116,7 @@ final class DiskProfile {
 
     /** 0 until measured. */
     double bytesPerSecond() {
-        return Math.max(usualRate, floorRate);
+        return samples < FIRST_SAMPLES ? 0 : Math.max(usualRate, floorRate);
     }
 
     /** The disk gave all that it could to this many large streams. */
@@ -129,8 +138,9 @@ final class DiskProfile {
 
     /** The disk gave this rate while the network held back every stream, so it can give at least that. */
     void gave(int streams, double rate) {
+        boolean record = rate > RECORD_FACTOR * floorRate;
         floorRate += rate > floorRate ? DOUBTFUL_SMOOTHING * (rate - floorRate) : 0;
-        if (rate >= HARMLESS_SHARE * bytesPerSecond()) {
+        if (record || rate >= HARMLESS_SHARE * Math.max(usualRate, floorRate)) {
             harmless = Math.max(harmless, Math.min(streams, limit));
         }
     }
@@ -162,7 +172,7 @@ final class DiskProfile {
     private void learn(int streams, double rate) {
         double known = rates[streams];
         boolean surprise = known > 0 && (rate > known * CHANGE_FACTOR || rate < known / CHANGE_FACTOR);
-        if (known > 0 && streams > busyLimit()) {
+        if (known > 0 && streams > Math.max(FIRST_LIMIT, width + 2)) {
             rates[streams] += DOUBTFUL_SMOOTHING * (rate - known);
         } else if (known > 0) {
             // Most of any change is the disk's or the blocks', and so holds for every number of streams.
@@ -179,9 +189,12 @@ final class DiskProfile {
         judgeWidth(streams);
         judgeLimit();
         if (rates[streams] > 0) {
-            suspect = suspect == streams ? 0 : suspect;
-            usualRate = usualRate == 0 ? rate : usualRate + COMMON_SMOOTHING * (rate - usualRate);
-            floorRate = Math.min(floorRate, usualRate);
+            suspects &= streams > FIRST_LIMIT ? -1 : ~(1 << streams);
+            climbed += streams == climbed + 1 ? 1 : 0;
+            usualRate = ++samples <= FIRST_SAMPLES
+                    ? Math.max(usualRate, rate)
+                    : usualRate + COMMON_SMOOTHING * (rate - usualRate);
+            floorRate = samples > FIRST_SAMPLES ? Math.min(floorRate, usualRate) : floorRate;
         }
     }
 
@@ -201,16 +214,16 @@ final class DiskProfile {
         double bestRate = 0;
         for (int level = 1; level <= LIMIT_MAX; level++) {
             double share = level > FIRST_LIMIT ? COLLAPSE_SHARE : FIRST_LIMIT_COLLAPSE_SHARE;
-            if (rates[level] >= share * (level > FIRST_LIMIT ? Math.max(bestRate, floorRate) : bestRate)) {
+            if (rates[level] >= share * (level > 1 ? Math.max(bestRate, floorRate) : 0)) {
                 bestRate = Math.max(bestRate, rates[level]);
                 harmless = rates[level] > 0 ? Math.max(harmless, level) : harmless;
             } else if (rates[level] > 0) {
                 rates[level] = 0;
                 // A busy machine can spoil one sample.
-                if (level > FIRST_LIMIT || suspect == level) {
+                if (level > FIRST_LIMIT || (suspects & 1 << level) != 0) {
                     collapsed(level);
                 }
-                suspect = level;
+                suspects |= level > FIRST_LIMIT ? 0 : 1 << level;
             }
         }
     }

@@ -40,7 +40,7 @@ final class Read {
     // What DiskGate knows and has decided.
     Stage stage = Stage.REQUESTED;
     long remainingBytes;
-    /** When it became ready, was released or last made progress. */
+    /** When it became ready, or last made progress. */
     long activeNanos;
     /** It has waited so long that it goes before everything else. */
     boolean overdue;

@@ -115,7 +115,7 @@ class DiskGateTest {
         host.order(bulk);
         Pull pull = host.request(bulk, 0);
         pull.networkRate = 0;
-        host.run(45);
+        host.run(50);
 
         assertThat(pull.steering.priority()).isZero();
     }
