@@ -18,7 +18,12 @@ public final class ControllerCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         ControllerConfig config =
                 SettingsFile.read(file, ControllerConfig.class).value();
-        Throwable cause = new ControllerNode(config, Replica::start).failure().join();
+        Throwable cause = new ControllerNode(
+                        config,
+                        Replica::start,
+                        new ReloadedJobRules(file, config.planner().jobs()))
+                .failure()
+                .join();
         LoggerFactory.getLogger(ControllerCommand.class).error("This replica cannot go on", cause);
         return 1;
     }

@@ -11,10 +11,13 @@ import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.status.StatusServer;
 import io.foreflow.planner.ClusterPlanner;
+import io.foreflow.planner.JobRule;
 import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.slf4j.LoggerFactory;
 
@@ -35,12 +38,17 @@ public final class ControllerNode implements AutoCloseable {
     private final Watch watch;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
+        this(config, logs, config.planner()::jobs);
+    }
+
+    ControllerNode(ControllerConfig config, LogStarter logs, Supplier<List<JobRule>> jobRules)
+            throws InterruptedException {
         Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
         Network network = Network.of(config.tls());
         id = config.replica().id();
         server = new ControllerServer(
                 topology,
-                () -> new ClusterPlanner(config.planner(), topology),
+                () -> new ClusterPlanner(config.planner(), topology, jobRules),
                 config.transfersMax(),
                 History.open(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
                 status.metrics());

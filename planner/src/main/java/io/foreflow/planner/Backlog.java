@@ -22,6 +22,7 @@ final class Backlog {
     private final double[] sendSeconds;
     final double[] receiveSeconds;
     private final Layout layout;
+    private final Links links;
     private final Disks disks;
     private final double[] upSecondsPerByte;
     private final double[] downSecondsPerByte;
@@ -37,6 +38,7 @@ final class Backlog {
 
     Backlog(Layout layout, Links links, Disks disks) {
         this.layout = layout;
+        this.links = links;
         this.disks = disks;
         diskSeconds = new double[layout.hosts][0];
         sendSeconds = new double[layout.hosts];
@@ -46,6 +48,10 @@ final class Backlog {
         upSecondsPerByte = secondsPerByte(links, links.upRate);
         downSecondsPerByte = secondsPerByte(links, links.downRate);
         reducerBytesPerSecond = Math.min(layout.nicBytesPerSecond, REDUCER_DISKS * disks.typicalRate());
+    }
+
+    Backlog emptyCopy() {
+        return new Backlog(layout, links, disks);
     }
 
     /** Returns what holds the shuffle up, if those added before it go first. */
@@ -103,10 +109,11 @@ final class Backlog {
         int rack = layout.rackOf(host);
         note(Resource.SENDING_HOST, host, 0, sendSeconds[host] += bytes / layout.nicBytesPerSecond);
         note(Resource.UPLINKS, rack, 0, upSeconds[rack] += bytes * upSecondsPerByte[rack]);
-        double bytesPerSecond = layout.nicBytesPerSecond;
+
         for (int disk = 0; disk < bytesByDisk.length; disk++) {
             if (Math.max(diskSeconds[host][disk], sendSeconds[host]) > BUSY_SECONDS
-                    && (double) bytesByDisk[disk] > OWN_SECONDS * Math.min(bytesPerSecond, disks.rate(host, disk))) {
+                    && (double) bytesByDisk[disk]
+                            > OWN_SECONDS * Math.min(layout.nicBytesPerSecond, disks.rate(host, disk))) {
                 pileUpSeconds = Math.max(pileUpSeconds, disks.queuedSeconds(host, disk));
             }
         }

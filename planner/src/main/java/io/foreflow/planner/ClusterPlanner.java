@@ -15,6 +15,7 @@ import io.foreflow.wire.Transfers;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Places each transfer at once by the plan in force, and makes a new plan a few times a second. */
 public final class ClusterPlanner implements Planner {
@@ -38,6 +39,7 @@ public final class ClusterPlanner implements Planner {
     private final Ledger ledger;
     private final Links links;
     private final Disks disks;
+    private final Supplier<List<JobRule>> jobRules;
     private final Ordering ordering;
     private final Paths paths;
     private final Placer placer;
@@ -60,12 +62,19 @@ public final class ClusterPlanner implements Planner {
     private long pathNanos;
 
     public ClusterPlanner(PlannerSettings settings, Topology topology) {
+        this(settings, topology, settings::jobs);
+    }
+
+    /** @param jobRules asked before each plan, in place of the settings' rules */
+    public ClusterPlanner(PlannerSettings settings, Topology topology, Supplier<List<JobRule>> jobRules) {
         this.settings = settings;
+        this.jobRules = jobRules;
         layout = new Layout(topology);
         ledger = new Ledger(layout);
         links = new Links(layout, ledger);
         disks = new Disks(layout);
-        ordering = new Ordering(layout, disks);
+        ordering = new Ordering(layout, disks, settings.brakes());
+
         paths = new Paths(layout, ledger);
         placer = new Placer(layout, paths, settings.order() ? Ranks.FIRST_CLASS : 0);
         mover = new Mover(layout, ledger, paths, placer::assign);
@@ -230,7 +239,7 @@ public final class ClusterPlanner implements Planner {
         if (settings.order()) {
             List<ShuffleState> active = shuffles.active(nowNanos);
             Backlog backlog = new Backlog(layout, links, disks);
-            ordering.rank(active, backlog);
+            ordering.rank(Precedence.lineUp(active, jobRules.get()), backlog, nowNanos);
             Shuffles.stage(active, output);
             roundIntervalNanos = Math.max(
                     Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts),

@@ -1,7 +1,6 @@
 package io.foreflow.planner;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -16,16 +15,22 @@ final class Ordering {
     private static final double JOB_MARGIN = 1.5;
 
     private static final double NIGHT_MARGIN = 2;
-    /** The part of its shuffle's slack that the longest reducer keeps, so that far smaller jobs still pass it. */
+    private static final double DEADLINE_MARGIN = 2;
+
+    // What is late keeps a little slack, so that far smaller jobs, which cost it next to nothing, still pass it.
     private static final double JOB_SLACK_MIN = 0.1;
-
     private static final double NIGHT_SLACK_MIN = 0.03;
-    /** Of the reducer's own length. */
-    private static final double SLOT_SLACK = 0.3;
-
-    private static final double SHARED_MAX = 4;
+    private static final double DEADLINE_SLACK_MIN = 0.02;
+    /** How steeply that remainder falls as a reducer gets later, so that the latest of many comes first. */
     private static final double NIGHT_POWER = 4;
+
+    /** A reducer counts as up to this many times longer for sharing its host's link. */
+    private static final double SHARED_MAX = 4;
+    /** Of the length of a reducer that would free a slot. */
+    private static final double SLOT_SLACK = 0.3;
+    /** Of the slack that a shuffle would have if no disk were idling for it. */
     private static final double FEEDER_SLACK = 0.2;
+
     /** A reducer gets a row of its own in the plan only if it is this far ahead of its shuffle. */
     private static final double LIFT_MIN = 0.7;
     /** A reducer is read ahead for when it needs this part of its shuffle's time, and a few seconds at least. */
@@ -35,10 +40,12 @@ final class Ordering {
 
     private final Layout layout;
     private final Disks disks;
+    private final boolean brakes;
     private Ranks ranks = Ranks.NONE;
     private double bytesPerSecond;
 
-    Ordering(Layout layout, Disks disks) {
+    Ordering(Layout layout, Disks disks, boolean brakes) {
+        this.brakes = brakes;
         this.layout = layout;
         this.disks = disks;
         bytesPerSecond = layout.nicBytesPerSecond;
@@ -50,14 +57,12 @@ final class Ordering {
         ranks.apply(shuffle);
     }
 
-    /** Fills the empty backlog as it goes. */
-    void rank(List<ShuffleState> shuffles, Backlog backlog) {
-        List<ShuffleState> order = new ArrayList<>(shuffles);
-        order.sort(Comparator.comparingLong(shuffle -> shuffle.remainingBytes));
+    /** Takes the shuffles as {@link Precedence} lines them up, and fills the empty backlog as it goes. */
+    void rank(List<ShuffleState> order, Backlog backlog, long nowNanos) {
         double totalBytes = 0;
         for (ShuffleState shuffle : order) {
             shuffle.finishSeconds = backlog.add(shuffle).seconds();
-            shuffle.pileUpSeconds = backlog.pileUpSeconds();
+            shuffle.pileUpSeconds = brakes ? backlog.pileUpSeconds() : 0;
             totalBytes += (double) shuffle.remainingBytes;
         }
         double nightSeconds = backlog.longestSeconds();
@@ -70,6 +75,7 @@ final class Ordering {
             boolean feeder = Supply.isFeeder(shuffle, backlog, disks);
             shuffle.braked = Supply.needsBrake(shuffle, feeder);
             shuffle.slackSeconds = (feeder ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
+            shuffle.rule.deadline().ifPresent(deadline -> meet(shuffle, deadline, backlog, nowNanos));
             for (ReducerState reducer : shuffle.reducers.values()) {
                 hurry(reducer, backlog);
             }
@@ -82,6 +88,14 @@ final class Ordering {
         }
         ranks = Ranks.of(order);
         order.forEach(ranks::apply);
+    }
+
+    private static void meet(ShuffleState shuffle, Duration deadline, Backlog backlog, long nowNanos) {
+        double leftSeconds = (double) deadline.toSeconds() - (double) (nowNanos - shuffle.jobStartNanos) / 1e9;
+        double aloneSeconds = backlog.emptyCopy().add(shuffle).seconds();
+        double slackSeconds = Math.max(
+                DEADLINE_SLACK_MIN * aloneSeconds, (leftSeconds - DEADLINE_MARGIN * aloneSeconds) / DEADLINE_MARGIN);
+        shuffle.slackSeconds = Math.min(shuffle.slackSeconds, slackSeconds);
     }
 
     private static void hurry(ReducerState reducer, Backlog backlog) {

@@ -1,8 +1,9 @@
 package io.foreflow.planner;
 
 import io.foreflow.core.settings.Setting;
+import java.util.List;
 
-/** Which of its tools the planner uses. */
+/** Which of its tools the planner uses, and whom it favours. */
 public record PlannerSettings(
         @Setting(value = "Choose a spine for each large transfer.", byDefault = "true")
         boolean paths,
@@ -13,6 +14,17 @@ public record PlannerSettings(
         @Setting(
                 value = "Cap the rates of transfers that would otherwise crowd out more urgent ones.",
                 byDefault = "true")
-        boolean rateCaps) {
-    public static final PlannerSettings DEFAULT = new PlannerSettings(true, true, true);
+        boolean rateCaps,
+
+        @Setting(
+                value = "Hold back shuffles whose fetches would otherwise queue at a busy disk for over a minute.",
+                byDefault = "true")
+        boolean brakes,
+
+        @Setting(
+                value = "Priorities, deadlines and tenants. The first rule that matches a job applies.",
+                byDefault = "[]",
+                max = 1000)
+        List<JobRule> jobs) {
+    public static final PlannerSettings DEFAULT = new PlannerSettings(true, true, true, true, List.of());
 }

@@ -13,6 +13,10 @@ final class ShuffleState {
     final int serial;
 
     String name = "";
+    /** The name without the shuffle's number. */
+    String job = "";
+    /** When its job's first output was seen. */
+    long jobStartNanos;
     /** Bytes still to be fetched, by host and disk. */
     final Int2ObjectLinkedOpenHashMap<long[]> demand = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -28,8 +32,12 @@ final class ShuffleState {
     final List<Reducer> unrelayed = new ArrayList<>();
 
     // What Ordering has decided.
+    JobRule rule = JobRule.DEFAULT;
+    /** Its own bytes and those of its tenant's shuffles ahead of it. */
+    long tenantBytes;
+
     double slackSeconds;
-    /** When it would end if only the smaller shuffles went first. */
+    /** When it would end if only the shuffles ahead of it went first. */
     double finishSeconds;
     /** The longest queue among the busy disks that it has yet to ask for much. */
     double pileUpSeconds;

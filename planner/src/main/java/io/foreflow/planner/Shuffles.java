@@ -36,8 +36,8 @@ final class Shuffles {
 
     ShuffleState demanded(int host, Demand demand, long nowNanos) {
         ShuffleState shuffle = touch(demand.getShuffle(), nowNanos);
-        if (shuffle.name.isEmpty()) {
-            shuffle.name = demand.getName();
+        if (shuffle.name.isEmpty() && !demand.getName().isEmpty()) {
+            name(shuffle, demand.getName(), nowNanos);
         }
         long[] bytesByDisk = new long[demand.getBytesByDiskCount()];
         for (int disk = 0; disk < bytesByDisk.length; disk++) {
@@ -145,6 +145,17 @@ final class Shuffles {
             }
         }
         return active;
+    }
+
+    private void name(ShuffleState shuffle, String name, long nowNanos) {
+        String job = name.substring(0, Math.max(0, name.lastIndexOf('/')));
+        shuffle.jobStartNanos = byKey.values().stream()
+                .filter(other -> !other.name.isEmpty() && other.job.equals(job))
+                .findFirst()
+                .map(other -> other.jobStartNanos)
+                .orElse(nowNanos);
+        shuffle.name = name;
+        shuffle.job = job;
     }
 
     private static void tellHolders(ShuffleState shuffle, Advice advice, Planner.Output output) {

@@ -8,6 +8,9 @@ import io.foreflow.core.plan.StandingPlans;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class OrderTest {
@@ -70,6 +73,91 @@ class OrderTest {
 
         assertThat(cluster.planner.view(0).liveTransfers()).isZero();
         assertThat(cluster.planner.view(0).shuffles()).isEmpty();
+    }
+
+    @Test
+    void aShuffleIsBrakedOnlyWhileItWouldLengthenALongQueue() {
+        cluster.demand(0, 1, 30_000 * MB);
+        cluster.demand(0, 2, 600 * MB);
+        cluster.demand(1, 3, 40_000 * MB);
+        cluster.queue(0, 35);
+        cluster.run(2);
+        assertThat(List.of(braked(1), braked(2), braked(3))).containsExactly(true, false, false);
+
+        cluster.queue(0, 10);
+        cluster.run(2);
+        assertThat(braked(1)).isFalse();
+    }
+
+    @Test
+    void aShuffleOvertakesASmallerOneWhileTheBusiestDiskIdlesForIt() {
+        cluster.demand(0, 1, 30_000 * MB);
+        cluster.place(0, 1, 0, 2, 1, 10 * MB);
+        for (int host = 1; host < 8; host++) {
+            cluster.demand(host, 2, 3000 * MB);
+        }
+        cluster.queue(0, 0);
+        cluster.run(2);
+        assertThat(rank(1, 9)).isLessThan(rank(2, 9));
+
+        cluster.queue(0, 20);
+        cluster.run(2);
+        assertThat(rank(1, 9)).isGreaterThan(rank(2, 9));
+    }
+
+    @Test
+    void theShortestReducerOfAFullHostIsHurried() {
+        cluster.demand(0, 1, 30_000 * MB);
+        cluster.place(0, 1, 0, 2, 1, 200 * MB);
+        cluster.place(0, 1, 1, 2, 1, 100 * MB);
+        cluster.place(0, 1, 2, 3, 1, 50 * MB);
+        cluster.run(2);
+
+        assertThat(rank(1, 1)).isLessThan(rank(1, 0));
+        assertThat(rank(1, 2)).isEqualTo(rank(1, 0));
+    }
+
+    @Test
+    void aPriorityPutsALargeJobFirstButNotAheadOfAnotherTenantsShare() {
+        cluster.demand(0, 1, 9000 * MB);
+        cluster.demand(1, 2, 100 * MB);
+        cluster.demand(2, 3, 2000 * MB);
+        cluster.jobRules = List.of(
+                new JobRule("job1", "a", 5, Optional.empty()),
+                new JobRule("job3", "b", 0, Optional.empty()),
+                new JobRule("job*", "a", 0, Optional.empty()));
+        cluster.run(2);
+
+        assertThat(List.of(rank(3, 0), rank(1, 0))).isSorted();
+        assertThat(rank(1, 0)).isLessThanOrEqualTo(rank(2, 0));
+    }
+
+    @Test
+    void aFloodOfOneTenantsSmallJobsDoesNotAllPassAnothersLargeOne() {
+        cluster.demand(0, 1, 1000 * MB);
+        for (int shuffle = 20; shuffle < 60; shuffle++) {
+            cluster.demand(shuffle % 8, shuffle, 100 * MB);
+        }
+        cluster.jobRules = List.of(new JobRule("job1", "b", 0, Optional.empty()));
+        cluster.run(2);
+
+        assertThat(rank(1, 0)).isBetween(rank(25, 0), rank(35, 0));
+    }
+
+    @Test
+    void aJobMovesUpAsItsDeadlineNears() {
+        cluster.demand(0, 1, 3000 * MB);
+        cluster.demand(1, 2, 1000 * MB);
+        cluster.jobRules = List.of(new JobRule("job1", "default", 0, Optional.of(Duration.ofSeconds(100))));
+        cluster.run(10);
+        assertThat(rank(1, 0)).isGreaterThan(rank(2, 0));
+
+        cluster.run(55);
+        assertThat(rank(1, 0)).isLessThan(rank(2, 0));
+    }
+
+    private boolean braked(long shuffle) {
+        return cluster.plan.getBraked(StandingPlans.rowOf(cluster.plan, shuffle, 0));
     }
 
     private int rank(long shuffle, int partition) {

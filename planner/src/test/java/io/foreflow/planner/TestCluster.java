@@ -7,6 +7,7 @@ import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Demand;
+import io.foreflow.wire.DiskState;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.PortCounters;
 import io.foreflow.wire.Rules;
@@ -40,12 +41,13 @@ final class TestCluster implements Planner.Output {
     final List<Integer> labels = new ArrayList<>();
 
     StandingPlan plan = StandingPlan.getDefaultInstance();
+    List<JobRule> jobRules = List.of();
     long nowNanos;
     private final long[] sequences = new long[8];
 
     TestCluster(int ruleCapacity) {
         Topology topology = Topology.uniform(4, 2, SPINES, new Rate(1250 * MB), new Rate(UPLINK), ruleCapacity);
-        planner = new ClusterPlanner(PlannerSettings.DEFAULT, topology);
+        planner = new ClusterPlanner(PlannerSettings.DEFAULT, topology, () -> jobRules);
         for (int i = 0; i < 8; i++) {
             planner.joined(new NodeId(NodeId.Role.AGENT, i), 0);
             planner.joined(new NodeId(NodeId.Role.LEAF, i / 2), 0);
@@ -54,11 +56,20 @@ final class TestCluster implements Planner.Output {
     }
 
     void demand(int host, long shuffle, long... bytesByDisk) {
-        Demand.Builder demand = Demand.newBuilder().setShuffle(shuffle).setName("job/" + shuffle);
+        Demand.Builder demand = Demand.newBuilder().setShuffle(shuffle).setName("job" + shuffle + "/0");
         for (long bytes : bytesByDisk) {
             demand.addBytesByDisk(bytes);
         }
         observe(host, Observation.newBuilder().addDemands(demand));
+    }
+
+    void queue(int host, int seconds) {
+        observe(
+                host,
+                Observation.newBuilder()
+                        .addDisks(DiskState.newBuilder()
+                                .setBytesPerSecond(150 * MB)
+                                .setQueuedMillis(1000 * seconds)));
     }
 
     void observe(int host, Observation.Builder observation) {

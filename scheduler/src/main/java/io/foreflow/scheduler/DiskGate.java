@@ -270,7 +270,9 @@ final class DiskGate {
         return read.overdue ? OVERDUE_RANK : read.rank;
     }
 
-    private static int priorityOf(Read read, long nowNanos) {
-        return read.overdue || nowNanos - read.activeNanos > WAIT_MAX_NANOS ? 0 : read.priority;
+    /** Whatever has gone without payload for too long rises to the top class. */
+    static int priorityOf(Read read, long nowNanos) {
+        read.silent = nowNanos - read.activeNanos > WAIT_MAX_NANOS;
+        return read.overdue || read.silent ? 0 : read.priority;
     }
 }

@@ -70,7 +70,7 @@ final class Guide {
                 read.priority = Math.min(plan.getPriority(row) & Integer.MAX_VALUE, Steering.CLASSES - 1);
             }
         }
-        read.effectivePriority = read.priority;
+        read.effectivePriority = read.silent ? 0 : read.priority;
     }
 
     private int drawLabel(StandingPlan weights, Read read) {

@@ -324,6 +324,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     private void admit(Read read, long nowNanos) {
         guide.apply(read);
+        read.activeNanos = nowNanos;
         if (!stager.claim(read) && !smallReads.claim(read, nowNanos)) {
             valves.enqueue(read, nowNanos);
         }
@@ -364,6 +365,10 @@ public final class PredictiveScheduler implements HostScheduler {
         bundles.sweep(nowNanos);
         ticking = reads > 0 || !stager.isIdle() || !bundles.isIdle();
         tickedNanos = nowNanos;
+        for (Read read : cached) {
+            read.effectivePriority = DiskGate.priorityOf(read, nowNanos);
+            valves.adjust(read);
+        }
         double waitingBytes = 0;
         for (DiskGate gate : gates) {
             waitingBytes += (double) gate.waitingBytes;

@@ -44,6 +44,8 @@ final class Read {
     long activeNanos;
     /** It has waited so long that it goes before everything else. */
     boolean overdue;
+    /** It had gone without payload for too long when last looked at. */
+    boolean silent;
     /** Its own rank, or that of a read that it stands in the way of. */
     long effectiveRank;
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.scheduler.TestHost.Output;
 import io.foreflow.scheduler.TestHost.Pull;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.StandingPlan;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,27 @@ class DiskGateTest {
 
         alone.run(8);
         assertThat(bulk).filteredOn(pull -> pull.rehashes > 0).containsExactly(bulk.get(20));
+    }
+
+    @Test
+    void aBrakedFetchWaitsAtAnIdleDiskForHalfAMinuteOrUntilTheLeaseLapses() {
+        Output output = host.write(0, 30 * MB);
+        host.advise(Advice.newBuilder()
+                .setPlan(StandingPlan.newBuilder()
+                        .addKey(output.shuffle().key())
+                        .addRank(1)
+                        .addPriority(1)
+                        .addBraked(true)));
+        Pull first = host.request(output, 0);
+        host.run(25);
+        Pull second = host.request(output, 1);
+        assertThat(host.released).isEmpty();
+
+        host.run(10);
+        assertThat(host.released).containsExactly(first);
+        host.scheduler.lapsed(host.nowNanos);
+        host.run(0.01);
+        assertThat(host.released).containsExactly(first, second);
     }
 
     private static List<Pull> backlog(TestHost host, Output output, int fetches) {

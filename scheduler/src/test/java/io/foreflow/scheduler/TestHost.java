@@ -87,6 +87,8 @@ final class TestHost implements HostScheduler.Actions, Reports {
     final List<Transfers> announced = new ArrayList<>();
     final List<Endings> endings = new ArrayList<>();
     final List<Observation> observations = new ArrayList<>();
+    final List<Block> readAhead = new ArrayList<>();
+    final List<Block> dropped = new ArrayList<>();
     IntToDoubleFunction diskRate = disk(4, 40);
     long nowNanos;
     long deliveredBytes;
@@ -213,12 +215,12 @@ final class TestHost implements HostScheduler.Actions, Reports {
 
     @Override
     public void readAhead(Block range) {
-        throw new AssertionError("read-ahead is off");
+        readAhead.add(range);
     }
 
     @Override
     public void drop(Block range) {
-        throw new AssertionError("read-ahead is off");
+        dropped.add(range);
     }
 
     @Override

@@ -1,0 +1,105 @@
+# Many more reducers than slots, as in a large cluster.
+name: few-slots
+seed: 1
+cluster: {racks: 6, hosts_per_rack: 20, reduce_slots: 3}
+jobs:
+  - {name: job0, maps: 5, reducers: 2, shuffle: 270MB, submit: 73.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job1, maps: 9, reducers: 3, shuffle: 2777MB, submit: 118.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job2, maps: 61, reducers: 16, shuffle: 39380MB, submit: 100.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job3, maps: 27, reducers: 8, shuffle: 12376MB, submit: 68.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job4, maps: 9, reducers: 7, shuffle: 2919MB, submit: 44.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, map_racks: [0, 1, 4]}
+  - {name: job5, maps: 7, reducers: 2, shuffle: 775MB, submit: 92.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4}
+  - {name: job6, maps: 13, reducers: 10, shuffle: 10735MB, submit: 72.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job2]}
+  - {name: job7, maps: 16, reducers: 9, shuffle: 5145MB, submit: 43.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job8, maps: 9, reducers: 3, shuffle: 3041MB, submit: 111.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, after: [job3]}
+  - {name: job9, maps: 23, reducers: 14, shuffle: 16375MB, submit: 16.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job10, maps: 192, reducers: 54, shuffle: 381729MB, submit: 34.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, map_racks: [2, 3, 5]}
+  - {name: job11, maps: 73, reducers: 49, shuffle: 287631MB, submit: 86.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job12, maps: 33, reducers: 20, shuffle: 43286MB, submit: 17.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job13, maps: 85, reducers: 37, shuffle: 95259MB, submit: 113.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0, after: [job7]}
+  - {name: job14, maps: 7, reducers: 2, shuffle: 363MB, submit: 88.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job15, maps: 100, reducers: 48, shuffle: 159793MB, submit: 11.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job16, maps: 22, reducers: 6, shuffle: 5252MB, submit: 90.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, map_racks: [1, 2, 3]}
+  - {name: job17, maps: 40, reducers: 13, shuffle: 20272MB, submit: 23.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, after: [job15]}
+  - {name: job18, maps: 49, reducers: 14, shuffle: 18160MB, submit: 37.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4, after: [job0]}
+  - {name: job19, maps: 15, reducers: 5, shuffle: 5008MB, submit: 22.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job20, maps: 10, reducers: 5, shuffle: 1485MB, submit: 60.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job21, maps: 12, reducers: 5, shuffle: 4482MB, submit: 26.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4}
+  - {name: job22, maps: 9, reducers: 3, shuffle: 1487MB, submit: 110.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4, after: [job8], map_racks: [1, 2, 4]}
+  - {name: job23, maps: 53, reducers: 23, shuffle: 78684MB, submit: 2.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job24, maps: 22, reducers: 6, shuffle: 11165MB, submit: 103.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4, after: [job10]}
+  - {name: job25, maps: 3, reducers: 2, shuffle: 260MB, submit: 90.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job26, maps: 51, reducers: 38, shuffle: 62003MB, submit: 53.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, after: [job7]}
+  - {name: job27, maps: 11, reducers: 5, shuffle: 2492MB, submit: 37.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4, after: [job15]}
+  - {name: job28, maps: 11, reducers: 3, shuffle: 3803MB, submit: 7.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4}
+  - {name: job29, maps: 25, reducers: 8, shuffle: 12381MB, submit: 61.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job30, maps: 28, reducers: 10, shuffle: 25126MB, submit: 73.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job31, maps: 4, reducers: 2, shuffle: 1151MB, submit: 21.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job32, maps: 9, reducers: 3, shuffle: 1565MB, submit: 72.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job33, maps: 24, reducers: 10, shuffle: 17695MB, submit: 84.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job34, maps: 17, reducers: 10, shuffle: 7023MB, submit: 12.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0, after: [job31]}
+  - {name: job35, maps: 56, reducers: 30, shuffle: 57017MB, submit: 45.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job33]}
+  - {name: job36, maps: 90, reducers: 28, shuffle: 66917MB, submit: 30.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0, after: [job31]}
+  - {name: job37, maps: 17, reducers: 11, shuffle: 13604MB, submit: 42.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job38, maps: 31, reducers: 21, shuffle: 33168MB, submit: 45.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job39, maps: 34, reducers: 12, shuffle: 15103MB, submit: 100.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0, map_racks: [0, 2, 5]}
+  - {name: job40, maps: 5, reducers: 2, shuffle: 886MB, submit: 102.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, after: [job0]}
+  - {name: job41, maps: 35, reducers: 10, shuffle: 14038MB, submit: 19.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, after: [job34]}
+  - {name: job42, maps: 16, reducers: 12, shuffle: 8163MB, submit: 53.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job43, maps: 52, reducers: 14, shuffle: 63233MB, submit: 69.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job44, maps: 25, reducers: 8, shuffle: 9742MB, submit: 119.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, map_racks: [0, 3, 4]}
+  - {name: job45, maps: 16, reducers: 13, shuffle: 5492MB, submit: 86.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, after: [job23]}
+  - {name: job46, maps: 27, reducers: 10, shuffle: 13759MB, submit: 100.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job47, maps: 90, reducers: 38, shuffle: 207319MB, submit: 23.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job48, maps: 46, reducers: 22, shuffle: 24293MB, submit: 42.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4, after: [job39]}
+  - {name: job49, maps: 17, reducers: 6, shuffle: 7674MB, submit: 83.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job50, maps: 104, reducers: 36, shuffle: 89427MB, submit: 118.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job51, maps: 41, reducers: 13, shuffle: 38666MB, submit: 91.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, after: [job46]}
+  - {name: job52, maps: 9, reducers: 3, shuffle: 2608MB, submit: 85.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job53, maps: 91, reducers: 25, shuffle: 159593MB, submit: 75.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job54, maps: 20, reducers: 10, shuffle: 4655MB, submit: 106.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, after: [job37]}
+  - {name: job55, maps: 247, reducers: 64, shuffle: 1198587MB, submit: 105.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0, map_racks: [0, 4, 5]}
+  - {name: job56, maps: 82, reducers: 30, shuffle: 177679MB, submit: 75.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4, map_racks: [2, 3, 5]}
+  - {name: job57, maps: 50, reducers: 18, shuffle: 62149MB, submit: 104.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4}
+  - {name: job58, maps: 70, reducers: 20, shuffle: 67995MB, submit: 65.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job59, maps: 58, reducers: 21, shuffle: 86705MB, submit: 46.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, after: [job21]}
+  - {name: job60, maps: 11, reducers: 5, shuffle: 2867MB, submit: 64.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job39], map_racks: [1, 2, 4]}
+  - {name: job61, maps: 113, reducers: 69, shuffle: 576156MB, submit: 27.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job62, maps: 68, reducers: 46, shuffle: 236539MB, submit: 79.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, after: [job30], map_racks: [0, 2, 4]}
+  - {name: job63, maps: 19, reducers: 6, shuffle: 7642MB, submit: 79.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job64, maps: 25, reducers: 13, shuffle: 15622MB, submit: 94.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, map_racks: [0, 3, 4]}
+  - {name: job65, maps: 57, reducers: 26, shuffle: 75640MB, submit: 27.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job66, maps: 11, reducers: 7, shuffle: 4624MB, submit: 115.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0, after: [job24]}
+  - {name: job67, maps: 14, reducers: 8, shuffle: 5918MB, submit: 98.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job1]}
+  - {name: job68, maps: 60, reducers: 33, shuffle: 123779MB, submit: 12.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job69, maps: 25, reducers: 7, shuffle: 10677MB, submit: 119.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job70, maps: 46, reducers: 24, shuffle: 49073MB, submit: 60.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, map_racks: [0, 1, 3]}
+  - {name: job71, maps: 84, reducers: 35, shuffle: 210519MB, submit: 66.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job72, maps: 67, reducers: 19, shuffle: 91715MB, submit: 82.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job73, maps: 191, reducers: 89, shuffle: 1198587MB, submit: 39.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, map_racks: [0, 1, 2]}
+  - {name: job74, maps: 16, reducers: 6, shuffle: 5815MB, submit: 95.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0, after: [job27]}
+  - {name: job75, maps: 6, reducers: 3, shuffle: 803MB, submit: 104.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job57]}
+  - {name: job76, maps: 39, reducers: 10, shuffle: 32425MB, submit: 93.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, map_racks: [1, 3, 5]}
+  - {name: job77, maps: 18, reducers: 5, shuffle: 6632MB, submit: 73.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job78, maps: 6, reducers: 2, shuffle: 570MB, submit: 36.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.4, after: [job0]}
+  - {name: job79, maps: 125, reducers: 57, shuffle: 514978MB, submit: 54.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job9]}
+  - {name: job80, maps: 20, reducers: 6, shuffle: 9094MB, submit: 49.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job81, maps: 55, reducers: 22, shuffle: 36911MB, submit: 97.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, after: [job66]}
+  - {name: job82, maps: 73, reducers: 35, shuffle: 104403MB, submit: 34.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job83, maps: 14, reducers: 11, shuffle: 7249MB, submit: 56.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job84, maps: 21, reducers: 6, shuffle: 8400MB, submit: 102.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job35]}
+  - {name: job85, maps: 26, reducers: 11, shuffle: 18031MB, submit: 61.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, after: [job26]}
+  - {name: job86, maps: 60, reducers: 31, shuffle: 50660MB, submit: 80.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, after: [job53]}
+  - {name: job87, maps: 11, reducers: 3, shuffle: 3780MB, submit: 41.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job51]}
+  - {name: job88, maps: 21, reducers: 9, shuffle: 8880MB, submit: 113.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job56]}
+  - {name: job89, maps: 50, reducers: 15, shuffle: 46530MB, submit: 115.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, after: [job88], map_racks: [1, 2, 5]}
+  - {name: job90, maps: 16, reducers: 5, shuffle: 4660MB, submit: 9.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, map_racks: [1, 3, 5]}
+  - {name: job91, maps: 5, reducers: 2, shuffle: 249MB, submit: 93.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2, after: [job70]}
+  - {name: job92, maps: 36, reducers: 17, shuffle: 33393MB, submit: 19.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job93, maps: 87, reducers: 48, shuffle: 185605MB, submit: 85.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job94, maps: 6, reducers: 2, shuffle: 140MB, submit: 102.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job95, maps: 73, reducers: 43, shuffle: 73361MB, submit: 46.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0}
+  - {name: job96, maps: 133, reducers: 42, shuffle: 412117MB, submit: 64.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0, after: [job1]}
+  - {name: job97, maps: 11, reducers: 3, shuffle: 2828MB, submit: 117.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}
+  - {name: job98, maps: 31, reducers: 9, shuffle: 11667MB, submit: 118.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job99, maps: 32, reducers: 24, shuffle: 41588MB, submit: 9.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.7, map_skew: 0.2}

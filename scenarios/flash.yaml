@@ -1,0 +1,55 @@
+# Flash disks, so only the network matters.
+name: flash
+seed: 1
+cluster: {racks: 6, hosts_per_rack: 20, disks_per_host: 2, disk: {rate: 2GB/s, knee: 64, collapsed: 1500MB/s, seek: 0.1ms}}
+jobs:
+  - {name: job0, maps: 136, reducers: 60, shuffle: 134136MB, submit: 25.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, map_racks: [1, 4, 5]}
+  - {name: job1, maps: 74, reducers: 19, shuffle: 49608MB, submit: 13.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, after: [job0]}
+  - {name: job2, maps: 190, reducers: 54, shuffle: 363719MB, submit: 58.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, map_racks: [2, 4, 5]}
+  - {name: job3, maps: 156, reducers: 48, shuffle: 257675MB, submit: 7.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job4, maps: 39, reducers: 12, shuffle: 29624MB, submit: 25.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0, after: [job0]}
+  - {name: job5, maps: 124, reducers: 50, shuffle: 355990MB, submit: 49.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job0], map_racks: [1, 3, 5]}
+  - {name: job6, maps: 22, reducers: 10, shuffle: 13208MB, submit: 30.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job7, maps: 75, reducers: 21, shuffle: 36190MB, submit: 48.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, reduce_racks: [2, 3, 4]}
+  - {name: job8, maps: 31, reducers: 9, shuffle: 19577MB, submit: 32.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, map_racks: [1, 4, 5]}
+  - {name: job9, maps: 31, reducers: 12, shuffle: 12164MB, submit: 15.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2, after: [job3]}
+  - {name: job10, maps: 158, reducers: 43, shuffle: 409937MB, submit: 8.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job1]}
+  - {name: job11, maps: 75, reducers: 49, shuffle: 81998MB, submit: 6.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, map_racks: [0, 2, 4]}
+  - {name: job12, maps: 30, reducers: 8, shuffle: 10670MB, submit: 27.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0, reduce_racks: [0, 4, 5]}
+  - {name: job13, maps: 207, reducers: 59, shuffle: 416517MB, submit: 47.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job14, maps: 186, reducers: 60, shuffle: 403393MB, submit: 9.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job15, maps: 167, reducers: 83, shuffle: 792044MB, submit: 15.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2, after: [job10], reduce_racks: [2, 4, 5]}
+  - {name: job16, maps: 27, reducers: 13, shuffle: 13711MB, submit: 3.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4, map_racks: [1, 3, 4]}
+  - {name: job17, maps: 70, reducers: 26, shuffle: 52573MB, submit: 18.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, after: [job8], map_racks: [0, 2, 3]}
+  - {name: job18, maps: 22, reducers: 11, shuffle: 9390MB, submit: 19.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4}
+  - {name: job19, maps: 118, reducers: 42, shuffle: 204533MB, submit: 35.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, after: [job7]}
+  - {name: job20, maps: 19, reducers: 6, shuffle: 6942MB, submit: 1.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job21, maps: 87, reducers: 59, shuffle: 281192MB, submit: 46.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0}
+  - {name: job22, maps: 44, reducers: 28, shuffle: 27492MB, submit: 51.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0}
+  - {name: job23, maps: 69, reducers: 39, shuffle: 56335MB, submit: 32.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job24, maps: 72, reducers: 19, shuffle: 55793MB, submit: 59.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, after: [job17], map_racks: [1, 2, 5]}
+  - {name: job25, maps: 49, reducers: 20, shuffle: 49292MB, submit: 25.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4, reduce_racks: [1, 2, 5]}
+  - {name: job26, maps: 54, reducers: 16, shuffle: 35691MB, submit: 56.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0}
+  - {name: job27, maps: 114, reducers: 29, shuffle: 71503MB, submit: 16.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, map_racks: [0, 1, 2]}
+  - {name: job28, maps: 116, reducers: 48, shuffle: 254631MB, submit: 41.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job29, maps: 90, reducers: 42, shuffle: 183995MB, submit: 36.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4, after: [job2]}
+  - {name: job30, maps: 94, reducers: 36, shuffle: 112415MB, submit: 47.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, after: [job9]}
+  - {name: job31, maps: 71, reducers: 22, shuffle: 75318MB, submit: 35.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job32, maps: 28, reducers: 16, shuffle: 12501MB, submit: 34.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job33, maps: 112, reducers: 68, shuffle: 295855MB, submit: 43.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job34, maps: 93, reducers: 25, shuffle: 68059MB, submit: 57.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job35, maps: 83, reducers: 22, shuffle: 64525MB, submit: 58.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job36, maps: 53, reducers: 21, shuffle: 52043MB, submit: 12.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job37, maps: 47, reducers: 21, shuffle: 27821MB, submit: 33.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4, map_racks: [1, 4, 5]}
+  - {name: job38, maps: 73, reducers: 37, shuffle: 67185MB, submit: 32.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job39, maps: 76, reducers: 22, shuffle: 89709MB, submit: 58.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2, map_racks: [1, 3, 4]}
+  - {name: job40, maps: 18, reducers: 5, shuffle: 6017MB, submit: 1.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job8], map_racks: [2, 4, 5]}
+  - {name: job41, maps: 6, reducers: 2, shuffle: 728MB, submit: 19.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job42, maps: 94, reducers: 29, shuffle: 85220MB, submit: 34.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job43, maps: 77, reducers: 26, shuffle: 129253MB, submit: 43.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job44, maps: 11, reducers: 3, shuffle: 2915MB, submit: 42.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4, map_racks: [0, 3, 4]}
+  - {name: job45, maps: 32, reducers: 15, shuffle: 32072MB, submit: 37.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, map_racks: [0, 2, 5]}
+  - {name: job46, maps: 20, reducers: 7, shuffle: 7029MB, submit: 56.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0}
+  - {name: job47, maps: 29, reducers: 15, shuffle: 14499MB, submit: 42.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0}
+  - {name: job48, maps: 86, reducers: 44, shuffle: 147231MB, submit: 5.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, reduce_racks: [0, 1, 4]}
+  - {name: job49, maps: 40, reducers: 13, shuffle: 20055MB, submit: 36.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4, after: [job21], reduce_racks: [2, 3, 4]}

@@ -1,0 +1,55 @@
+# Disks that take eight streams, behind tight uplinks.
+name: knee-8
+seed: 1
+cluster: {racks: 6, hosts_per_rack: 20, disks_per_host: 3, oversubscription: 5, disk: {rate: 250MB/s, knee: 8, collapsed: 80MB/s}}
+jobs:
+  - {name: job0, maps: 61, reducers: 38, shuffle: 35908MB, submit: 6.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4, map_racks: [1, 3, 4]}
+  - {name: job1, maps: 89, reducers: 41, shuffle: 99193MB, submit: 21.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0}
+  - {name: job2, maps: 53, reducers: 37, shuffle: 74120MB, submit: 6.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4, after: [job0]}
+  - {name: job3, maps: 13, reducers: 6, shuffle: 5405MB, submit: 41.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job2]}
+  - {name: job4, maps: 22, reducers: 10, shuffle: 6745MB, submit: 10.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job5, maps: 37, reducers: 11, shuffle: 19179MB, submit: 45.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job6, maps: 30, reducers: 14, shuffle: 16794MB, submit: 1.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, map_racks: [2, 3, 4]}
+  - {name: job7, maps: 63, reducers: 29, shuffle: 90126MB, submit: 58.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, after: [job3], map_racks: [0, 1, 3]}
+  - {name: job8, maps: 137, reducers: 40, shuffle: 253533MB, submit: 5.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job9, maps: 54, reducers: 16, shuffle: 20980MB, submit: 20.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job10, maps: 15, reducers: 10, shuffle: 3638MB, submit: 9.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4, after: [job9]}
+  - {name: job11, maps: 24, reducers: 9, shuffle: 7813MB, submit: 7.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job12, maps: 109, reducers: 30, shuffle: 116509MB, submit: 49.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, after: [job4]}
+  - {name: job13, maps: 81, reducers: 30, shuffle: 72985MB, submit: 50.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job14, maps: 23, reducers: 10, shuffle: 13846MB, submit: 55.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4, after: [job8], map_racks: [0, 1, 3]}
+  - {name: job15, maps: 103, reducers: 65, shuffle: 150730MB, submit: 37.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job10]}
+  - {name: job16, maps: 22, reducers: 15, shuffle: 18532MB, submit: 33.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, after: [job3]}
+  - {name: job17, maps: 60, reducers: 16, shuffle: 52821MB, submit: 26.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4, after: [job16]}
+  - {name: job18, maps: 186, reducers: 59, shuffle: 643002MB, submit: 52.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4, map_racks: [1, 3, 5]}
+  - {name: job19, maps: 21, reducers: 15, shuffle: 12181MB, submit: 14.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0}
+  - {name: job20, maps: 125, reducers: 39, shuffle: 110423MB, submit: 39.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job21, maps: 76, reducers: 33, shuffle: 153682MB, submit: 29.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job22, maps: 39, reducers: 18, shuffle: 25154MB, submit: 5.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0}
+  - {name: job23, maps: 26, reducers: 10, shuffle: 9788MB, submit: 17.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0}
+  - {name: job24, maps: 184, reducers: 95, shuffle: 347667MB, submit: 2.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job25, maps: 153, reducers: 40, shuffle: 284930MB, submit: 24.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job26, maps: 192, reducers: 52, shuffle: 237926MB, submit: 16.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job8], map_racks: [0, 1, 2]}
+  - {name: job27, maps: 75, reducers: 35, shuffle: 94983MB, submit: 33.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4, after: [job16]}
+  - {name: job28, maps: 40, reducers: 21, shuffle: 51353MB, submit: 10.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4}
+  - {name: job29, maps: 98, reducers: 58, shuffle: 218236MB, submit: 20.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job0]}
+  - {name: job30, maps: 50, reducers: 20, shuffle: 24639MB, submit: 56.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job31, maps: 13, reducers: 6, shuffle: 5561MB, submit: 30.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job32, maps: 32, reducers: 14, shuffle: 22610MB, submit: 20.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, after: [job16], reduce_racks: [2, 3, 5]}
+  - {name: job33, maps: 34, reducers: 11, shuffle: 16414MB, submit: 2.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, after: [job0]}
+  - {name: job34, maps: 16, reducers: 6, shuffle: 6187MB, submit: 14.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0, map_racks: [0, 3, 5]}
+  - {name: job35, maps: 17, reducers: 9, shuffle: 7848MB, submit: 46.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, map_racks: [0, 3, 4], reduce_racks: [0, 1, 2]}
+  - {name: job36, maps: 112, reducers: 42, shuffle: 203184MB, submit: 45.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job37, maps: 28, reducers: 18, shuffle: 22426MB, submit: 49.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job38, maps: 11, reducers: 4, shuffle: 2232MB, submit: 48.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job39, maps: 27, reducers: 15, shuffle: 19951MB, submit: 1.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4, map_racks: [0, 3, 4]}
+  - {name: job40, maps: 31, reducers: 10, shuffle: 15321MB, submit: 29.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job41, maps: 82, reducers: 27, shuffle: 88432MB, submit: 4.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job42, maps: 14, reducers: 8, shuffle: 6097MB, submit: 39.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2, map_racks: [0, 2, 5]}
+  - {name: job43, maps: 29, reducers: 21, shuffle: 27739MB, submit: 8.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4}
+  - {name: job44, maps: 78, reducers: 57, shuffle: 70924MB, submit: 16.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job31]}
+  - {name: job45, maps: 85, reducers: 34, shuffle: 105812MB, submit: 7.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, reduce_racks: [0, 3, 5]}
+  - {name: job46, maps: 36, reducers: 16, shuffle: 38819MB, submit: 55.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, map_racks: [2, 4, 5]}
+  - {name: job47, maps: 10, reducers: 4, shuffle: 3237MB, submit: 53.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0}
+  - {name: job48, maps: 61, reducers: 16, shuffle: 24438MB, submit: 40.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job49, maps: 63, reducers: 30, shuffle: 39926MB, submit: 19.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2, after: [job12]}

@@ -1,0 +1,65 @@
+# Unseen traffic that moves from link to link, and a link that dies.
+name: shifting-load
+seed: 1
+cluster: {racks: 6, hosts_per_rack: 16, disks_per_host: 12}
+jobs:
+  - {name: job0, maps: 40, reducers: 24, shuffle: 54402MB, submit: 42.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.4, reduce_racks: [0, 1, 2]}
+  - {name: job1, maps: 109, reducers: 37, shuffle: 94350MB, submit: 5.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, after: [job0]}
+  - {name: job2, maps: 20, reducers: 12, shuffle: 8407MB, submit: 28.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, after: [job0]}
+  - {name: job3, maps: 101, reducers: 49, shuffle: 177268MB, submit: 31.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0}
+  - {name: job4, maps: 115, reducers: 63, shuffle: 133138MB, submit: 8.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, map_racks: [0, 4, 5]}
+  - {name: job5, maps: 29, reducers: 16, shuffle: 28490MB, submit: 49.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.4, reduce_racks: [0, 4, 5]}
+  - {name: job6, maps: 63, reducers: 27, shuffle: 80185MB, submit: 4.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, map_racks: [0, 2, 5]}
+  - {name: job7, maps: 108, reducers: 43, shuffle: 192045MB, submit: 42.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job2], map_racks: [1, 3, 4]}
+  - {name: job8, maps: 31, reducers: 9, shuffle: 18188MB, submit: 6.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, after: [job2], map_racks: [0, 1, 4], reduce_racks: [0, 2, 5]}
+  - {name: job9, maps: 29, reducers: 23, shuffle: 13679MB, submit: 37.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, map_racks: [0, 1, 2], reduce_racks: [0, 2, 4]}
+  - {name: job10, maps: 127, reducers: 48, shuffle: 365768MB, submit: 25.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job11, maps: 74, reducers: 38, shuffle: 50552MB, submit: 18.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job12, maps: 41, reducers: 11, shuffle: 28447MB, submit: 58.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, map_racks: [2, 3, 4]}
+  - {name: job13, maps: 11, reducers: 3, shuffle: 2733MB, submit: 25.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job14, maps: 45, reducers: 20, shuffle: 33248MB, submit: 19.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job5]}
+  - {name: job15, maps: 18, reducers: 6, shuffle: 6584MB, submit: 8.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0}
+  - {name: job16, maps: 77, reducers: 21, shuffle: 86567MB, submit: 44.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, reduce_racks: [3, 4, 5]}
+  - {name: job17, maps: 252, reducers: 78, shuffle: 503571MB, submit: 45.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.4, after: [job0]}
+  - {name: job18, maps: 18, reducers: 15, shuffle: 5335MB, submit: 55.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, after: [job5]}
+  - {name: job19, maps: 51, reducers: 22, shuffle: 57129MB, submit: 50.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, map_racks: [2, 4, 5]}
+  - {name: job20, maps: 82, reducers: 22, shuffle: 44437MB, submit: 34.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0, map_racks: [0, 2, 5]}
+  - {name: job21, maps: 74, reducers: 24, shuffle: 97360MB, submit: 54.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job16]}
+  - {name: job22, maps: 82, reducers: 39, shuffle: 83358MB, submit: 44.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job23, maps: 20, reducers: 12, shuffle: 4088MB, submit: 46.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0}
+  - {name: job24, maps: 100, reducers: 42, shuffle: 90168MB, submit: 30.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.4}
+  - {name: job25, maps: 22, reducers: 7, shuffle: 9979MB, submit: 29.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job26, maps: 27, reducers: 7, shuffle: 8847MB, submit: 33.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job11]}
+  - {name: job27, maps: 122, reducers: 46, shuffle: 205384MB, submit: 45.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job28, maps: 92, reducers: 68, shuffle: 146031MB, submit: 51.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0}
+  - {name: job29, maps: 13, reducers: 6, shuffle: 2926MB, submit: 4.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job30, maps: 80, reducers: 22, shuffle: 97449MB, submit: 42.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.4}
+  - {name: job31, maps: 73, reducers: 20, shuffle: 78772MB, submit: 30.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job32, maps: 98, reducers: 58, shuffle: 217571MB, submit: 50.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.4, after: [job31]}
+  - {name: job33, maps: 65, reducers: 17, shuffle: 50735MB, submit: 20.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0}
+  - {name: job34, maps: 35, reducers: 24, shuffle: 50951MB, submit: 51.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job35, maps: 21, reducers: 7, shuffle: 3040MB, submit: 24.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2}
+  - {name: job36, maps: 217, reducers: 70, shuffle: 343029MB, submit: 8.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, after: [job1]}
+  - {name: job37, maps: 91, reducers: 42, shuffle: 137440MB, submit: 46.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0}
+  - {name: job38, maps: 176, reducers: 63, shuffle: 198887MB, submit: 30.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, map_racks: [2, 3, 5], reduce_racks: [2, 4, 5]}
+  - {name: job39, maps: 48, reducers: 24, shuffle: 41456MB, submit: 47.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.2, map_racks: [1, 2, 3]}
+  - {name: job40, maps: 109, reducers: 79, shuffle: 306399MB, submit: 57.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, map_racks: [0, 2, 5]}
+  - {name: job41, maps: 128, reducers: 53, shuffle: 111395MB, submit: 23.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job42, maps: 167, reducers: 83, shuffle: 228114MB, submit: 0.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, map_racks: [0, 3, 4]}
+  - {name: job43, maps: 36, reducers: 10, shuffle: 17281MB, submit: 58.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job44, maps: 44, reducers: 26, shuffle: 40196MB, submit: 18.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4}
+  - {name: job45, maps: 70, reducers: 18, shuffle: 77903MB, submit: 30.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0}
+  - {name: job46, maps: 23, reducers: 10, shuffle: 4967MB, submit: 46.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.4, map_skew: 0.2, after: [job30], map_racks: [1, 4, 5]}
+  - {name: job47, maps: 84, reducers: 36, shuffle: 113766MB, submit: 29.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job48, maps: 57, reducers: 16, shuffle: 40772MB, submit: 34.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.4, after: [job0]}
+  - {name: job49, maps: 124, reducers: 34, shuffle: 207191MB, submit: 57.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.2, map_skew: 0.2, map_racks: [2, 4, 5]}
+events:
+  - {at: 10s, for: 40s, link: rack0/spine0, background: 75%}
+  - {at: 35s, for: 40s, link: rack5/spine1, background: 75%}
+  - {at: 60s, for: 40s, link: rack4/spine2, background: 75%}
+  - {at: 85s, for: 40s, link: rack3/spine3, background: 75%}
+  - {at: 110s, for: 40s, link: rack2/spine0, background: 75%}
+  - {at: 135s, for: 40s, link: rack1/spine1, background: 75%}
+  - {at: 160s, for: 40s, link: rack0/spine2, background: 75%}
+  - {at: 185s, for: 40s, link: rack5/spine3, background: 75%}
+  - {at: 60s, for: 30s, link: rack2/spine3, capacity: 0%}

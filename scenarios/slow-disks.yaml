@@ -1,0 +1,66 @@
+# Some disks lose most of their speed, for a while or for good.
+name: slow-disks
+seed: 1
+cluster: {racks: 6, hosts_per_rack: 20}
+jobs:
+  - {name: job0, maps: 113, reducers: 32, shuffle: 115962MB, submit: 52.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job1, maps: 9, reducers: 6, shuffle: 2794MB, submit: 50.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job2, maps: 64, reducers: 19, shuffle: 28053MB, submit: 34.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job3, maps: 33, reducers: 26, shuffle: 41626MB, submit: 9.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4, map_racks: [0, 1, 5]}
+  - {name: job4, maps: 44, reducers: 27, shuffle: 74790MB, submit: 53.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2}
+  - {name: job5, maps: 72, reducers: 33, shuffle: 80950MB, submit: 39.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job2], map_racks: [2, 3, 5]}
+  - {name: job6, maps: 51, reducers: 19, shuffle: 45420MB, submit: 57.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0, after: [job4]}
+  - {name: job7, maps: 24, reducers: 7, shuffle: 11361MB, submit: 25.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2, after: [job4]}
+  - {name: job8, maps: 53, reducers: 34, shuffle: 43858MB, submit: 5.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job2]}
+  - {name: job9, maps: 91, reducers: 38, shuffle: 146653MB, submit: 58.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job10, maps: 24, reducers: 15, shuffle: 19885MB, submit: 35.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2, after: [job0]}
+  - {name: job11, maps: 20, reducers: 10, shuffle: 7948MB, submit: 28.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4}
+  - {name: job12, maps: 31, reducers: 9, shuffle: 16477MB, submit: 0.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0}
+  - {name: job13, maps: 99, reducers: 61, shuffle: 169105MB, submit: 59.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job14, maps: 29, reducers: 9, shuffle: 11848MB, submit: 7.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, after: [job11]}
+  - {name: job15, maps: 60, reducers: 24, shuffle: 56971MB, submit: 21.7s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0, after: [job8]}
+  - {name: job16, maps: 24, reducers: 9, shuffle: 13135MB, submit: 0.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job17, maps: 7, reducers: 2, shuffle: 1037MB, submit: 23.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4, map_racks: [0, 2, 3]}
+  - {name: job18, maps: 57, reducers: 17, shuffle: 16196MB, submit: 34.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2, after: [job15]}
+  - {name: job19, maps: 43, reducers: 16, shuffle: 42476MB, submit: 25.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, reduce_racks: [0, 2, 5]}
+  - {name: job20, maps: 19, reducers: 5, shuffle: 5723MB, submit: 59.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, after: [job3], map_racks: [0, 1, 5]}
+  - {name: job21, maps: 213, reducers: 88, shuffle: 887371MB, submit: 11.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, map_racks: [0, 1, 4]}
+  - {name: job22, maps: 37, reducers: 19, shuffle: 37600MB, submit: 34.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, reduce_racks: [0, 2, 3]}
+  - {name: job23, maps: 38, reducers: 10, shuffle: 17037MB, submit: 22.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, map_racks: [2, 4, 5]}
+  - {name: job24, maps: 38, reducers: 13, shuffle: 22378MB, submit: 15.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job25, maps: 97, reducers: 27, shuffle: 138592MB, submit: 27.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, after: [job0], reduce_racks: [0, 4, 5]}
+  - {name: job26, maps: 34, reducers: 13, shuffle: 25440MB, submit: 27.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job27, maps: 19, reducers: 6, shuffle: 2494MB, submit: 3.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, map_racks: [0, 3, 5]}
+  - {name: job28, maps: 112, reducers: 38, shuffle: 91399MB, submit: 21.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job29, maps: 90, reducers: 57, shuffle: 169899MB, submit: 49.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.4}
+  - {name: job30, maps: 16, reducers: 6, shuffle: 4651MB, submit: 44.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, after: [job1], map_racks: [0, 1, 3]}
+  - {name: job31, maps: 29, reducers: 9, shuffle: 11210MB, submit: 0.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job32, maps: 118, reducers: 80, shuffle: 343011MB, submit: 9.3s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job33, maps: 47, reducers: 25, shuffle: 27844MB, submit: 16.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, map_racks: [0, 2, 4]}
+  - {name: job34, maps: 45, reducers: 36, shuffle: 28952MB, submit: 27.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0}
+  - {name: job35, maps: 55, reducers: 14, shuffle: 23043MB, submit: 2.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.4, after: [job5]}
+  - {name: job36, maps: 43, reducers: 14, shuffle: 31311MB, submit: 11.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2, after: [job29], map_racks: [1, 4, 5]}
+  - {name: job37, maps: 16, reducers: 7, shuffle: 6666MB, submit: 58.5s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job26], map_racks: [0, 2, 4]}
+  - {name: job38, maps: 13, reducers: 7, shuffle: 5301MB, submit: 48.2s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job15]}
+  - {name: job39, maps: 98, reducers: 74, shuffle: 371472MB, submit: 50.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job40, maps: 163, reducers: 52, shuffle: 204350MB, submit: 38.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4, after: [job20], reduce_racks: [0, 1, 4]}
+  - {name: job41, maps: 16, reducers: 9, shuffle: 8831MB, submit: 1.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job42, maps: 23, reducers: 19, shuffle: 9749MB, submit: 45.4s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, map_racks: [0, 2, 3]}
+  - {name: job43, maps: 136, reducers: 87, shuffle: 344487MB, submit: 4.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4, after: [job27]}
+  - {name: job44, maps: 87, reducers: 34, shuffle: 83649MB, submit: 14.9s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.2, reduce_racks: [0, 2, 3]}
+  - {name: job45, maps: 12, reducers: 4, shuffle: 3906MB, submit: 45.6s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0.2, after: [job44]}
+  - {name: job46, maps: 31, reducers: 10, shuffle: 18027MB, submit: 16.1s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0.4, after: [job4]}
+  - {name: job47, maps: 113, reducers: 54, shuffle: 231949MB, submit: 2.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0, map_skew: 0, after: [job8]}
+  - {name: job48, maps: 34, reducers: 9, shuffle: 9715MB, submit: 1.0s, map_time: 8s, reduce_time: 2s, partition_skew: 0.9, map_skew: 0, reduce_racks: [1, 4, 5]}
+  - {name: job49, maps: 164, reducers: 112, shuffle: 887371MB, submit: 31.8s, map_time: 8s, reduce_time: 2s, partition_skew: 0.3, map_skew: 0.4}
+events:
+  - {at: 0s, disk: rack0/host0/disk0, capacity: 50%}
+  - {at: 10s, for: 80s, disk: rack1/host7/disk1, capacity: 30%}
+  - {at: 20s, disk: rack2/host14/disk2, capacity: 30%}
+  - {at: 30s, for: 80s, disk: rack3/host1/disk3, capacity: 50%}
+  - {at: 40s, disk: rack4/host8/disk0, capacity: 30%}
+  - {at: 50s, for: 80s, disk: rack5/host15/disk1, capacity: 30%}
+  - {at: 60s, disk: rack0/host2/disk2, capacity: 50%}
+  - {at: 70s, for: 80s, disk: rack1/host9/disk3, capacity: 30%}
+  - {at: 80s, disk: rack2/host16/disk0, capacity: 30%}
+  - {at: 90s, for: 80s, disk: rack3/host3/disk1, capacity: 50%}

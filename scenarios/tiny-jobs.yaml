@@ -1,0 +1,125 @@
+# Only jobs of a few GB, which leave little to plan.
+name: tiny-jobs
+seed: 1
+cluster: {racks: 6, hosts_per_rack: 20}
+jobs:
+  - {name: job0, maps: 45, reducers: 16, shuffle: 9882MB, submit: 3.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job1, maps: 36, reducers: 13, shuffle: 3439MB, submit: 9.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job2, maps: 19, reducers: 14, shuffle: 3525MB, submit: 11.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, reduce_racks: [0, 2, 4]}
+  - {name: job3, maps: 39, reducers: 12, shuffle: 2950MB, submit: 15.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job4, maps: 24, reducers: 15, shuffle: 2375MB, submit: 7.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4, map_racks: [0, 3, 4]}
+  - {name: job5, maps: 38, reducers: 17, shuffle: 7371MB, submit: 8.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job6, maps: 14, reducers: 10, shuffle: 2472MB, submit: 16.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job7, maps: 31, reducers: 9, shuffle: 2533MB, submit: 1.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job8, maps: 10, reducers: 7, shuffle: 853MB, submit: 0.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job9, maps: 41, reducers: 12, shuffle: 2838MB, submit: 7.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0, map_racks: [1, 2, 3]}
+  - {name: job10, maps: 17, reducers: 7, shuffle: 2169MB, submit: 2.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job11, maps: 22, reducers: 9, shuffle: 3327MB, submit: 15.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0}
+  - {name: job12, maps: 44, reducers: 15, shuffle: 9677MB, submit: 8.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job13, maps: 42, reducers: 11, shuffle: 6690MB, submit: 14.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.4}
+  - {name: job14, maps: 20, reducers: 12, shuffle: 2455MB, submit: 19.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job15, maps: 14, reducers: 9, shuffle: 2330MB, submit: 0.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0}
+  - {name: job16, maps: 21, reducers: 9, shuffle: 2685MB, submit: 10.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job17, maps: 14, reducers: 7, shuffle: 740MB, submit: 18.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
+  - {name: job18, maps: 30, reducers: 21, shuffle: 5732MB, submit: 3.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job19, maps: 24, reducers: 18, shuffle: 6408MB, submit: 2.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2}
+  - {name: job20, maps: 22, reducers: 15, shuffle: 4184MB, submit: 13.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0}
+  - {name: job21, maps: 16, reducers: 8, shuffle: 1748MB, submit: 16.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job22, maps: 34, reducers: 11, shuffle: 3418MB, submit: 3.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job23, maps: 24, reducers: 16, shuffle: 4742MB, submit: 18.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job24, maps: 46, reducers: 15, shuffle: 4933MB, submit: 4.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
+  - {name: job25, maps: 20, reducers: 8, shuffle: 2696MB, submit: 17.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0, after: [job4]}
+  - {name: job26, maps: 21, reducers: 16, shuffle: 3900MB, submit: 4.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job27, maps: 16, reducers: 14, shuffle: 2092MB, submit: 10.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job28, maps: 23, reducers: 11, shuffle: 3217MB, submit: 13.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job29, maps: 31, reducers: 9, shuffle: 3064MB, submit: 3.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job30, maps: 46, reducers: 20, shuffle: 8901MB, submit: 16.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4, after: [job8]}
+  - {name: job31, maps: 22, reducers: 12, shuffle: 4489MB, submit: 14.1s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
+  - {name: job32, maps: 22, reducers: 17, shuffle: 3492MB, submit: 2.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job33, maps: 28, reducers: 8, shuffle: 3317MB, submit: 4.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job34, maps: 21, reducers: 7, shuffle: 1143MB, submit: 18.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job35, maps: 45, reducers: 13, shuffle: 4328MB, submit: 14.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.4}
+  - {name: job36, maps: 19, reducers: 8, shuffle: 2018MB, submit: 13.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job37, maps: 19, reducers: 9, shuffle: 1255MB, submit: 10.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job38, maps: 12, reducers: 4, shuffle: 951MB, submit: 15.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job39, maps: 31, reducers: 11, shuffle: 3917MB, submit: 8.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4, map_racks: [2, 3, 4]}
+  - {name: job40, maps: 15, reducers: 5, shuffle: 930MB, submit: 17.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0, reduce_racks: [0, 1, 2]}
+  - {name: job41, maps: 35, reducers: 13, shuffle: 2362MB, submit: 15.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, after: [job30], reduce_racks: [1, 4, 5]}
+  - {name: job42, maps: 16, reducers: 10, shuffle: 1290MB, submit: 15.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job43, maps: 37, reducers: 11, shuffle: 4235MB, submit: 18.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job44, maps: 25, reducers: 8, shuffle: 1465MB, submit: 17.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job45, maps: 17, reducers: 9, shuffle: 1112MB, submit: 18.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job46, maps: 29, reducers: 15, shuffle: 7656MB, submit: 4.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job47, maps: 32, reducers: 27, shuffle: 9477MB, submit: 7.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job48, maps: 30, reducers: 8, shuffle: 2577MB, submit: 9.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job49, maps: 31, reducers: 24, shuffle: 3403MB, submit: 13.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.2, map_racks: [0, 1, 2]}
+  - {name: job50, maps: 18, reducers: 6, shuffle: 1272MB, submit: 2.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job51, maps: 24, reducers: 11, shuffle: 4157MB, submit: 6.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job52, maps: 26, reducers: 7, shuffle: 3085MB, submit: 5.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2, reduce_racks: [0, 2, 3]}
+  - {name: job53, maps: 35, reducers: 9, shuffle: 2719MB, submit: 10.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4, after: [job34]}
+  - {name: job54, maps: 31, reducers: 17, shuffle: 5060MB, submit: 3.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
+  - {name: job55, maps: 22, reducers: 11, shuffle: 3225MB, submit: 18.1s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
+  - {name: job56, maps: 19, reducers: 9, shuffle: 854MB, submit: 18.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0, map_racks: [0, 3, 5]}
+  - {name: job57, maps: 42, reducers: 14, shuffle: 4468MB, submit: 1.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2, map_racks: [1, 3, 5]}
+  - {name: job58, maps: 34, reducers: 9, shuffle: 1627MB, submit: 3.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job59, maps: 18, reducers: 7, shuffle: 1426MB, submit: 19.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0, after: [job45], map_racks: [1, 2, 3]}
+  - {name: job60, maps: 29, reducers: 17, shuffle: 5065MB, submit: 8.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job61, maps: 19, reducers: 15, shuffle: 3571MB, submit: 6.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job62, maps: 22, reducers: 9, shuffle: 2260MB, submit: 10.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4}
+  - {name: job63, maps: 34, reducers: 9, shuffle: 2403MB, submit: 7.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4, map_racks: [0, 3, 5]}
+  - {name: job64, maps: 29, reducers: 11, shuffle: 3619MB, submit: 1.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job65, maps: 24, reducers: 7, shuffle: 1615MB, submit: 7.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job66, maps: 23, reducers: 6, shuffle: 1877MB, submit: 16.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job67, maps: 27, reducers: 8, shuffle: 2780MB, submit: 17.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.4, after: [job5], map_racks: [0, 4, 5]}
+  - {name: job68, maps: 20, reducers: 7, shuffle: 1546MB, submit: 14.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4, reduce_racks: [3, 4, 5]}
+  - {name: job69, maps: 18, reducers: 10, shuffle: 2323MB, submit: 17.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2, after: [job63], map_racks: [0, 4, 5]}
+  - {name: job70, maps: 29, reducers: 8, shuffle: 2917MB, submit: 19.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4, map_racks: [2, 4, 5]}
+  - {name: job71, maps: 31, reducers: 9, shuffle: 2236MB, submit: 11.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2, map_racks: [1, 2, 4]}
+  - {name: job72, maps: 19, reducers: 5, shuffle: 1860MB, submit: 3.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job73, maps: 26, reducers: 14, shuffle: 4368MB, submit: 17.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4, map_racks: [1, 2, 3]}
+  - {name: job74, maps: 26, reducers: 9, shuffle: 3436MB, submit: 3.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4, after: [job17]}
+  - {name: job75, maps: 35, reducers: 12, shuffle: 3135MB, submit: 9.1s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job76, maps: 69, reducers: 19, shuffle: 5903MB, submit: 6.1s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, map_racks: [1, 3, 4]}
+  - {name: job77, maps: 14, reducers: 6, shuffle: 1478MB, submit: 19.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2, reduce_racks: [2, 4, 5]}
+  - {name: job78, maps: 35, reducers: 13, shuffle: 7795MB, submit: 11.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2, map_racks: [1, 2, 3]}
+  - {name: job79, maps: 12, reducers: 5, shuffle: 1076MB, submit: 1.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4}
+  - {name: job80, maps: 25, reducers: 15, shuffle: 2234MB, submit: 16.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job81, maps: 27, reducers: 8, shuffle: 1287MB, submit: 17.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job82, maps: 23, reducers: 7, shuffle: 1447MB, submit: 15.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.4, map_racks: [0, 1, 4]}
+  - {name: job83, maps: 16, reducers: 7, shuffle: 1275MB, submit: 7.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, after: [job80], map_racks: [0, 4, 5]}
+  - {name: job84, maps: 17, reducers: 8, shuffle: 2171MB, submit: 16.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job85, maps: 51, reducers: 13, shuffle: 4113MB, submit: 4.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.2}
+  - {name: job86, maps: 48, reducers: 16, shuffle: 5574MB, submit: 0.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job87, maps: 50, reducers: 13, shuffle: 4225MB, submit: 13.1s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
+  - {name: job88, maps: 16, reducers: 9, shuffle: 2039MB, submit: 5.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
+  - {name: job89, maps: 47, reducers: 12, shuffle: 4069MB, submit: 13.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4, map_racks: [1, 3, 5]}
+  - {name: job90, maps: 22, reducers: 11, shuffle: 2814MB, submit: 1.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2, after: [job14]}
+  - {name: job91, maps: 19, reducers: 9, shuffle: 2035MB, submit: 4.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job92, maps: 25, reducers: 16, shuffle: 2630MB, submit: 2.1s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, map_racks: [0, 4, 5]}
+  - {name: job93, maps: 41, reducers: 12, shuffle: 2118MB, submit: 7.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0}
+  - {name: job94, maps: 50, reducers: 13, shuffle: 7563MB, submit: 18.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2}
+  - {name: job95, maps: 28, reducers: 14, shuffle: 3837MB, submit: 7.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2}
+  - {name: job96, maps: 16, reducers: 6, shuffle: 1431MB, submit: 11.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, reduce_racks: [3, 4, 5]}
+  - {name: job97, maps: 23, reducers: 12, shuffle: 3182MB, submit: 19.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0}
+  - {name: job98, maps: 18, reducers: 5, shuffle: 2034MB, submit: 10.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job99, maps: 44, reducers: 20, shuffle: 4636MB, submit: 3.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2}
+  - {name: job100, maps: 31, reducers: 8, shuffle: 2340MB, submit: 14.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job101, maps: 15, reducers: 8, shuffle: 1119MB, submit: 5.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4}
+  - {name: job102, maps: 27, reducers: 8, shuffle: 1130MB, submit: 3.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, reduce_racks: [1, 2, 3]}
+  - {name: job103, maps: 40, reducers: 18, shuffle: 3601MB, submit: 19.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.2, reduce_racks: [0, 2, 3]}
+  - {name: job104, maps: 27, reducers: 16, shuffle: 5679MB, submit: 13.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0, reduce_racks: [0, 1, 3]}
+  - {name: job105, maps: 18, reducers: 13, shuffle: 3795MB, submit: 10.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0, after: [job27]}
+  - {name: job106, maps: 22, reducers: 9, shuffle: 2918MB, submit: 18.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0, map_racks: [0, 4, 5]}
+  - {name: job107, maps: 21, reducers: 14, shuffle: 2510MB, submit: 12.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2, map_racks: [1, 3, 5], reduce_racks: [1, 3, 5]}
+  - {name: job108, maps: 27, reducers: 21, shuffle: 6120MB, submit: 5.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4, map_racks: [1, 4, 5]}
+  - {name: job109, maps: 11, reducers: 7, shuffle: 1365MB, submit: 2.5s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0.4, reduce_racks: [1, 4, 5]}
+  - {name: job110, maps: 27, reducers: 7, shuffle: 2592MB, submit: 19.8s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, map_racks: [0, 2, 3], reduce_racks: [2, 4, 5]}
+  - {name: job111, maps: 40, reducers: 12, shuffle: 3989MB, submit: 19.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2}
+  - {name: job112, maps: 50, reducers: 18, shuffle: 5437MB, submit: 5.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.9, map_skew: 0.4, reduce_racks: [1, 4, 5]}
+  - {name: job113, maps: 32, reducers: 11, shuffle: 5601MB, submit: 1.3s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.4, map_racks: [1, 3, 5]}
+  - {name: job114, maps: 14, reducers: 6, shuffle: 1265MB, submit: 4.0s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0.2, map_racks: [2, 3, 4]}
+  - {name: job115, maps: 19, reducers: 6, shuffle: 1978MB, submit: 16.6s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0, map_racks: [1, 3, 4]}
+  - {name: job116, maps: 9, reducers: 7, shuffle: 1044MB, submit: 2.2s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0.2}
+  - {name: job117, maps: 36, reducers: 11, shuffle: 6188MB, submit: 14.9s, map_time: 2s, reduce_time: 1s, partition_skew: 0.3, map_skew: 0}
+  - {name: job118, maps: 54, reducers: 17, shuffle: 4869MB, submit: 10.4s, map_time: 2s, reduce_time: 1s, partition_skew: 0.6, map_skew: 0}
+  - {name: job119, maps: 39, reducers: 12, shuffle: 3766MB, submit: 1.7s, map_time: 2s, reduce_time: 1s, partition_skew: 0, map_skew: 0}
