@@ -15,7 +15,10 @@ public final class Disk extends FlowList {
 
     private static final double DONE_SECONDS = 1e-12;
 
-    private final Clock clock;
+    /** With this share of its rate to spare, what one stream takes makes no difference to the others. */
+ private static final double NEARLY_IDLE = 0.9;
+
+ private final Clock clock;
     private final WaterLine waterLine;
     private final DiskModel model;
     private final double seekSeconds;
@@ -24,6 +27,7 @@ public final class Disk extends FlowList {
     private final Chore settling;
     private double capacityShare = 1;
     private double capacity;
+ private double slack;
     private long advancedNanos;
     private double bytesRead;
 
@@ -68,7 +72,31 @@ public final class Disk extends FlowList {
     }
 
     void unsettle() {
+        slack = 0;
         settling.request();
+    }
+
+    /** Spares a fast disk with hundreds of slow streams from going over them all for the sake of one. */
+    void linkOfferChanged(Flow flow) {
+        double linkOffer = flow.offerOfLanesBut(null);
+        double rate = Flow.least(flow.cap, linkOffer);
+        double change = rate - flow.diskRate;
+        if (flow.seekSeconds > 0 || Flow.least(slack, slack - change) <= NEARLY_IDLE * capacity) {
+            unsettle();
+            return;
+        }
+        slack -= change;
+        // Progress is kept as of the last advance, so restate it as if the new rate had held since then.
+        double seconds = secondsSinceAdvance();
+        flow.remainingBytes += change * seconds;
+        bytesRead -= change * seconds;
+        flow.linkOffer = linkOffer;
+        flow.diskRate = rate;
+        flow.flowAt(rate);
+        long endNanos = (long) Math.ceil((flow.remainingBytes / rate - seconds) * 1e9);
+        if (rate > 0 && endNanos < nextEvent.remainingNanos()) {
+            nextEvent.setIn(endNanos);
+        }
     }
 
     double secondsSinceAdvance() {
@@ -121,6 +149,7 @@ public final class Disk extends FlowList {
             waterLine.add(flow.diskPriority, flow.diskRate);
         }
         waterLine.fill(capacity);
+ slack = waterLine.slack;
         double nextSeconds = Double.POSITIVE_INFINITY;
         for (int i = 0; i < size; i++) {
             nextSeconds = Flow.least(nextSeconds, grant(items[i]));
@@ -138,12 +167,7 @@ public final class Disk extends FlowList {
             return flow.diskRate > 0 ? flow.seekSeconds * capacity / flow.diskRate : Double.POSITIVE_INFINITY;
         }
         flow.sourceOffer = Flow.least(flow.cap, offer);
-        flow.setRate(flow.diskRate);
-        boolean heldBack = flow.linkOffer <= flow.diskRate && flow.linkOffer < flow.cap;
-        if (heldBack != flow.heldBack) {
-            flow.heldBack = heldBack;
-            flow.listener.heldBackChanged();
-        }
-        return flow.remainingBytes < DONE_BYTES ? 0 : flow.remainingBytes / flow.diskRate;
+        flow.flowAt(flow.diskRate);
+return flow.remainingBytes < DONE_BYTES ? 0 : flow.remainingBytes / flow.diskRate;
     }
 }

@@ -121,7 +121,11 @@ public final class Flow {
         return rate;
     }
 
-    void setRate(double newRate) {
+    void flowAt(double newRate) {
+        if (heldBack != (linkOffer <= newRate && linkOffer < cap)) {
+            heldBack = !heldBack;
+            listener.heldBackChanged();
+        }
         double change = newRate - rate;
         if (change == 0) {
             return;

@@ -68,16 +68,19 @@ final class Lane extends FlowList {
 
     /** Takes a new water line, and has the disks of the flows that it affects work out their rates again. */
     void follow(int newClass, double newLevel, double newCapacity) {
-        for (int i = 0; i < size; i++) {
-            Flow flow = items[i];
-            double before = offer(flow.priority);
-            double after = WaterLine.offer(flow.priority, newClass, newLevel, newCapacity);
-            if (after < flow.rate() || (after > before && before <= flow.rate())) {
-                flow.disk.unsettle();
-            }
-        }
+        int oldClass = marginalClass;
+        double oldLevel = level;
+        double oldCapacity = capacity;
         marginalClass = newClass;
         level = newLevel;
         capacity = newCapacity;
+        for (int i = 0; i < size; i++) {
+            Flow flow = items[i];
+            double before = WaterLine.offer(flow.priority, oldClass, oldLevel, oldCapacity);
+            double after = offer(flow.priority);
+            if (after < flow.rate() || (after > before && before <= flow.rate())) {
+                flow.disk.linkOfferChanged(flow);
+            }
+        }
     }
 }

@@ -193,12 +193,15 @@ public final class Link {
         int marginalClass = waterLine.marginalClass;
         double level = Flow.least(waterLine.level, capacity);
         double offered = capacity;
-        for (Lane lane : lanes) {
-            lane.fromLink.execute(() -> lane.follow(marginalClass, level, offered));
-        }
+        
         limiting = marginalClass != WaterLine.NONE;
         surplusBytes = limiting ? surplusBytes : Math.max(0, surplusBytes);
         surplusAtShareBytes = surplusBytes;
+        allow(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+        for (Lane lane : lanes) {
+            lane.fromLink.execute(() -> lane.follow(marginalClass, level, offered));
+        }
+        account();
         setReview();
     }
 }
