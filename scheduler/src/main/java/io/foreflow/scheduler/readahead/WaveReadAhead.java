@@ -67,7 +67,7 @@ public final class WaveReadAhead implements ReadAhead {
     public WaveReadAhead(Memory memory, long seekBytes, Host host) {
         this.memory = memory;
         this.host = host;
-        this.waves = new Waves(memory, host, BLOCK_SEEKS_MAX * seekBytes);
+        this.waves = new Waves(memory, host, seekBytes, BLOCK_SEEKS_MAX * seekBytes);
         this.seekBytes = seekBytes;
     }
 

@@ -27,8 +27,8 @@ final class Waves {
     private static final double BATCH_SHARE = 0.125;
 
     private static final long PATIENCE_NANOS = 2_000_000_000L;
-    /** A reducer may be waiting for another host to get through its files. */
-    private static final long PATIENCE_NANOS_PER_FILE = 10_000_000;
+    /** A reducer may be waiting for another host, whose one busy disk has to seek to each file and fill the memory. */
+    private static final long SEEK_NANOS = 10_000_000;
 
     private static final long IDLE_MAX_NANOS = 60_000_000_000L;
 
@@ -36,12 +36,14 @@ final class Waves {
     private final ReadAhead.Host host;
     private final long blockBytesMax;
     private final long admittedBytesMax;
+    private final long fillSeeks;
     private final List<Wave> inOrder = new ArrayList<>();
     private final Reference2ObjectOpenHashMap<MapOutput, Blocks> blocksByFile = new Reference2ObjectOpenHashMap<>();
     /** Shuffles on this host that would gain nothing. */
     private final LongSet ignored = new LongOpenHashSet();
 
-    Waves(Memory memory, ReadAhead.Host host, long blockBytesMax) {
+    Waves(Memory memory, ReadAhead.Host host, long seekBytes, long blockBytesMax) {
+        this.fillSeeks = memory.capacityBytes() / seekBytes;
         this.memory = memory;
         this.host = host;
         this.blockBytesMax = blockBytesMax;
@@ -146,7 +148,7 @@ final class Waves {
             if (nowNanos - wave.activeNanos > IDLE_MAX_NANOS) {
                 end(wave);
             } else if (needed) {
-                wave.giveUpIdle(nowNanos - PATIENCE_NANOS - PATIENCE_NANOS_PER_FILE * wave.files());
+                wave.giveUpIdle(nowNanos - PATIENCE_NANOS - SEEK_NANOS * (wave.files() + fillSeeks));
             }
         }
     }

@@ -16,9 +16,9 @@ public final class Disk extends FlowList {
     private static final double DONE_SECONDS = 1e-12;
 
     /** With this share of its rate to spare, what one stream takes makes no difference to the others. */
- private static final double NEARLY_IDLE = 0.9;
+    private static final double NEARLY_IDLE = 0.9;
 
- private final Clock clock;
+    private final Clock clock;
     private final WaterLine waterLine;
     private final DiskModel model;
     private final double seekSeconds;
@@ -27,7 +27,7 @@ public final class Disk extends FlowList {
     private final Chore settling;
     private double capacityShare = 1;
     private double capacity;
- private double slack;
+    private double slack;
     private long advancedNanos;
     private double bytesRead;
 
@@ -149,7 +149,7 @@ public final class Disk extends FlowList {
             waterLine.add(flow.diskPriority, flow.diskRate);
         }
         waterLine.fill(capacity);
- slack = waterLine.slack;
+        slack = waterLine.slack;
         double nextSeconds = Double.POSITIVE_INFINITY;
         for (int i = 0; i < size; i++) {
             nextSeconds = Flow.least(nextSeconds, grant(items[i]));
@@ -168,6 +168,6 @@ public final class Disk extends FlowList {
         }
         flow.sourceOffer = Flow.least(flow.cap, offer);
         flow.flowAt(flow.diskRate);
-return flow.remainingBytes < DONE_BYTES ? 0 : flow.remainingBytes / flow.diskRate;
+        return flow.remainingBytes < DONE_BYTES ? 0 : flow.remainingBytes / flow.diskRate;
     }
 }

@@ -193,7 +193,7 @@ public final class Link {
         int marginalClass = waterLine.marginalClass;
         double level = Flow.least(waterLine.level, capacity);
         double offered = capacity;
-        
+
         limiting = marginalClass != WaterLine.NONE;
         surplusBytes = limiting ? surplusBytes : Math.max(0, surplusBytes);
         surplusAtShareBytes = surplusBytes;
