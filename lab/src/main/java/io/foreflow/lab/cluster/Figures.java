@@ -17,6 +17,12 @@ public record Figures(Policy policy, int scale, FabricReport fabric, SchedulerCo
     /** What the workload and the history add to a report. */
     public record Findings(@Nullable Double fallbackMaxMs, List<String> violations, Map<String, Number> counts) {
         public static final Findings NONE = new Findings(null, List.of(), Map.of());
+
+        public Findings with(String key, Number count) {
+            Map<String, Number> more = new TreeMap<>(counts);
+            more.put(key, count);
+            return new Findings(fallbackMaxMs, violations, more);
+        }
     }
 
     public RunReport report(List<JobSpan> jobs, Delivery delivery, @Nullable Double boundS, Findings findings) {

@@ -4,9 +4,11 @@ import io.foreflow.core.history.History;
 import io.foreflow.lab.cluster.Cluster;
 import io.foreflow.lab.cluster.Figures;
 import io.foreflow.lab.cluster.Layout;
+import io.foreflow.lab.cluster.Node;
 import io.foreflow.lab.faults.Events;
 import io.foreflow.lab.faults.Relays;
 import io.foreflow.lab.launch.Child;
+import io.foreflow.lab.launch.CoreWait;
 import io.foreflow.lab.launch.FileTrees;
 import io.foreflow.lab.launch.Sandbox;
 import io.foreflow.report.RunReport;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * report. Wait for the {@link #cluster} to be ready, {@link #begin}, run the jobs, then {@link #finish}.
  */
 public final class Trial implements AutoCloseable {
+    /** Past this, fetches' round trips grow enough to slow the night. */
+    private static final double CORE_WAIT_NOTABLE = 0.25;
+
     private final Sandbox sandbox;
     private final Layout layout;
     private final Policy policy;
@@ -36,6 +41,7 @@ public final class Trial implements AutoCloseable {
     private final Cluster cluster;
     private final History history;
     private @Nullable Events events;
+    private CoreWait switchesWait = new CoreWait(List.of());
 
     /** Starts the nodes and returns at once. Their history and logs end up in {@code out/POLICY}. */
     public Trial(Sandbox sandbox, Layout layout, Policy policy, Optional<Path> out, Progress progress)
@@ -65,6 +71,10 @@ public final class Trial implements AutoCloseable {
      * @param hosts the workload's own process on each machine, which a fault of the whole machine strikes too
      */
     public Instant begin(List<Child> hosts) {
+        switchesWait = new CoreWait(cluster.nodes().stream()
+                .filter(node -> node.kind() == Node.Kind.SWITCH)
+                .map(node -> cluster.child(node.name()))
+                .toList());
         history.record("night_began", "policy", policy.toString());
         events = new Events(layout.scenario(), cluster, hosts, relays, history, progress::say);
         return cluster.begin();
@@ -85,12 +95,18 @@ public final class Trial implements AutoCloseable {
         history.record("night_ended");
         requireSound();
         Objects.requireNonNull(events).close();
+        double coreWait = switchesWait.share();
+        if (coreWait > CORE_WAIT_NOTABLE) {
+            progress.say("the switches waited for a core " + Math.round(100 * coreWait)
+                    + "% of the time, so this machine slowed the run; free some cores, or use fewer hosts");
+        }
         Figures figures = cluster.figures();
         if (keptIn.isPresent()) {
             cluster.saveStatuses(sandbox.logs());
         }
         cluster.close();
-        return figures.report(jobs, delivery, boundS, Audit.of(cluster.files().history(), Duration.ZERO, workload));
+        Figures.Findings findings = Audit.of(cluster.files().history(), Duration.ZERO, workload);
+        return figures.report(jobs, delivery, boundS, findings.with("core_wait_share", coreWait));
     }
 
     @Override
