@@ -23,14 +23,16 @@ import org.junit.jupiter.params.provider.CsvSource;
  * checks and {@code foreflow check} do.
  */
 class BrokenMechanismTest {
+    private static final long SEED = Long.getLong("seed", 1);
+
     @TempDir
     Path histories;
 
     @Test
     void acknowledgingBeforeTheCommitLosesTransfers() {
         compare(Sabotage.ACKNOWLEDGE_BEFORE_COMMIT, Promise.DURABILITY, 3, world -> {
-            submitJobs(world);
-            world.time.runFor(20 * MS);
+            IntStream.range(0, 20).forEach(job -> world.time.after(20 * MS * job, world.jobs::submit));
+            world.time.runFor(250 * MS);
             cutFromPeers(world, List.of(world.leader().orElseThrow()), 10 * SECOND);
             world.time.runFor(3 * SECOND);
         });
@@ -110,11 +112,11 @@ class BrokenMechanismTest {
 
     private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> story) {
         List<Violation> seen = new ArrayList<>();
-        Verdict sound = play(new World(1, replicas, Sabotage.NONE, seen::add), story);
+        Verdict sound = play(new World(SEED, replicas, Sabotage.NONE, seen::add), story);
         assertThat(seen).isEmpty();
         assertThat(sound.violations()).isEmpty();
 
-        Verdict broken = play(new World(1, replicas, sabotage, seen::add), story);
+        Verdict broken = play(new World(SEED, replicas, sabotage, seen::add), story);
         assertThat(seen).map(violation -> violation.promise.name()).contains(promise.name());
         assertThat(broken.breaks(promise)).as("%s", broken).isTrue();
     }
@@ -123,6 +125,7 @@ class BrokenMechanismTest {
         world.nodes().forEach(Node::start);
         world.time.runFor(2 * SECOND);
         story.accept(world);
+        world.end();
         Path history = histories.resolve(world.sabotage.name());
         world.chronicle.writeTo(history);
         return Checker.judge(history);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.consensus.ReplicaStatus.Role;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,11 @@ class RejoiningTest {
         world.time.runFor(2 * SECOND);
         leader = world.leader().orElseThrow();
         followers = world.controllers.stream().filter(each -> each != leader).toList();
+    }
+
+    @AfterEach
+    void end() {
+        world.end();
     }
 
     private Role restart(ControllerMachine follower, MemoryDisk disk) {
@@ -48,6 +54,27 @@ class RejoiningTest {
         assertThat(follower.replica.status().appliedIndex())
                 .isEqualTo(leader.replica.status().lastIndex());
         assertThat(follower.replica.status().term()).isEqualTo(term);
+    }
+
+    /** Otherwise the old machines and the new could each elect a leader, with one vote from those that stay. */
+    @Test
+    void ofTwoNewMachinesNeitherJoinsWhileAnOldOneIsStillHeard() {
+        start(5);
+        List<ControllerMachine> newcomers = followers.subList(0, 2).stream()
+                .map(old -> new ControllerMachine(world, old.id.index()))
+                .toList();
+        newcomers.forEach(newcomer -> world.controllers.set(newcomer.id.index(), newcomer));
+        newcomers.forEach(newcomer -> newcomer.peers.addAll(world.controllers));
+        newcomers.forEach(Node::start);
+        List<ControllerMachine> staying = List.of(leader, followers.get(2), followers.get(3));
+
+        staying.forEach(each -> each.peers.set(newcomers.get(0).id.index(), newcomers.get(0)));
+        world.time.runFor(2 * SECOND);
+        assertThat(newcomers).allMatch(newcomer -> newcomer.replica.status().role() == Role.RECOVERING);
+
+        staying.forEach(each -> each.peers.set(newcomers.get(1).id.index(), newcomers.get(1)));
+        world.time.runFor(2 * SECOND);
+        assertThat(newcomers).allMatch(newcomer -> newcomer.replica.status().role() == Role.FOLLOWER);
     }
 
     @Test

@@ -45,7 +45,8 @@ enum Sabotage {
                 .setAnswer(message.getAnswer().toBuilder()
                         .setLast(Positions.START)
                         .clearVoucher()
-                        .setJoined(true))
+                        .setJoined(true)
+                        .clearProvisional())
                 .build();
     }
 

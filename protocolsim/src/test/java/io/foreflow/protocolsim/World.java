@@ -86,6 +86,19 @@ final class World {
 
     /** Throws {@link Violation}, or whatever the code under test throws. */
     void run() {
+        try {
+            play();
+        } finally {
+            end();
+        }
+    }
+
+    /** Frees the tunnels' buffers, so that any which Netty reports as leaked are the product's. */
+    void end() {
+        agents.forEach(agent -> agent.kill(true));
+    }
+
+    private void play() {
         nodes().forEach(Node::start);
         time.runFor(time.between(10 * MS, SECOND));
         trouble();

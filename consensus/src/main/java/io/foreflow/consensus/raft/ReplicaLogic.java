@@ -192,14 +192,18 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     private void onAnswer(int from, PeerMessage message) {
         Answer answer = message.getAnswer();
-        long formerHolder = seats.holder(from);
-        if (!seats.answered(from, message.getIncarnation(), answer.getNonce())) {
+        long settledBefore = seats.settledFromNonce();
+        if (!seats.answered(from, message.getIncarnation(), answer)) {
             return;
         }
-        if (formerHolder != message.getIncarnation()) {
+        if (seats.settledFromNonce() != settledBefore) {
             floor.startRoundOver();
-        } else if (seats.isSettledSince(answer.getNonce()) && answer.getRecognised() == seats.incarnation()) {
-            floor.answered(from, message.getTerm(), answer, ownAnswer().build());
+        }
+        if (answer.getRecognised() == seats.incarnation()) {
+            floor.recognisedBy(from, message.getTerm(), answer);
+            if (answer.getNonce() >= seats.settledFromNonce()) {
+                floor.countInRound(from, answer, ownAnswer().build());
+            }
         }
     }
 
@@ -207,6 +211,7 @@ public final class ReplicaLogic implements ReplicatedLog {
     private Answer.Builder ownAnswer() {
         return Answer.newBuilder()
                 .setLast(last())
+                .setProvisional(floor.isProvisional())
                 .setJoined(raft != null || stored.ballot().isPresent())
                 .setAcceptsLoss(raft != null ? raft.acceptsLoss() : stored.acceptsLoss());
     }

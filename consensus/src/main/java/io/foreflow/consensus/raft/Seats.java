@@ -1,5 +1,6 @@
 package io.foreflow.consensus.raft;
 
+import io.foreflow.wire.replica.Answer;
 import io.foreflow.wire.replica.PeerMessage;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -18,6 +19,7 @@ final class Seats {
     private final AtomicLongArray holders;
     private final long[] oldestFreshNonce;
     private final boolean[] inDoubt;
+    private final boolean[] provisional;
     private long nextNonce;
     private long settledFromNonce;
 
@@ -29,6 +31,7 @@ final class Seats {
         nextNonce = random.nextLong(Long.MAX_VALUE / 2);
         holders = new AtomicLongArray(count);
         inDoubt = new boolean[count];
+        provisional = new boolean[count];
         oldestFreshNonce = new long[count];
         Arrays.fill(oldestFreshNonce, nextNonce);
     }
@@ -76,13 +79,14 @@ final class Seats {
         return nextNonce++;
     }
 
-    /** Whether no seat has been seen to change hands since that probe was sent. */
-    boolean isSettledSince(long nonce) {
-        return nonce >= settledFromNonce;
+    /** The first probe sent since a seat was last seen to change hands, or a provisional holder to become the only one. */
+    long settledFromNonce() {
+        return settledFromNonce;
     }
 
     /** Seats whoever answered, and returns true, unless the probe may have reached an earlier holder. */
-    boolean answered(int replica, long answerer, long nonce) {
+    boolean answered(int replica, long answerer, Answer answer) {
+        long nonce = answer.getNonce();
         if (nonce < oldestFreshNonce[replica] || nonce >= nextNonce) {
             return false;
         }
@@ -90,6 +94,10 @@ final class Seats {
             oldestFreshNonce[replica] = nextNonce;
             settledFromNonce = nextNonce;
         }
+        if (provisional[replica] && !answer.getProvisional()) {
+            settledFromNonce = nextNonce;
+        }
+        provisional[replica] = answer.getProvisional();
         inDoubt[replica] = false;
         return true;
     }

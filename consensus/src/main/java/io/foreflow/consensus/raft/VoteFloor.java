@@ -3,8 +3,10 @@ package io.foreflow.consensus.raft;
 import io.foreflow.wire.replica.Answer;
 import io.foreflow.wire.replica.Position;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +21,7 @@ final class VoteFloor {
     private final int replicaCount;
     private final boolean startedJoined;
     private final Map<Integer, Answer> round = new HashMap<>();
+    private final Set<Integer> recognisers = new HashSet<>();
     private boolean known;
     private boolean outnumbered;
     private int term;
@@ -62,38 +65,57 @@ final class VoteFloor {
         return !known && startedJoined;
     }
 
+    /**
+     * Until every peer has recognised a new machine, the one that it replaces may be gathering votes or acknowledgements
+     * that its successor's answer does not show.
+     */
+    boolean isProvisional() {
+        return !known && !startedJoined && recognisers.size() < replicaCount - 1;
+    }
+
+    /** The peers that have not answered, or else those whose answers are provisional. */
     List<Integer> awaited() {
+        boolean allAnswered = round.size() == replicaCount - 1;
         return IntStream.range(0, replicaCount)
-                .filter(replica -> !known && replica != self && !round.containsKey(replica))
+                .filter(replica -> !known && replica != self)
+                .filter(replica -> !round.containsKey(replica)
+                        || (allAnswered && round.get(replica).getProvisional()))
                 .boxed()
                 .toList();
     }
 
-    /** Takes the answer of a peer that listens to no earlier incarnation of this replica, and this replica's own. */
-    void answered(int replica, int itsTerm, Answer answer, Answer own) {
+    /** Takes the answer of a peer that listens to no earlier incarnation of this replica. */
+    void recognisedBy(int replica, int itsTerm, Answer answer) {
+        recognisers.add(replica);
+        term = Math.max(term, itsTerm);
+        if (wantsVoucher() && answer.hasVoucher()) {
+            settleOn(answer.getVoucher());
+        }
+    }
+
+    /** Takes such an answer to a probe that was sent since the round began, and this replica's own. */
+    void countInRound(int replica, Answer answer, Answer own) {
         if (!wantsAnswers()) {
             return;
         }
-        term = Math.max(term, itsTerm);
         round.put(replica, answer);
-        if (wantsVoucher() && answer.hasVoucher()) {
-            settleOn(answer.getVoucher());
-        } else if (round.size() == replicaCount - 1) {
-            round.put(self, own);
-            Position highest = round.values().stream().map(Answer::getLast).reduce(Positions.START, Positions::later);
-            outnumbered = round.values().stream().filter(Answer::getJoined).count() <= replicaCount / 2
-                    && highest.getIndex() > 0
-                    && round.values().stream().noneMatch(Answer::getAcceptsLoss);
-            if (outnumbered) {
-                round.clear();
-            } else {
-                settleOn(highest);
-            }
+        if (round.size() < replicaCount - 1 || round.values().stream().anyMatch(Answer::getProvisional)) {
+            return;
+        }
+        round.put(self, own);
+        Position highest = round.values().stream().map(Answer::getLast).reduce(Positions.START, Positions::later);
+        outnumbered = round.values().stream().filter(Answer::getJoined).count() <= replicaCount / 2
+                && highest.getIndex() > 0
+                && round.values().stream().noneMatch(Answer::getAcceptsLoss);
+        if (outnumbered) {
+            round.clear();
+        } else {
+            settleOn(highest);
         }
     }
 
     /**
-     * A peer has restarted. Before that it may have committed an entry with this replica's forgotten acknowledgement
+     * A peer has restarted or been replaced. Before that it may have committed an entry with this replica's forgotten acknowledgement
      * and that of a peer which had already answered, and then lost its own disk.
      */
     void startRoundOver() {

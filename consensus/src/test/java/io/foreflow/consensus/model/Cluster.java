@@ -1,6 +1,7 @@
 package io.foreflow.consensus.model;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * One state of the {@link GuardModel}, and the promises that it must keep. Entries are numbered from 1 as they are
@@ -357,6 +358,11 @@ final class Cluster {
     /** Whether a replica has stopped listening to the replaced machine. */
     boolean hasFenced(int p) {
         return get(p, FENCED) == 1;
+    }
+
+    /** Whether this is a new machine, and some replica still listens to the old one. */
+    boolean isProvisional(int p) {
+        return get(p, REPLACED) == 1 && IntStream.range(0, replicas).anyMatch(peer -> peer != p && !hasFenced(peer));
     }
 
     /** For a candidate, 1 if it has the seat's vote. For a leader, the last entry of its term that the seat has. */

@@ -23,6 +23,8 @@ record GuardModel(
         MAJORITY_OF_PEERS,
         /** Keeps earlier answers when a peer turns out to have restarted. */
         STALE_ANSWERS,
+        /** Counts a new machine's answer while some replica still listens to the old one. */
+        PROVISIONAL_ANSWERS,
         /** Takes a leader's word without waiting for its entry to commit. */
         UNCOMMITTED_VOUCHER,
         /** Goes on listening to a machine that was replaced. */
@@ -157,15 +159,21 @@ record GuardModel(
     private void restart(Cluster next, int p, int term, int last) {
         boolean keepsVote = term == next.term(p) && last == next.last(p) && next.voted(p);
         next.restart(p, term, last);
-        for (int asker = 0; asker < replicas && guard != Guard.STALE_ANSWERS; asker++) {
-            // One that still needs its answer cannot miss the restart.
-            if (!next.answered(asker, p)) {
-                next.startRoundOver(asker);
-            }
+        if (guard != Guard.STALE_ANSWERS) {
+            startRoundsOver(next, p);
         }
         if (guard == Guard.NONE) {
             next.setRole(p, Cluster.FOLLOWER);
             next.setVoted(p, keepsVote);
+        }
+    }
+
+    /** A replica that still needs this one's answer cannot miss what has become of it. */
+    private void startRoundsOver(Cluster next, int changed) {
+        for (int asker = 0; asker < replicas; asker++) {
+            if (asker != changed && !next.answered(asker, changed)) {
+                next.startRoundOver(asker);
+            }
         }
     }
 
@@ -176,9 +184,12 @@ record GuardModel(
         }
         for (int q = 0; q < replicas; q++) {
             int peer = q;
-            if (q != p && !now.answered(p, q)) {
+            if (q != p && !now.answered(p, q) && (guard == Guard.PROVISIONAL_ANSWERS || !now.isProvisional(q))) {
                 step.accept("answer", next -> {
                     next.takeAnswer(p, peer);
+                    if (guard != Guard.PROVISIONAL_ANSWERS && now.isProvisional(p) && !next.isProvisional(p)) {
+                        startRoundsOver(next, p);
+                    }
                     if (next.answers(p) >= (guard == Guard.MAJORITY_OF_PEERS ? replicas / 2 + 1 : replicas - 1)) {
                         settle(next, p, next.roundTerm(p), next.roundLast(p));
                     }

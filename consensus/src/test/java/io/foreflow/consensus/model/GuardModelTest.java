@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.consensus.model.GuardModel.Guard;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,9 +25,8 @@ class GuardModelTest {
         "3, 2, 2, 2, 1, true",
         "3, 3, 2, 2, 1, false",
         "5, 2, 1, 1, 1, true",
-        "5, 1, 1, 2, 1, true",
-        "5, 2, 2, 1, 1, false",
-        "5, 1, 1, 2, 2, false"
+        "5, 1, 1, 2, 2, true",
+        "5, 2, 2, 1, 1, false"
     })
     void norDoesAnyInLargerModels(
             int replicas, int candidacies, int entries, int restarts, int lostDisks, boolean replacing) {
@@ -36,18 +34,10 @@ class GuardModelTest {
     }
 
     @Tag("long")
-    @Test
-    void twoLostDisksOfFiveNeedTheRoundToStartOver() {
-        assertThat(Exploration.of(new GuardModel(Guard.STALE_ANSWERS, 5, 1, 1, 2, 2, false))
-                        .violation())
-                .isNotEmpty();
-    }
-
-    /** The known limit, which docs/replication.md states. */
-    @Tag("long")
-    @Test
-    void aReplacedMachineThatStillRunsLeavesNoRoomForASecondLostDisk() {
-        assertThat(Exploration.of(new GuardModel(Guard.WHOLE, 5, 1, 1, 2, 2, true))
+    @ParameterizedTest
+    @CsvSource({"STALE_ANSWERS, false", "PROVISIONAL_ANSWERS, true"})
+    void twoMorePartsAreNeededForTwoLostDisksOfFive(Guard weakened, boolean replacing) {
+        assertThat(Exploration.of(new GuardModel(weakened, 5, 1, 1, 2, 2, replacing))
                         .violation())
                 .isNotEmpty();
     }

@@ -58,8 +58,14 @@ class ProbingTest implements Loop {
     }
 
     private void answer(int peer, long incarnation, PeerMessage probe) {
-        Answer.Builder answer =
-                Answer.newBuilder().setNonce(probe.getProbe().getNonce()).setRecognised(probe.getIncarnation());
+        answer(peer, incarnation, probe, false);
+    }
+
+    private void answer(int peer, long incarnation, PeerMessage probe, boolean provisional) {
+        Answer.Builder answer = Answer.newBuilder()
+                .setProvisional(provisional)
+                .setNonce(probe.getProbe().getNonce())
+                .setRecognised(probe.getIncarnation());
         replica.receive(
                 peer,
                 PeerMessage.newBuilder()
@@ -84,6 +90,17 @@ class ProbingTest implements Loop {
 
         answer(2, 200, probes.get(2));
         assertThat(awaited()).containsExactly(1, 3, 4);
+    }
+
+    @Test
+    void aNewMachineBeingRecognisedEverywhereVoidsEarlierAnswers() {
+        answer(1, 100, probes.get(1));
+        answer(2, 100, probes.get(2), true);
+        assertThat(awaited()).containsExactly(3, 4);
+
+        answer(2, 100, probes.get(2));
+
+        assertThat(awaited()).containsExactly(1, 2, 3, 4);
     }
 
     @Test
