@@ -61,13 +61,22 @@ final class Driver {
             return atNanos;
         });
         sleepUntil(startNanos + storm.spreadNanos() + LoadAgent.COMPLETION_MARGIN_NANOS);
-        // What never settles shows in the counts.
-        await(STORM_PATIENCE, () -> nodes.isTrueOfAllLoads("/api/settled"));
-        nodes.tellLoads(load -> "/api/tally");
-        require("the storm was not tallied", () -> nodes.isTrueOfAllLoads("/api/tallied"));
-        Outcome outcome = nodes.outcome();
+        Outcome outcome = settle();
         await(LEDGER_PATIENCE, () -> leader().liveTransfers() == outcome.live());
         return new Result(outcome, leader(), struckNanos);
+    }
+
+    /** A lease may lapse between settling and tallying, so that is tried again. What never settles shows in the counts. */
+    private Outcome settle() {
+        long startedNanos = System.nanoTime();
+        Outcome outcome;
+        do {
+            await(STORM_PATIENCE, () -> nodes.isTrueOfAllLoads("/api/settled"));
+            nodes.tellLoads(load -> "/api/tally");
+            require("the storm was not tallied", () -> nodes.isTrueOfAllLoads("/api/tallied"));
+            outcome = nodes.outcome();
+        } while (outcome.liveAssigned() != outcome.live() && pause(startedNanos, STORM_PATIENCE));
+        return outcome;
     }
 
     private ControllerStatus leader() {

@@ -26,6 +26,9 @@ final class LoadAgent implements Guidance {
 
     private static final int COMPLETION_STEPS = 8;
 
+    /** An event loop spins while a deadline is near, and a finer grid would keep every loop spinning. */
+    private static final long COMPLETION_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final int host;
 
     private final AgentClient client;
@@ -149,7 +152,7 @@ final class LoadAgent implements Guidance {
                     client.observed(sizes);
                 }
                 for (Storm.Output output : finished) {
-                    wave.announced(output.transfers().getSizeBytesCount(), dueNanos);
+                    wave.announced(output.transfers().getSizeBytesCount(), dueNanos, System.nanoTime());
                     client.announce(output.transfers());
                 }
             }));
@@ -159,7 +162,9 @@ final class LoadAgent implements Guidance {
     /** Each step ends rows from all over the wave, and each host has a phase of its own. */
     private void planCompletion(Wave old, long spreadNanos, int storm) {
         long gapNanos = (spreadNanos + 2 * COMPLETION_MARGIN_NANOS) / COMPLETION_STEPS;
+        gapNanos -= gapNanos % COMPLETION_GRID_NANOS;
         long offsetNanos = Math.floorMod((host + storm) * 0x9E3779B97F4A7C15L, gapNanos) - COMPLETION_MARGIN_NANOS;
+        offsetNanos -= Math.floorMod(offsetNanos, COMPLETION_GRID_NANOS);
         for (int step = 0; step < COMPLETION_STEPS; step++) {
             Endings.Builder draft = Endings.newBuilder();
             for (int row = step; row < old.size; row += COMPLETION_STEPS) {

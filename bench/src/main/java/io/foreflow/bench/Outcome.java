@@ -1,9 +1,6 @@
 package io.foreflow.bench;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.DataFormatException;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param assigned of this storm's fetches, those with a sound pacing and a path that their leaf has a rule for
  * @param live this storm's fetches and those of earlier storms that have not completed
  * @param liveAssigned of those, the ones assigned under the present lease
- * @param latencyMicros an encoded histogram
  * @param placedBytes the live bytes on each link: uplinks, then downlinks, each by rack and then by spine
  * @param hashedBytes the same, had the paths been hashed
  * @param lapses since the start, as are {@code refusals}, {@code malformed} and the figures of rules
@@ -24,7 +20,7 @@ record Outcome(
         long assigned,
         long live,
         long liveAssigned,
-        byte[] latencyMicros,
+        Delays delays,
         long[] placedBytes,
         long[] hashedBytes,
         long lapses,
@@ -35,38 +31,17 @@ record Outcome(
         @Nullable Long lapsedNanos,
         @Nullable Long placedAgainNanos) {
 
-    static Histogram newHistogram() {
-        return new Histogram(3);
-    }
-
-    static byte[] encode(Histogram histogram) {
-        ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-        return Arrays.copyOf(buffer.array(), histogram.encodeIntoCompressedByteBuffer(buffer));
-    }
-
     static @Nullable Long later(@Nullable Long one, @Nullable Long other) {
         return one == null || (other != null && other - one > 0) ? other : one;
     }
 
-    Histogram latency() {
-        try {
-            Histogram histogram = newHistogram();
-            histogram.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(latencyMicros), 0));
-            return histogram;
-        } catch (DataFormatException e) {
-            throw new IllegalStateException("a load process sent a broken histogram", e);
-        }
-    }
-
     Outcome plus(Outcome other) {
-        Histogram both = latency();
-        both.add(other.latency());
         return new Outcome(
                 acknowledged + other.acknowledged,
                 assigned + other.assigned,
                 live + other.live,
                 liveAssigned + other.liveAssigned,
-                encode(both),
+                delays.plus(other.delays),
                 sum(placedBytes, other.placedBytes),
                 sum(hashedBytes, other.hashedBytes),
                 lapses + other.lapses,

@@ -1,5 +1,6 @@
 package io.foreflow.bench;
 
+import io.foreflow.bench.Delays.Stage;
 import io.foreflow.controller.ControllerStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,8 @@ record StormReport(
         List<Row> storms) {
 
     record Latency(double p50, double p99, double max) {
-        static Latency of(Histogram micros) {
+        static Latency of(Delays delays, Stage stage) {
+            Histogram micros = delays.microsTo(stage);
             return new Latency(
                     micros.getValueAtPercentile(50) / 1e3,
                     micros.getValueAtPercentile(99) / 1e3,
@@ -59,18 +61,22 @@ record StormReport(
             double p50Ms,
             double p99Ms,
             double maxMs,
+            double announcedP99Ms,
+            double assignedP99Ms,
             long live,
             long heapAfterGcBytes,
             long storedBytes,
             long snapshotIndex) {
         static Row of(int storm, Driver.Result result) {
-            Latency latency = Latency.of(result.outcome().latency());
+            Latency latency = Latency.of(result.outcome().delays(), Stage.ANSWERED);
             ControllerStatus leader = result.leader();
             return new Row(
                     storm,
                     latency.p50(),
                     latency.p99(),
                     latency.max(),
+                    Latency.of(result.outcome().delays(), Stage.ANNOUNCED).p99(),
+                    Latency.of(result.outcome().delays(), Stage.ASSIGNED).p99(),
                     leader.liveTransfers(),
                     leader.heapAfterGcBytes(),
                     leader.storedBytes(),
@@ -80,9 +86,11 @@ record StormReport(
         String describe() {
             return String.format(
                     Locale.ROOT,
-                    "storm %3d  %s  live %,10d  heap %,5d MB  disk %,5d MB",
+                    "storm %3d  %s  (p99 announced %.0f, assigned %.0f)  live %,10d  heap %,5d MB  disk %,5d MB",
                     storm,
                     new Latency(p50Ms, p99Ms, maxMs).describe(),
+                    announcedP99Ms,
+                    assignedP99Ms,
                     live,
                     heapAfterGcBytes / 1_000_000,
                     storedBytes / 1_000_000);
@@ -90,11 +98,11 @@ record StormReport(
     }
 
     static StormReport of(int hosts, int spines, int fetches, long firstTerm, List<Driver.Result> results) {
-        Histogram all = Outcome.newHistogram();
+        Delays all = new Delays();
         List<Row> rows = new ArrayList<>();
         List<String> violations = new ArrayList<>();
         for (Driver.Result result : results) {
-            all.add(result.outcome().latency());
+            all = all.plus(result.outcome().delays());
             judge(result, fetches).forEach(fault -> violations.add("storm " + rows.size() + ": " + fault));
             rows.add(Row.of(rows.size(), result));
         }
@@ -105,7 +113,7 @@ record StormReport(
                 fetches,
                 lowest(results, Outcome::acknowledged),
                 lowest(results, Outcome::assigned),
-                Latency.of(all),
+                Latency.of(all, Stage.ANSWERED),
                 rows.get(0).maxMs(),
                 new Balance(
                         highest(results, outcome -> Tally.imbalance(outcome.placedBytes(), spines)),

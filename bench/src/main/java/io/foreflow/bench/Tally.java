@@ -4,7 +4,6 @@ import io.foreflow.core.model.Topology;
 import io.foreflow.fabric.switches.RuleTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.IntFunction;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the answers that some racks' agents hold, against those racks' own rule tables. */
@@ -13,7 +12,7 @@ final class Tally {
     private final int racks;
     private final IntFunction<RuleTable> tableOfRack;
     private final long originNanos;
-    private final Histogram latencyMicros = Outcome.newHistogram();
+    private final Delays delays = new Delays();
     private final long[] placedBytes;
     private final long[] hashedBytes;
     private long acknowledged;
@@ -90,7 +89,7 @@ final class Tally {
         if (newest) {
             acknowledged += wave.acknowledged();
             assigned += valid;
-            wave.recordLatencies(latencyMicros, System.nanoTime());
+            wave.recordDelays(delays, System.nanoTime());
         }
     }
 
@@ -100,7 +99,7 @@ final class Tally {
                 assigned,
                 live,
                 liveAssigned,
-                Outcome.encode(latencyMicros),
+                delays,
                 placedBytes,
                 hashedBytes,
                 lapses,

@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.HdrHistogram.Histogram;
 
 /** One agent's part of one storm, and what the controller has answered so far. */
 final class Wave {
@@ -27,6 +26,7 @@ final class Wave {
     final BitSet unplaced = new BitSet();
 
     private final long[] dueNanos;
+    private final long[] announcedNanos;
     private final long[] assignedNanos;
     private final long[] acknowledgedNanos;
     private final BitSet everAssigned = new BitSet();
@@ -42,6 +42,7 @@ final class Wave {
         this.sizesBytes = new long[size];
         this.labels = new byte[size];
         this.dueNanos = new long[size];
+        this.announcedNanos = new long[size];
         this.assignedNanos = new long[size];
         this.acknowledgedNanos = new long[size];
         this.demands = demandsOf(outputs);
@@ -77,7 +78,8 @@ final class Wave {
         return firstSequence + size;
     }
 
-    void announced(int rows, long wasDueNanos) {
+    void announced(int rows, long wasDueNanos, long nowNanos) {
+        Arrays.fill(announcedNanos, announced, announced + rows, nowNanos);
         Arrays.fill(dueNanos, announced, announced + rows, wasDueNanos);
         unplaced.set(announced, announced + rows);
         announced += rows;
@@ -117,11 +119,11 @@ final class Wave {
     }
 
     /** A fetch that still lacks either answer counts with the time that it has waited so far. */
-    void recordLatencies(Histogram micros, long nowNanos) {
+    void recordDelays(Delays delays, long nowNanos) {
         for (int row = 0; row < announced; row++) {
             long assigned = (everAssigned.get(row) ? assignedNanos[row] : nowNanos) - dueNanos[row];
             long durable = (row < acknowledged ? acknowledgedNanos[row] : nowNanos) - dueNanos[row];
-            micros.recordValue(Math.max(assigned, durable) / 1000);
+            delays.record(announcedNanos[row] - dueNanos[row], assigned, durable);
         }
     }
 

@@ -1,0 +1,45 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.cli.FrameworkLab.Ended;
+import io.foreflow.core.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Small storms against three real controllers. Nothing here depends on how fast the machine is. */
+class StormIT {
+    @TempDir
+    Path directory;
+
+    @Test
+    void everyTransferIsAnsweredThoughTheLeaderIsKilled() throws IOException {
+        Ended storm = storm("--hosts=8", "--fetches=2000", "--repeat=3", "--fault=kill", "--tls", "--out=" + directory);
+
+        assertThat(storm.status()).as(storm.output()).isZero();
+        JsonNode report = Json.MAPPER.readTree(directory.resolve("report.json").toFile());
+        assertThat(report.path("acknowledged").asInt()).isEqualTo(2000);
+        assertThat(report.path("assigned").asInt()).isEqualTo(2000);
+        assertThat(report.path("elections").asInt()).isPositive();
+        assertThat(report.path("latency_ms").path("p99").asDouble()).isPositive();
+        assertThat(report.path("first_storm_max_ms").asDouble()).isPositive();
+        assertThat(directory.resolve("report.html")).isNotEmptyFile();
+    }
+
+    @Test
+    void moreThanAControllerHoldsIsRefused() throws IOException {
+        Ended storm = storm("--fetches=7000000");
+
+        assertThat(storm.status()).isEqualTo(2);
+        assertThat(storm.output()).contains("lower --fetches or --live");
+    }
+
+    private Ended storm(String... options) throws IOException {
+        Object[] arguments = Stream.concat(Stream.of("bench", "storm"), Stream.of(options)).toArray();
+        return new FrameworkLab(directory, "spark").foreflow(arguments);
+    }
+}
