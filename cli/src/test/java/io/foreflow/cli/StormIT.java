@@ -39,7 +39,8 @@ class StormIT {
     }
 
     private Ended storm(String... options) throws IOException {
-        Object[] arguments = Stream.concat(Stream.of("bench", "storm"), Stream.of(options)).toArray();
+        Object[] arguments =
+                Stream.concat(Stream.of("bench", "storm"), Stream.of(options)).toArray();
         return new FrameworkLab(directory, "spark").foreflow(arguments);
     }
 }

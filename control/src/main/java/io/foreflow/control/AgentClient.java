@@ -24,13 +24,11 @@ public final class AgentClient implements Reports, AutoCloseable {
     /** For the agent's status page. */
     public record Status(Receiver.Status session, AgentReceiver.Counts transfers) {}
 
-    private final EventLoop loop;
     private final Connections connections;
     private final int host;
     private final History history;
     private final MeterRegistry registry;
     private @Nullable AgentReceiver receiver;
-    private boolean flushScheduled;
 
     /** {@code controllers} has every replica, in order of number. With none, there is never a lease. */
     public AgentClient(
@@ -40,7 +38,6 @@ public final class AgentClient implements Reports, AutoCloseable {
             int host,
             History history,
             MeterRegistry registry) {
-        this.loop = loop;
         this.connections = new Connections(loop, network, controllers);
         this.host = host;
         this.history = history;
@@ -56,6 +53,7 @@ public final class AgentClient implements Reports, AutoCloseable {
     public void start(Guidance guidance, LongConsumer acknowledged) {
         AgentReceiver agent = new AgentReceiver(host, guidance, connections.surroundings(history), System.nanoTime());
         agent.onAcknowledged(acknowledged);
+        connections.beforeEachFlush(() -> agent.flush(System.nanoTime()));
         receiver = agent;
         FunctionCounter.builder("foreflow.transfers.acknowledged", agent, it -> it.counts()
                         .acknowledged())
@@ -78,13 +76,7 @@ public final class AgentClient implements Reports, AutoCloseable {
     @Override
     public void announce(Transfers transfers) {
         receiver().announce(transfers);
-        if (!flushScheduled) {
-            flushScheduled = true;
-            loop.execute(() -> {
-                flushScheduled = false;
-                receiver().flush(System.nanoTime());
-            });
-        }
+        connections.flushSoon();
     }
 
     @Override

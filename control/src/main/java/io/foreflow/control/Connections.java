@@ -40,6 +40,7 @@ final class Connections implements Wire {
     private final long[] retryMillis;
     private final boolean[] unflushed;
     private final Runnable flush = this::flush;
+    private Runnable beforeFlush = () -> {};
     private boolean flushScheduled;
     private volatile boolean closed;
 
@@ -100,10 +101,19 @@ final class Connections implements Wire {
         if (channel != null) {
             FrameCodec.write(channel, message);
             unflushed[controller] = true;
-            if (!flushScheduled) {
-                flushScheduled = true;
-                loop.execute(flush);
-            }
+            flushSoon();
+        }
+    }
+
+    /** Whatever {@code sender} sends just before each flush shares a packet with all else that is waiting. */
+    void beforeEachFlush(Runnable sender) {
+        beforeFlush = sender;
+    }
+
+    void flushSoon() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            loop.execute(flush);
         }
     }
 
@@ -117,7 +127,11 @@ final class Connections implements Wire {
     }
 
     private void flush() {
-        flushScheduled = false;
+        try {
+            beforeFlush.run();
+        } finally {
+            flushScheduled = false;
+        }
         for (int controller = 0; controller < channels.length; controller++) {
             Channel channel = channels[controller];
             if (unflushed[controller] && channel != null) {

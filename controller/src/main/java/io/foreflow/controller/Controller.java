@@ -137,10 +137,11 @@ public final class Controller implements StateMachine {
     }
 
     /**
-     * Does a piece of the planner's work. Returns true if more is ready; otherwise the caller may wait for a wake, or
+     * Brings the ledger up to date, and does a piece of the planner's work. Returns true if more is ready; otherwise the caller may wait for a wake, or
      * for {@link #ROUND_NANOS}.
      */
     public boolean runPlanner() {
+        ledger.catchUp();
         Tenure held = tenure;
         return held != null && held.feed().runSlice(parts.clockNanos().getAsLong());
     }
@@ -153,7 +154,7 @@ public final class Controller implements StateMachine {
 
     @Override
     public void apply(byte[] entry) {
-        ledger.apply(entry);
+        ledger.post(entry);
     }
 
     @Override

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /** Gives a {@link Controller} its threads and its port. */
 public final class ControllerServer implements AutoCloseable {
-    private static final int HOSTS_PER_LANE = 300;
+    private static final int HOSTS_PER_LANE = 200;
     private static final int LANES_MAX = 12;
     private static final int ERRANDS_MAX = 64;
 

@@ -16,29 +16,38 @@ import io.foreflow.wire.Transfers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The replicated state: every acknowledged transfer that has not ended. It changes only by committed entries, on the
- * log's thread. Other threads may take a copy of a book at any time.
+ * The replicated state: every acknowledged transfer that has not ended. It changes only by committed entries.
+ *
+ * <p>Decoding a storm takes as long as committing it, and an acknowledgement needs only the commit. So entries are
+ * posted at once and entered later, by {@link #catchUp} or by whoever next reads a book.
  */
 public final class Ledger {
     static final int FORMAT = 1;
 
-    /** What one host's current incarnation has announced. The ledger's own books are guarded by their tables. */
+    /** Beyond this the log's thread enters them itself, which slows commits and so admission. */
+    private static final long POSTED_MAX_BYTES = 16L << 20;
+
+    /** What one host's current incarnation has announced. */
     public record Book(long incarnation, TransferTable transfers) {
         Book copy() {
-            synchronized (transfers) {
-                return new Book(incarnation, transfers.copy());
-            }
+            return new Book(incarnation, transfers.copy());
         }
     }
 
-    private final Map<Integer, Book> books = new ConcurrentHashMap<>();
+    /** Guarded by this. */
+    private final Map<Integer, Book> books = new HashMap<>();
+
+    private final Queue<byte[]> posted = new ConcurrentLinkedQueue<>();
+    private final AtomicLong postedBytes = new AtomicLong();
     private final AtomicLong live = new AtomicLong();
     private final History history;
 
@@ -46,18 +55,34 @@ public final class Ledger {
         this.history = history;
     }
 
-    /** How many transfers are live. */
+    /** How many transfers are live, but for the entries of the last few milliseconds. It never waits. */
     public long size() {
         return live.get();
     }
 
     /** A copy. A host that has never joined has an empty book of incarnation 0. */
-    public Book bookOf(int host) {
+    public synchronized Book bookOf(int host) {
+        catchUp();
         Book book = books.get(host);
         return book == null ? new Book(0, new TransferTable()) : book.copy();
     }
 
-    void apply(byte[] bytes) {
+    void post(byte[] entry) {
+        posted.add(entry);
+        if (postedBytes.addAndGet(entry.length) > POSTED_MAX_BYTES) {
+            catchUp();
+        }
+    }
+
+    /** Enters every entry that was posted before this call. An unreadable one throws, now and on every later call. */
+    synchronized void catchUp() {
+        for (int left = posted.size(); left > 0; left--) {
+            enter(posted.element());
+            postedBytes.addAndGet(-posted.remove().length);
+        }
+    }
+
+    private void enter(byte[] bytes) {
         try {
             LedgerEntry entry = LedgerEntry.parseFrom(bytes);
             requireKnown(entry.getFormat());
@@ -75,7 +100,8 @@ public final class Ledger {
         return out -> write(frozen, out);
     }
 
-    void restore(InputStream in) throws IOException {
+    synchronized void restore(InputStream in) throws IOException {
+        catchUp();
         // Not parseDelimitedFrom, which takes a message that is cut off between two fields for a whole one.
         CodedInputStream messages = CodedInputStream.newInstance(in);
         SnapshotHeader header = SnapshotHeader.parseFrom(messages.readByteArray());
@@ -94,6 +120,7 @@ public final class Ledger {
 
     /** Writes down what a new leader starts from, before any agent can have told it anything. */
     void recordKnown(long term) {
+        catchUp();
         if (history.isKept()) {
             List<Map<String, Object>> known = copyBooks().entrySet().stream()
                     .map(book -> describe(book.getKey(), book.getValue()))
@@ -120,14 +147,12 @@ public final class Ledger {
     }
 
     private void apply(Report report, TransferTable transfers) throws InvalidProtocolBufferException {
-        synchronized (transfers) {
-            int before = transfers.size();
-            addAll(transfers, report.getTransfersList());
-            for (Endings endings : report.getEndingsList()) {
-                transfers.remove(endings.getSequenceCount(), endings::getSequence);
-            }
-            live.addAndGet(transfers.size() - before);
+        int before = transfers.size();
+        addAll(transfers, report.getTransfersList());
+        for (Endings endings : report.getEndingsList()) {
+            transfers.remove(endings.getSequenceCount(), endings::getSequence);
         }
+        live.addAndGet(transfers.size() - before);
     }
 
     private void cancel(int host, Book book, String cause) {
@@ -135,13 +160,12 @@ public final class Ledger {
         if (history.isKept() && transfers.size() > 0) {
             history.record("cancelled", "cause", cause, "book", describe(host, book));
         }
-        synchronized (transfers) {
-            live.addAndGet(-transfers.size());
-            transfers.removeBelow(transfers.nextSequence());
-        }
+        live.addAndGet(-transfers.size());
+        transfers.removeBelow(transfers.nextSequence());
     }
 
-    private Map<Integer, Book> copyBooks() {
+    private synchronized Map<Integer, Book> copyBooks() {
+        catchUp();
         Map<Integer, Book> copies = new TreeMap<>();
         books.forEach((host, book) -> copies.put(host, book.copy()));
         return copies;

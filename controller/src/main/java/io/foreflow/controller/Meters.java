@@ -21,7 +21,7 @@ final class Meters {
         sessionsResumed = counter(registry, "sessions.resumed", "Leases begun");
         plannerFailures = counter(registry, "planner.failures", "Exceptions from the planner");
         answer = timer(registry, "answer", "From taking a report to acknowledging it");
-        commit = timer(registry, "commit", "From proposing an entry to having applied it");
+        commit = timer(registry, "commit", "From proposing an entry to its commit");
     }
 
     private static Counter counter(MeterRegistry registry, String name, String description) {

@@ -37,7 +37,7 @@ final class Proposals {
         this.wake = wake;
     }
 
-    /** Tells {@code then} the time once the change is durable and in this replica's ledger, and never if the term ends first. */
+    /** Tells {@code then} the time once the change is durable, and readers of the ledger see it, and never if the term ends first. */
     void add(Change.Builder draft, LongConsumer then, long nowNanos) {
         Change change = draft.build();
         entry.addChanges(change);

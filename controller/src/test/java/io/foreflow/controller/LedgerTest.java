@@ -69,7 +69,8 @@ class LedgerTest {
     void refusesALaterFormat() {
         byte[] entry = LedgerEntry.newBuilder().setFormat(2).build().toByteArray();
 
-        assertThatThrownBy(() -> ledger.apply(entry)).hasMessageContaining("format 2");
+        ledger.post(entry);
+        assertThatThrownBy(ledger::catchUp).hasMessageContaining("format 2");
     }
 
     /** The files were written once, by the first version. Never write them again. */
@@ -79,7 +80,7 @@ class LedgerTest {
                 InputStream entry = getClass().getResourceAsStream("format-1.entry")) {
             ledger.restore(snapshot);
             assertThat(ledger.size()).isEqualTo(76);
-            ledger.apply(entry.readAllBytes());
+            ledger.post(entry.readAllBytes());
         }
 
         assertThat(ledger.bookOf(0).incarnation()).isEqualTo(12);
@@ -89,7 +90,7 @@ class LedgerTest {
     }
 
     private void apply(Change.Builder... changes) {
-        ledger.apply(entry(changes));
+        ledger.post(entry(changes));
     }
 
     private static byte[] entry(Change.Builder... changes) {
