@@ -84,7 +84,7 @@ public final class Agent implements AutoCloseable {
                                 * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK)),
                 cache,
                 actions -> new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control),
-                observer -> Adapters.open(framework, timers, observer));
+                observer -> Adapters.open(framework, timers::afterIo, observer));
     }
 
     /** Blocks until every address is bound. */

@@ -11,6 +11,11 @@ interface Timers extends Executor {
 
     void after(long delayNanos, Runnable task);
 
+    /** Plain tasks come before sockets and timers, for up to a second. A flood of these does not. */
+    default void afterIo(Runnable task) {
+        after(0, task);
+    }
+
     default void every(long periodNanos, Runnable task) {
         after(periodNanos, () -> {
             task.run();

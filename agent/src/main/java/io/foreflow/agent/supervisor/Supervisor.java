@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,9 +20,8 @@ final class Supervisor {
 
     // Silence is counted in polls and not by the clock, so a pause of the whole machine is not held against the agent.
     private static final long POLL_MILLIS = 50;
-    private static final long SUSPECT_POLLS = 500 / POLL_MILLIS;
-    private static final long HUNG_POLLS = 1000 / POLL_MILLIS;
-    private static final long STARTING_POLLS = 60_000 / POLL_MILLIS;
+    private static final long OVERDUE_MILLIS = Worker.BEAT_MILLIS + POLL_MILLIS;
+    private static final long START_LIMIT_MILLIS = 60_000;
 
     private enum Ending {
         DRAINED,
@@ -83,7 +83,8 @@ final class Supervisor {
     private Ending watch(Process worker, Duty duty) throws IOException, InterruptedException {
         cue(worker);
         boolean serving = false;
-        long silentPolls = 0;
+        long silentMillis = 0;
+        long usedBeforeMillis = 0;
         while (!worker.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
             if (hasBeaten(worker.getInputStream())) {
                 if (!serving) {
@@ -91,12 +92,25 @@ final class Supervisor {
                 }
                 serving = true;
                 everServed = true;
-                silentPolls = 0;
+                silentMillis = 0;
                 dismissUnderstudy();
-            } else if (++silentPolls > (serving ? HUNG_POLLS : STARTING_POLLS)) {
-                return Ending.HUNG;
-            } else if (serving && silentPolls == SUSPECT_POLLS) {
-                understudy = start(duty);
+                continue;
+            }
+            silentMillis += POLL_MILLIS;
+            if (!serving) {
+                if (silentMillis >= START_LIMIT_MILLIS) {
+                    return Ending.HUNG;
+                }
+            } else if (silentMillis == OVERDUE_MILLIS) {
+                usedBeforeMillis = usedMillis(worker);
+            } else if (silentMillis > OVERDUE_MILLIS) {
+                Silence.Verdict verdict =
+                        Silence.judge(silentMillis - OVERDUE_MILLIS, usedMillis(worker) - usedBeforeMillis);
+                if (verdict == Silence.Verdict.HUNG) {
+                    return Ending.HUNG;
+                } else if (verdict == Silence.Verdict.SUSPECT && understudy == null) {
+                    understudy = start(duty);
+                }
             }
         }
         return switch (worker.exitValue()) {
@@ -111,6 +125,10 @@ final class Supervisor {
             understudy.destroyForcibly();
             understudy = null;
         }
+    }
+
+    private static long usedMillis(Process worker) {
+        return worker.info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
     }
 
     private static void cue(Process worker) {
