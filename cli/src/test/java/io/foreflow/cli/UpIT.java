@@ -5,14 +5,17 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.core.Json;
+import io.foreflow.lab.launch.Child;
 import io.foreflow.lab.launch.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,6 +52,7 @@ class UpIT {
             // Both have a shuffle 0 with the same file names, in different sizes.
             List<Process> applications =
                     List.of(submit(submit, "plain", 20_000_000), submit(submit, "cancelled", 30_000_000));
+            overflowWatcherInMidJob(submit.getParent().getParent());
             applications.forEach(application ->
                     assertThat(application.onExit().join().exitValue()).isZero());
             for (String name : List.of("plain", "cancelled")) {
@@ -60,7 +64,7 @@ class UpIT {
 
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThat(run("status").output())
-                            .contains(" 0 live transfers")
+                            .contains(" 0 live transfers", "agent0 lost file events")
                             .doesNotContain("found no file", "cannot read", " 0 fetches")
                             .doesNotContainPattern("[1-9]\\d* map outputs"));
         } finally {
@@ -70,6 +74,39 @@ class UpIT {
         assertThat(Path.of(sandbox)).doesNotExist();
         assertThat(ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
                 .noneMatch(command -> command.contains(sandbox));
+    }
+
+    /** Freezes the first host's agent, briefly enough for its supervisor, while more events pile up than Linux keeps. */
+    private static void overflowWatcherInMidJob(Path sandbox) throws IOException {
+        Path index = await().atMost(Duration.ofMinutes(3))
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            try (Stream<Path> files = Files.walk(sandbox.resolve("h0"))) {
+                                return files.filter(file -> file.toString().endsWith(".index"))
+                                        .findAny()
+                                        .orElseThrow();
+                            }
+                        },
+                        Objects::nonNull);
+        List<ProcessHandle> agent = ProcessHandle.allProcesses()
+                .filter(process -> process.info()
+                        .commandLine()
+                        .filter(command -> command.contains(sandbox.toString()) && command.contains("agent0.yaml"))
+                        .isPresent())
+                .toList();
+        Path[] names = {Files.createFile(index.resolveSibling("temp_a")), index.resolveSibling("temp_b")};
+        int eventsKept = Integer.parseInt(Files.readAllLines(Path.of("/proc/sys/fs/inotify/max_queued_events"))
+                .get(0));
+        Child.signal("STOP", agent);
+        try {
+            // A rename is two events.
+            for (int i = 0; i <= eventsKept / 2; i++) {
+                Files.move(names[i % 2], names[1 - i % 2], StandardCopyOption.ATOMIC_MOVE);
+            }
+        } finally {
+            Child.signal("CONT", agent);
+        }
     }
 
     private Process submit(Path script, String name, long bytes) throws IOException {

@@ -84,6 +84,10 @@ public final class StatusCommand implements Callable<Integer> {
             spots.add(
                     agent + " found no file for " + sight.path("unresolved_blocks") + " blocks, which passed ungated.");
         }
+        if (sight.path("rescans").asLong() > 0) {
+            spots.add(agent + " lost file events, and caught up by listing " + sight.path("rescans")
+                    + " directories again.");
+        }
         return spots;
     }
 }
