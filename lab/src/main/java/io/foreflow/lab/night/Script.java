@@ -6,7 +6,6 @@ import io.foreflow.scenario.JobSpec;
 import io.foreflow.scenario.Scenario;
 import io.foreflow.scenario.Workload;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +37,9 @@ public record Script(Scenario scenario, List<Job> jobs) {
 
     /** Each job is an application of its own, with one shuffle. */
     public static String application(Job job) {
-        return String.format(Locale.ROOT, "app-replay-%04d", job.index());
+        // Every fetch asks, and a formatter costs a sixth of a small one.
+        String number = Integer.toString(job.index());
+        return "app-replay-" + "0".repeat(Math.max(0, 4 - number.length())) + number;
     }
 
     public List<Job> night() {

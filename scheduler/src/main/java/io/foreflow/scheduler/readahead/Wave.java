@@ -2,6 +2,7 @@ package io.foreflow.scheduler.readahead;
 
 import io.foreflow.core.model.Block;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +141,10 @@ final class Wave {
             }
         }
         return NONE;
+    }
+
+    long unservedBytes() {
+        return Arrays.stream(unservedBytes).sum();
     }
 
     long unservedBytes(int partition) {

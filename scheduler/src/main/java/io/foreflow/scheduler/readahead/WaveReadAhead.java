@@ -26,8 +26,8 @@ public final class WaveReadAhead implements ReadAhead {
     private static final long HOLD_MAX_NANOS = 15_000_000_000L;
     /** No spinning disk seeks this fast, or reads a seek's worth of bytes this fast. */
     private static final long SEEKLESS_NANOS = 2_500_000;
-    /** A quick read may also have come from the page cache, so flash is tried again after this long. */
-    private static final long SEEKLESS_PAUSE_NANOS = 2_000_000_000L;
+    /** How often a disk that does not seem to seek is tried again. A quick read may have come from the page cache. */
+    private static final long PROBE_NANOS = 2_000_000_000L;
 
     private static final long SWEEP_NANOS = 250_000_000;
     /** So many fetches in a row of blocks that were served already mean that the shuffle is being read again. */
@@ -48,10 +48,11 @@ public final class WaveReadAhead implements ReadAhead {
         boolean due;
         /** Nothing was left to read ahead, and nothing has been admitted since. */
         boolean swept;
-        /** A read was so quick that reading ahead has paused. */
-        boolean seekless;
+        /** Its last read ahead was slow enough to have sought. Until one is, nothing is held for it. */
+        boolean seeks;
 
-        long seeklessSinceNanos;
+        boolean probed;
+        long probedNanos;
     }
 
     private final Memory memory;
@@ -123,11 +124,12 @@ public final class WaveReadAhead implements ReadAhead {
         DiskWork disk = disk(block.output().disk());
         if (blocks.isCached(block)) {
             serveFromCache(fetch, wave, blocks);
-        } else if (!disk.seekless || blocks.isOnItsWay(block)) {
+        } else if (disk.seeks || blocks.isOnItsWay(block)) {
             disk.held.add(new Held(fetch, wave, blocks, nowNanos));
             disk.due = true;
         } else {
             passOver(block, wave, blocks);
+            disk.due = true;
             return false;
         }
         return true;
@@ -144,8 +146,8 @@ public final class WaveReadAhead implements ReadAhead {
             return;
         }
         DiskWork disk = disk(block.output().disk());
-        disk.due = true;
         if (disk.fetches.remove(fetch)) {
+            disk.due = true;
             return;
         }
         disk.held.removeIf(held -> held.fetch() == fetch);
@@ -165,20 +167,14 @@ public final class WaveReadAhead implements ReadAhead {
                 .findFirst()
                 .orElseThrow();
         disk.reading.remove(blocks);
-        if (complete && tookNanos < SEEKLESS_NANOS * Math.max(1, range.sizeBytes() / seekBytes)) {
-            disk.seekless = true;
-            disk.seeklessSinceNanos = nowNanos;
-        }
+        disk.seeks = complete && tookNanos >= SEEKLESS_NANOS * Math.max(1, range.sizeBytes() / seekBytes);
         Wave wave = waves.find(range.output().shuffle().key());
         if (complete && wave != null && waves.blocksOf(blocks.file) == blocks) {
             wave.readEnded(blocks, range, nowNanos);
-            disk.swept = false;
         } else {
             blocks.readEnded(NOTHING);
-            // Asking again at once could spin. The next sweep tries.
-            disk.swept = !complete;
         }
-        disk.due = true;
+        reconsider(disk);
         disk.held.removeIf(held -> {
             boolean hit =
                     held.blocks() == blocks && blocks.isCached(held.fetch().block());
@@ -223,12 +219,14 @@ public final class WaveReadAhead implements ReadAhead {
     }
 
     private void keepBusy(DiskWork disk, int number, long nowNanos) {
-        disk.seekless &= nowNanos - disk.seeklessSinceNanos < SEEKLESS_PAUSE_NANOS;
         while (!disk.held.isEmpty() && nowNanos - disk.held.get(0).sinceNanos() > HOLD_MAX_NANOS) {
             serveFromDisk(disk, disk.held.remove(0));
         }
-        disk.swept |= disk.seekless;
-        while (disk.seekless || disk.reading.size() + disk.fetches.size() < STREAMS_PER_DISK) {
+        if (!disk.seeks) {
+            probe(disk, number, nowNanos);
+        }
+        while (!disk.seeks || disk.reading.size() + disk.fetches.size() < STREAMS_PER_DISK) {
+            disk.swept |= !disk.seeks;
             if (!disk.swept && disk.reading.size() == READS_PER_DISK) {
                 return;
             }
@@ -239,7 +237,14 @@ public final class WaveReadAhead implements ReadAhead {
         }
     }
 
-    /** Starts a read of the file that is furthest behind in the oldest wave. Returns whether there was one to start. */
+    private void probe(DiskWork disk, int number, long nowNanos) {
+        if (disk.reading.isEmpty() && !disk.swept && (!disk.probed || nowNanos - disk.probedNanos >= PROBE_NANOS)) {
+            disk.probed = readAhead(disk, number, nowNanos);
+            disk.probedNanos = nowNanos;
+        }
+    }
+
+    /** Starts a read of the file that is furthest behind in the first wave. Returns whether there was one to start. */
     private boolean readAhead(DiskWork disk, int number, long nowNanos) {
         return readAhead(disk, number, true, nowNanos)
                 || (!host.isContended(number) && readAhead(disk, number, false, nowNanos));
@@ -258,7 +263,10 @@ public final class WaveReadAhead implements ReadAhead {
             }
             if (behind != null && (wave.isRunning(first) || !onlyRunning)) {
                 Block range = wave.rangeFrom(
-                        behind, first, seekBytes, Math.min(READ_SEEKS_MAX * seekBytes, memory.freeBytes()));
+                        behind,
+                        first,
+                        seekBytes,
+                        Math.min(disk.seeks ? READ_SEEKS_MAX * seekBytes : blockBytesMax(), memory.freeBytes()));
                 if (range != null) {
                     disk.reading.add(behind);
                     behind.read(range, nowNanos);

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Reference2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The shuffles of small blocks that are being fetched from this host, and which of their partitions get memory.
  *
  * <p>A reducer needs its blocks from every host, so it gains only if all hosts favour it at once. They agree without
- * talking, because each admits in the same order: older shuffles first, and lower partitions first.
+ * talking, because each admits in the same order: older shuffles first unless they are far larger, and lower partitions first.
  */
 final class Waves {
     private static final int WAVES_MAX = 32;
@@ -20,6 +21,9 @@ final class Waves {
     private static final long BLOCKS_PER_WAVE_MAX = 1 << 23;
     /** Hosts may see shuffles that start this close together in either order, so their keys decide. */
     private static final long SIMULTANEOUS_NANOS = 300_000_000;
+
+    /** Hosts hold uneven parts of a shuffle, so only a large difference looks the same from all of them. */
+    private static final int FAR_LARGER = 8;
 
     /** The rest is for blocks on their way out, and for gaps that a read bridges. */
     private static final double ADMITTED_SHARE = 0.9;
@@ -85,14 +89,11 @@ final class Waves {
             return null;
         }
         Wave wave = new Wave(shuffle, files.get(0).partitions(), blockBytesMax, nowNanos);
-        int place = inOrder.size();
-        while (place > 0
-                && nowNanos - inOrder.get(place - 1).startedNanos < SIMULTANEOUS_NANOS
-                && shuffle < inOrder.get(place - 1).shuffle) {
-            place--;
-        }
-        inOrder.add(place, wave);
+        inOrder.add(wave);
         files.forEach(this::outputWritten);
+        for (int place = inOrder.size() - 1; place > 0 && overtakes(wave, inOrder.get(place - 1)); place--) {
+            Collections.swap(inOrder, place, place - 1);
+        }
         return wave;
     }
 
@@ -179,6 +180,15 @@ final class Waves {
             bytes -= inOrder.get(i).reservedBytes;
         }
         return bytes;
+    }
+
+    private static boolean overtakes(Wave newer, Wave older) {
+        if (older.unservedBytes() > FAR_LARGER * newer.unservedBytes()) {
+            return true;
+        }
+        return newer.startedNanos - older.startedNanos < SIMULTANEOUS_NANOS
+                && newer.shuffle < older.shuffle
+                && newer.unservedBytes() <= FAR_LARGER * older.unservedBytes();
     }
 
     private boolean couldPay(List<MapOutput> files) {
