@@ -10,16 +10,10 @@ import io.foreflow.tunnel.GatewayConfig.Service;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.WriteBufferWaterMark;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,8 +66,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private final int host;
     private final EventLoop loop;
     private final Interceptor interceptor;
-    private final Bootstrap connector;
-    private final ServerBootstrap acceptor;
+    private final Sockets sockets;
     private final @Nullable LeafLink link;
     private final Map<Integer, Server> serversByPort = new HashMap<>();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
@@ -94,24 +87,9 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         this.host = host;
         this.loop = loop;
         this.interceptor = interceptor;
-        this.connector = Network.client(loop).handler(Network.initializer(channel -> {}));
-        this.acceptor = Network.server(loop);
+        this.sockets = new Sockets(config, loop);
         int chunkBytes = (int) config.chunk().bytes();
         int windowBytes = (int) config.window().bytes();
-        // Netty's default allocator does not pool buffers as large as a chunk, and would zero a fresh one for each
-        // read.
-        setOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
-        setOption(ChannelOption.AUTO_READ, false);
-        setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        setOption(ChannelOption.SO_KEEPALIVE, true);
-        setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(windowBytes / 4, windowBytes / 2));
-        setOption(ChannelOption.RECVBUF_ALLOCATOR, readsOf(chunkBytes));
-        config.socketBuffer().ifPresent(size -> {
-            setOption(ChannelOption.SO_RCVBUF, (int) size.bytes());
-            setOption(ChannelOption.SO_SNDBUF, (int) size.bytes());
-            // An accepted socket's window is offered before its own options are set.
-            acceptor.option(ChannelOption.SO_RCVBUF, (int) size.bytes());
-        });
         for (Service service : config.services()) {
             serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
         }
@@ -204,19 +182,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         }
     }
 
-    /** Reads grow to a chunk while a socket has that much to give. */
-    private static AdaptiveRecvByteBufAllocator readsOf(int chunkBytes) {
-        int firstBytes = Math.min(chunkBytes, 2048);
-        return new AdaptiveRecvByteBufAllocator(Math.min(firstBytes, 256), firstBytes, chunkBytes);
-    }
-
-    private <T> void setOption(ChannelOption<T> option, T value) {
-        connector.option(option, value);
-        acceptor.childOption(option, value);
-    }
-
     private void listen(Address address, Consumer<Channel> accepted) {
-        listeners.add(Network.bind(acceptor.clone().childHandler(Network.initializer(accepted)), address));
+        listeners.add(sockets.listen(address, accepted));
     }
 
     private void arrive(Channel channel, int port) {
@@ -247,8 +214,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
             depart(client, serverHost, port);
         } else {
             // The other agent knows this host by the address that the connection comes from.
-            ChannelFuture connecting =
-                    connector.connect(addressOf(serverHost, proxy.agentPort().get()), addressOf(host, 0));
+            ChannelFuture connecting = sockets.connector()
+                    .connect(addressOf(serverHost, proxy.agentPort().get()), addressOf(host, 0));
             join(client, connecting, server -> new Relay(client, server));
         }
         return true;
@@ -267,7 +234,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         }
         join(
                 client,
-                connector.connect(target.address()),
+                sockets.connector().connect(target.address()),
                 server ->
                         target.shuffle() ? interceptor.serving(client, clientHost, server) : new Relay(client, server));
     }

@@ -63,6 +63,10 @@ public record GatewayConfig(
     public record Proxy(
             @Setting("Where clients connect.") Address listen,
 
+            @Setting(
+                    "Where the supervisor takes clients for 'listen', so that their requests outlast an agent's restart.")
+            Optional<Address> front,
+
             @Setting(value = "The shuffle ports that a URL may name.", min = 1)
             List<Integer> ports,
 
@@ -70,7 +74,12 @@ public record GatewayConfig(
                     value = "Without a leaf: the port of the service's 'listen' on every other host.",
                     min = 1,
                     max = 65535)
-            Optional<Integer> agentPort) {}
+            Optional<Integer> agentPort) {
+        /** What clients should be told. */
+        public Address advertised() {
+            return front.orElse(listen);
+        }
+    }
 
     public GatewayConfig {
         if (proxy.isPresent() && proxy.get().agentPort().isPresent() == leaf.isPresent()) {

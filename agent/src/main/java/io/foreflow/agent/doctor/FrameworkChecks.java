@@ -79,12 +79,12 @@ final class FrameworkChecks {
                     Level.FAIL, "no proxy carries Hadoop's shuffle port " + port, "list it in 'gateway.proxy.ports'");
         } else if (conf.values().values().stream()
                 .noneMatch(value -> value.contains(
-                        "-Dhttp.proxyPort=" + gateway.proxy().get().listen().port()))) {
+                        "-Dhttp.proxyPort=" + gateway.proxy().get().advertised().port()))) {
             findings.add(
                     Level.FAIL,
                     "Hadoop's reducers would go around the agent",
                     "add -Dhttp.proxyHost and -Dhttp.proxyPort for "
-                            + gateway.proxy().get().listen() + " to yarn.nodemanager.admin-env.JAVA_TOOL_OPTIONS");
+                            + gateway.proxy().get().advertised() + " to yarn.nodemanager.admin-env.JAVA_TOOL_OPTIONS");
         } else {
             findings.ok("Hadoop's reducers fetch through the agent's proxy");
         }

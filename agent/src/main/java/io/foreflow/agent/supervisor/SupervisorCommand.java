@@ -3,8 +3,11 @@ package io.foreflow.agent.supervisor;
 import io.foreflow.agent.AgentConfig;
 import io.foreflow.core.history.History;
 import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.tunnel.Front;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,12 +20,21 @@ import picocli.CommandLine.Option;
             "The agent's JVM gets the same options as this one."
         })
 public final class SupervisorCommand implements Callable<Integer> {
+    /** Several restarts, and still far from the minutes that a client waits for a reply. */
+    private static final Duration FRONT_PATIENCE = Duration.ofSeconds(15);
+
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
     private Path file;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         AgentConfig config = SettingsFile.read(file, AgentConfig.class).value();
-        return new Supervisor(file, History.open(config.history(), "supervisor" + config.host())).run();
+        Optional<Front> front = config.gateway().proxy().flatMap(proxy -> proxy.front()
+                .map(address -> new Front(config.gateway(), address, proxy.listen(), FRONT_PATIENCE)));
+        try {
+            return new Supervisor(file, History.open(config.history(), "supervisor" + config.host())).run();
+        } finally {
+            front.ifPresent(Front::close);
+        }
     }
 }

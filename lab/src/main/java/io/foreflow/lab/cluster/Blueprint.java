@@ -210,9 +210,12 @@ public final class Blueprint {
         List<Integer> ports = IntStream.range(0, hardware.hosts())
                 .mapToObj(to -> layout.server(to).port())
                 .toList();
+        // Stock has no supervisor.
+        Map<String, Object> proxy = policy == Policy.STOCK
+                ? Map.of("listen", layout.proxy(host), "ports", ports)
+                : Map.of("front", layout.proxy(host), "listen", local(host, "proxy"), "ports", ports);
         return Map.of(
-                "services", List.of(Map.of("port", ports.get(host), "server", local(host, "disks"))),
-                "proxy", Map.of("listen", layout.proxy(host), "ports", ports));
+                "services", List.of(Map.of("port", ports.get(host), "server", local(host, "disks"))), "proxy", proxy);
     }
 
     private Map<String, Object> routes(int host) {

@@ -1,0 +1,60 @@
+package io.foreflow.tunnel;
+
+import io.foreflow.core.net.Network;
+import io.foreflow.core.settings.Address;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.function.Consumer;
+
+/** Opens sockets to a framework's clients and servers, set up as {@link SocketDuplex} needs them. */
+final class Sockets {
+    private final Bootstrap connector;
+    private final ServerBootstrap acceptor;
+
+    Sockets(GatewayConfig config, EventLoop loop) {
+        this.connector = Network.client(loop).handler(Network.initializer(channel -> {}));
+        this.acceptor = Network.server(loop);
+        int chunkBytes = (int) config.chunk().bytes();
+        int windowBytes = (int) config.window().bytes();
+        // Netty's default allocator does not pool buffers as large as a chunk, and would zero a fresh one for each
+        // read.
+        setOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
+        setOption(ChannelOption.AUTO_READ, false);
+        setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        setOption(ChannelOption.SO_KEEPALIVE, true);
+        setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(windowBytes / 4, windowBytes / 2));
+        setOption(ChannelOption.RECVBUF_ALLOCATOR, readsOf(chunkBytes));
+        config.socketBuffer().ifPresent(size -> {
+            setOption(ChannelOption.SO_RCVBUF, (int) size.bytes());
+            setOption(ChannelOption.SO_SNDBUF, (int) size.bytes());
+            // An accepted socket's window is offered before its own options are set.
+            acceptor.option(ChannelOption.SO_RCVBUF, (int) size.bytes());
+        });
+    }
+
+    Bootstrap connector() {
+        return connector;
+    }
+
+    /** Blocks until bound. */
+    Channel listen(Address address, Consumer<Channel> accepted) {
+        return Network.bind(acceptor.clone().childHandler(Network.initializer(accepted)), address);
+    }
+
+    /** Reads grow to a chunk while a socket has that much to give. */
+    private static AdaptiveRecvByteBufAllocator readsOf(int chunkBytes) {
+        int firstBytes = Math.min(chunkBytes, 2048);
+        return new AdaptiveRecvByteBufAllocator(Math.min(firstBytes, 256), firstBytes, chunkBytes);
+    }
+
+    private <T> void setOption(ChannelOption<T> option, T value) {
+        connector.option(option, value);
+        acceptor.childOption(option, value);
+    }
+}

@@ -1,0 +1,66 @@
+package io.foreflow.tunnel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foreflow.core.settings.Address;
+import io.foreflow.core.settings.SettingsFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FrontTest {
+    private static final String FRONT = "127.0.9.9";
+
+    @Test
+    void asksAgainUntilAReplyBeginsAndNeverAfter() throws IOException {
+        ServerSocket first = listen(0);
+        int port = first.getLocalPort();
+        try (Front front = start(port, Duration.ofSeconds(20));
+                Socket client = new Socket(FRONT, port)) {
+            client.getOutputStream().write(1);
+            try (first;
+                    Socket dying = first.accept()) {
+                assertThat(dying.getInputStream().read()).isEqualTo(1);
+            }
+            try (ServerSocket second = listen(port)) {
+                try (Socket resetting = second.accept()) {
+                    resetting.setSoLinger(true, 0);
+                }
+                try (Socket serving = second.accept()) {
+                    assertThat(serving.getInputStream().read()).isEqualTo(1);
+                    serving.getOutputStream().write(2);
+                    assertThat(client.getInputStream().read()).isEqualTo(2);
+                    serving.setSoLinger(true, 0);
+                }
+                assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(SocketException.class);
+            }
+        }
+    }
+
+    @Test
+    void showsTheFailureWhenItsPatienceEnds() throws IOException {
+        ServerSocket proxy = listen(0);
+        try (Front front = start(proxy.getLocalPort(), Duration.ofMillis(300));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream().write(1);
+            proxy.close();
+            assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(SocketException.class);
+        }
+    }
+
+    private static ServerSocket listen(int port) throws IOException {
+        return new ServerSocket(port, 50, InetAddress.getLoopbackAddress());
+    }
+
+    private static Front start(int port, Duration patience) {
+        GatewayConfig config = SettingsFile.parse("{}", GatewayConfig.class);
+        return new Front(config, new Address(FRONT, port), Address.loopback(port), patience);
+    }
+}
