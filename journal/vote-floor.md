@@ -16,6 +16,7 @@ vote already spent. The position half is a filter on vote requests, both ways.
 | Seats: only whoever answers a fresh probe at the address is heard | A replaced machine that still runs votes in the same place as its successor | Reasoning; the model fails without it |
 | A leader's voucher | Otherwise five replicas with one down cannot be restarted in turn | Reasoning; the model fails if it need not commit |
 | A round starts over when a peer restarts | Below | **The model** |
+| A new machine's answer is provisional | Below | **The model**, and then the simulation |
 | A majority of empty disks waits for an operator | Two new machines would otherwise adopt the survivor's log, and silently lose what it lacked | Reasoning |
 
 **The bug that the model found.** I believed that an answer from every peer was enough. It is for three replicas, and for
@@ -23,15 +24,17 @@ five with one lost disk. With two, it took 34.6 million states to find this: B v
 loses its disk. C answers B. Then C votes too, X wins, and X loses its disk. X answers B, knowing nothing. B has heard
 from everyone, and its floor is too low. The answers were not of one moment. Now they count only if asked for after every
 peer's current incarnation was seen. The same bounds then pass, in 88.2 million states and 12 minutes, which is too
-long for the test suite; it keeps the one-candidacy case, which fails without the rule in 2.8 million.
+long for the test suite; it keeps a one-candidacy case, which fails without the rule in 2.8 million.
 
 **"A majority of the peers" is not enough** for five, though it is the usual rule for recovery. The one peer that is not
 asked may be a candidate that holds the forgotten vote. The model shows it in 87,000 states. The voucher works
 because its entry reaches a majority of the *others*, after which that candidate's log is too short to win.
 
-**A hole that is left.** Five replicas, a replaced machine that still runs, and a second lost disk, all before the
-newcomer has been recognised everywhere: the old machine can win with the forgotten vote, and nobody asks it. Closing this
-needs a further phase in every round. I stated the limit instead, and a test pins it.
+**The hole that I tried to leave.** The model also failed with five replicas, a replaced machine that still runs, and a
+second lost disk: the old machine wins with the forgotten vote, and nobody asks it, since probes go to its successor. I
+judged that too far-fetched for another phase, and wrote it down as a limit. Then 1 of 10,000 simulated seeds replaced two
+machines at once, and the old pair and the new each elected a leader in term 6. Replacing two of five is something that an
+operator would do. The fix was 20 lines: a new machine's answers are provisional until every peer has recognised it.
 
 ## Membership: numbers stay, machines change
 

@@ -31,8 +31,8 @@ class BrokenMechanismTest {
     @Test
     void acknowledgingBeforeTheCommitLosesTransfers() {
         compare(Sabotage.ACKNOWLEDGE_BEFORE_COMMIT, Promise.DURABILITY, 3, world -> {
-            IntStream.range(0, 20).forEach(job -> world.time.after(20 * MS * job, world.jobs::submit));
-            world.time.runFor(250 * MS);
+            IntStream.range(0, 10).forEach(job -> world.time.after(20 * MS * job, world.jobs::submit));
+            world.time.runFor(60 * MS);
             cutFromPeers(world, List.of(world.leader().orElseThrow()), 10 * SECOND);
             world.time.runFor(3 * SECOND);
         });
