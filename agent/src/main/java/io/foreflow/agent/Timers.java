@@ -13,7 +13,8 @@ interface Timers extends Executor {
 
     /** Plain tasks come before sockets and timers, for up to a second. A flood of these does not. */
     default void afterIo(Runnable task) {
-        after(0, task);
+        // From another thread, a timer that is already due would run as a plain task.
+        execute(() -> after(0, task));
     }
 
     default void every(long periodNanos, Runnable task) {

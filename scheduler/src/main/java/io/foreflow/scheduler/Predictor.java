@@ -1,7 +1,6 @@
 package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Block;
-import io.foreflow.core.model.MapOutput;
 import io.foreflow.scheduler.SchedulerSettings.Announce;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Cause;
@@ -175,13 +174,6 @@ final class Predictor {
     }
 
     private long partitionMaxBytes(LocalOutput output) {
-        MapOutput file = output.file;
-        long max = 0;
-        if (output.remainingBytes >= largeBytes) {
-            for (int partition = 0; partition < file.partitions(); partition++) {
-                max = Math.max(max, file.sizeBytes(partition, partition + 1));
-            }
-        }
-        return max;
+        return output.remainingBytes >= largeBytes ? output.file.partitionMaxBytes() : 0;
     }
 }

@@ -10,11 +10,15 @@ import java.util.stream.IntStream;
 
 /** A map output whose offsets stay in its index file, and come through an {@link OffsetCache}. */
 public abstract class IndexedOutput implements MapOutput {
+    /** Enough for Spark's default of 200 partitions. More would push running reducers' pages out of the cache. */
+    private static final int OFFSETS_KEPT_AT_FIRST = 4 * OffsetCache.PAGE_OFFSETS;
+
     private final Shuffle shuffle;
     private final long attempt;
     private final int disk;
     private final int partitions;
     private final long lengthBytes;
+    private final long partitionMaxBytes;
     private final OffsetCache cache;
     private final int owner;
 
@@ -25,9 +29,13 @@ public abstract class IndexedOutput implements MapOutput {
         this.disk = disk;
         this.partitions = offsets.length - 1;
         this.lengthBytes = offsets[partitions];
+        this.partitionMaxBytes = IntStream.range(0, partitions)
+                .mapToLong(partition -> offsets[partition + 1] - offsets[partition])
+                .max()
+                .orElse(0);
         this.cache = cache;
         this.owner = cache.newOwner();
-        for (int first = 0; first < partitions; first += OffsetCache.PAGE_OFFSETS) {
+        for (int first = 0; first < Math.min(partitions, OFFSETS_KEPT_AT_FIRST); first += OffsetCache.PAGE_OFFSETS) {
             cache.put(owner, first / OffsetCache.PAGE_OFFSETS, Arrays.copyOfRange(offsets, first, endOfPage(first)));
         }
     }
@@ -75,6 +83,11 @@ public abstract class IndexedOutput implements MapOutput {
     @Override
     public final long sizeBytes(int firstPartition, int endPartition) {
         return Math.max(0, offsetOf(endPartition) - offsetOf(firstPartition));
+    }
+
+    @Override
+    public final long partitionMaxBytes() {
+        return partitionMaxBytes;
     }
 
     @Override

@@ -29,4 +29,13 @@ public interface MapOutput {
     default long sizeBytes(int firstPartition, int endPartition) {
         return offsetOf(endPartition) - offsetOf(firstPartition);
     }
+
+    /** The size of its largest partition. */
+    default long partitionMaxBytes() {
+        long max = 0;
+        for (int partition = 0; partition < partitions(); partition++) {
+            max = Math.max(max, sizeBytes(partition, partition + 1));
+        }
+        return max;
+    }
 }
