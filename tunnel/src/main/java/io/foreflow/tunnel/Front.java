@@ -38,7 +38,7 @@ public final class Front implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loop);
     }
 
     /** One client's way to the proxy, over as many connections as it takes. */

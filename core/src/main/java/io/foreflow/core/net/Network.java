@@ -21,6 +21,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -48,6 +49,12 @@ public final class Network {
     public static EventLoopGroup eventLoops(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+
+    /** Blocks until the loops have closed their channels and ended, so never call it on one of them. */
+    public static void stop(EventLoopGroup loops) {
+        // With no quiet period at all, a busy loop can end without closing its channels.
+        loops.shutdownGracefully(20, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
     }
 
     /** A client with no TLS and no limit on its address, for a framework's own traffic. */

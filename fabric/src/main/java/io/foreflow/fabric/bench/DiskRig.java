@@ -23,7 +23,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One emulated disk in this process, between a server of one real file and clients that fetch it over and over. */
@@ -69,7 +68,7 @@ final class DiskRig implements AutoCloseable {
     @Override
     public void close() {
         disks.close();
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loops);
     }
 
     private final class Server extends SimpleChannelInboundHandler<ByteBuf> {

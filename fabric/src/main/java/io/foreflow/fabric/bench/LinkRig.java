@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A whole fabric in this process, on real sockets, with a {@link TrafficHost} for each host. */
@@ -55,7 +54,7 @@ final class LinkRig implements AutoCloseable {
 
     @Override
     public void close() {
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loops);
         leaves.forEach(SwitchNode::close);
         spines.forEach(SwitchNode::close);
     }

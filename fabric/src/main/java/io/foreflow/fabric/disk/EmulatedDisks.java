@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -73,7 +72,7 @@ public final class EmulatedDisks implements AutoCloseable {
     public void close() {
         lab.close();
         loop.execute(adapter::close);
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loops);
     }
 
     private void listen() {

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import java.util.List;
 
 /** One connection to the real shuffle server. Requests pass at once, and payload comes back at its disk's pace. */
@@ -39,6 +40,8 @@ final class FetchProxy implements Conversation.Listener {
     /** The client's channel must not be reading yet. */
     static void serve(Host host, Channel client) {
         ChannelFuture connecting = Network.client(client.eventLoop())
+                // A busy machine must not fail a fetch that a real disk would have served.
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
                 .handler(Network.initializer(channel -> {}))
                 .connect(host.server().host(), host.server().port());
         client.closeFuture().addListener(closed -> connecting.channel().close());

@@ -87,7 +87,7 @@ public final class SwitchNode implements AutoCloseable {
         lab.close();
         status.close();
         controller.close();
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loops);
         plane.ports.forEach(stopped -> stopped.evacuate(ByteBuf::release, System.nanoTime()));
     }
 
