@@ -122,6 +122,8 @@ class BrokenMechanismTest {
     }
 
     private Verdict play(World world, Consumer<World> story) {
+        // An overloaded controller would refuse the transfers that a story is about.
+        world.transfersMax = Long.MAX_VALUE;
         world.nodes().forEach(Node::start);
         world.time.runFor(2 * SECOND);
         story.accept(world);

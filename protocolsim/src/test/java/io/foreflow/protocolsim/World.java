@@ -27,11 +27,12 @@ final class World {
     final Promises promises;
     final Chronicle chronicle;
     final Jobs jobs;
-    final long transfersMax;
+
     final List<ControllerMachine> controllers = new ArrayList<>();
     final List<AgentMachine> agents;
     final List<SwitchMachine> leaves;
     final List<SwitchMachine> spines;
+    long transfersMax;
 
     /** The product as it is, and the first violation ends the run. */
     World(long seed) {
