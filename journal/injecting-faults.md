@@ -1,0 +1,28 @@
+# Injecting faults without root
+
+## Cuts
+
+Dropping packets needs root. The fabric's own links can lose packets by themselves, but the controllers' connections are
+plain TCP. Closing them would be too kind, because a reset tells both ends at once and a partition tells nobody. So a
+scenario with a cut routes each pair of nodes through a relay in the launcher, which simply stops reading in one
+direction. What was sent arrives late after the heal, which is the case that epochs and nonces exist for. Scenarios
+without cuts get no relay, and so no extra hop.
+
+## What `kill: .../agent` means
+
+The scenario format says that the target is down for `for`, and the product says that a supervisor replaces it at once.
+Killing only the agent would quietly shorten every such fault to about a second, and killing both would never test the
+supervisor's recovery. The lab kills the agent and freezes its supervisor for `for`, so the outage is at least as long as
+stated and the restart is the product's own.
+
+## The soak
+
+Random faults overlap freely except where the product stops on purpose: two damaged controller disks at once, or three
+failures of one agent in 30 s. Drawing those would end the useful part of a soak early. They have tests of their own.
+
+The first soak broke off after 194 faults, when a controller refused its log as damaged in the middle. The fault was the
+injector's. `tear` took the newest file by modification time, and after a `rewind` had copied the files that was not the
+log's end. It now asks the storage code where the last record ends. The same seed then ran through.
+
+That rerun had no violation, but it proved little: on a machine with a load average of 130, leases hardly held and 1% of
+the bytes were placed. A soak counts only with `chunks_steered` and `transfers_across_failovers` beside it.
