@@ -244,7 +244,9 @@ public final class Gateway implements AutoCloseable, MeterBinder {
             if (done.isSuccess()) {
                 run(relayTo.apply(SocketDuplex.on(connecting.channel())));
             } else {
-                LOG.debug("A server is down: {}", done.cause().toString());
+                LOG.warn(
+                        "A client is refused, because its server is down: {}",
+                        done.cause().toString());
                 client.abort();
             }
         });

@@ -14,16 +14,20 @@ import java.util.function.Consumer;
 
 /** Opens sockets to a framework's clients and servers, set up as {@link SocketDuplex} needs them. */
 final class Sockets {
+    /** Giving up costs a fetch one of its retries, and a busy server can be seconds late to accept. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
     private final Bootstrap connector;
     private final ServerBootstrap acceptor;
 
     Sockets(GatewayConfig config, EventLoop loop) {
-        this.connector = Network.client(loop).handler(Network.initializer(channel -> {}));
+        this.connector = Network.client(loop)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(Network.initializer(channel -> {}));
         this.acceptor = Network.server(loop);
         int chunkBytes = (int) config.chunk().bytes();
         int windowBytes = (int) config.window().bytes();
-        // Netty's default allocator does not pool buffers as large as a chunk, and would zero a fresh one for each
-        // read.
+        // Netty's default allocator would make and zero a fresh buffer for each large read.
         setOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
         setOption(ChannelOption.AUTO_READ, false);
         setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -47,10 +51,11 @@ final class Sockets {
         return Network.bind(acceptor.clone().childHandler(Network.initializer(accepted)), address);
     }
 
-    /** Reads grow to a chunk while a socket has that much to give. */
+    /** Reads grow to a chunk while a socket has that much to give. Netty would round the limit down, to half. */
     private static AdaptiveRecvByteBufAllocator readsOf(int chunkBytes) {
         int firstBytes = Math.min(chunkBytes, 2048);
-        return new AdaptiveRecvByteBufAllocator(Math.min(firstBytes, 256), firstBytes, chunkBytes);
+        return new AdaptiveRecvByteBufAllocator(
+                Math.min(firstBytes, 256), firstBytes, Integer.highestOneBit(2 * chunkBytes - 1));
     }
 
     private <T> void setOption(ChannelOption<T> option, T value) {
