@@ -19,7 +19,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -29,6 +28,7 @@ import picocli.CommandLine.Option;
 public final class LoadCommand implements Callable<Integer> {
     private static final int REHEARSED_STORMS = 12;
     private static final int REHEARSED_FETCHES_PER_HOST = 160;
+    private static final long REHEARSED_SPREAD_NANOS = 50_000_000;
     private static final long REHEARSAL_POLL_MILLIS = 20;
     private static final Duration REHEARSAL_PATIENCE = Duration.ofSeconds(15);
 
@@ -79,14 +79,20 @@ public final class LoadCommand implements Callable<Integer> {
                     Thread.sleep(REHEARSAL_POLL_MILLIS);
                 }
                 if (number < REHEARSED_STORMS && isSettled()) {
-                    StormSpec spec = new StormSpec(-1, number, REHEARSED_FETCHES_PER_HOST * hosts, 0, false, 2);
+                    StormSpec spec = new StormSpec(
+                            -1,
+                            number,
+                            REHEARSED_FETCHES_PER_HOST * hosts,
+                            number % 3 * REHEARSED_SPREAD_NANOS,
+                            false,
+                            2);
                     Storm storm = new Storm(spec, hosts);
                     all(group -> group.prepare(storm)).join();
                     groups.forEach(group -> group.begin(System.nanoTime()));
                 }
             }
             all(group -> group.outcome(0)).join();
-            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+            Network.stop(loops);
         }
     }
 

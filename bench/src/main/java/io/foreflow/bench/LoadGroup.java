@@ -30,6 +30,8 @@ import java.util.function.Function;
  * for many agents is done one agent to a turn of the loop, lest the benchmark's own bookkeeping hold up a renewal.
  */
 final class LoadGroup {
+    private static final int STEPS_BETWEEN_READS = 64;
+
     private final EventLoop loop;
     private final Topology topology;
     private final List<Address> controllers;
@@ -39,6 +41,7 @@ final class LoadGroup {
     private final List<LoadSwitch> switches = new ArrayList<>();
     private final Queue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::offsetNanos));
     private final Map<Integer, RuleTable> tableByRack = new HashMap<>();
+    private long stepsTaken;
 
     LoadGroup(EventLoop loop, Topology topology, List<Address> controllers, Function<NodeId, Network> networks) {
         this.loop = loop;
@@ -104,8 +107,17 @@ final class LoadGroup {
             loop.schedule(() -> takeNextStep(startNanos), waitNanos, TimeUnit.NANOSECONDS);
         } else {
             steps.remove().action().accept(dueNanos);
-            loop.execute(() -> takeNextStep(startNanos));
+            if (++stepsTaken % STEPS_BETWEEN_READS == 0) {
+                afterSockets(() -> takeNextStep(startNanos));
+            } else {
+                loop.execute(() -> takeNextStep(startNanos));
+            }
         }
+    }
+
+    /** A loop runs its tasks, and the tasks that they add, before it looks at any socket or timer. */
+    private void afterSockets(Runnable task) {
+        loop.schedule(task, 1, TimeUnit.NANOSECONDS);
     }
 
     private RuleTable addSwitch(NodeId node, int ports) {
@@ -121,8 +133,7 @@ final class LoadGroup {
     private CompletableFuture<Void> forEachAgent(Consumer<LoadAgent> action) {
         CompletableFuture<Void> chain = CompletableFuture.completedFuture(null);
         for (LoadAgent agent : agents) {
-            chain = chain.thenRunAsync(
-                    () -> action.accept(agent), task -> loop.schedule(task, 1, TimeUnit.NANOSECONDS));
+            chain = chain.thenRunAsync(() -> action.accept(agent), this::afterSockets);
         }
         return chain;
     }

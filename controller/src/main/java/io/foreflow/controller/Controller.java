@@ -17,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One replica's logic, with no socket, thread or clock of its own. Four kinds of thread drive it: the log's, through
@@ -29,7 +27,6 @@ public final class Controller implements StateMachine {
     /** The longest that the office and the planning thread may idle. */
     public static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Past this, what is admitted might not be answered within a lease. */
@@ -176,7 +173,6 @@ public final class Controller implements StateMachine {
 
     @Override
     public void stopLeading() {
-        LOG.info("No longer leading term {}", leadingTerm);
         parts.history().record("stopped_leading", "term", leadingTerm);
         leadingTerm = 0;
         parts.wakeOffice().run();

@@ -7,9 +7,13 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 
 /** A log of one replica that stores nothing and always leads, for a rehearsal. */
 final class MemoryLog implements ReplicatedLog {
+    /** About what a disk takes, so that changes pile up into large entries as they do in earnest. */
+    private static final long COMMIT_NANOS = 2_000_000;
+
     private final StateMachine machine;
     private final Executor applying;
 
@@ -20,7 +24,12 @@ final class MemoryLog implements ReplicatedLog {
 
     @Override
     public CompletableFuture<Void> append(long term, byte[] entry) {
-        return CompletableFuture.runAsync(() -> machine.apply(entry), applying);
+        return CompletableFuture.runAsync(
+                () -> {
+                    LockSupport.parkNanos(COMMIT_NANOS);
+                    machine.apply(entry);
+                },
+                applying);
     }
 
     @Override

@@ -65,7 +65,6 @@ final class Office {
         if (!inOffice && (seats.areAllFenced() || nowNanos - electedNanos >= HANDOVER_NANOS)) {
             inOffice = true;
             history.record("took_office", "term", term.number, "all_fenced", seats.areAllFenced());
-            LOG.info("In office for term {}, with {} live transfers", term.number, ledger.size());
         }
         // No lease begins until the planner hears of its receiver, so this is what keeps two leaders apart.
         if (inOffice && !forPlanner.isEmpty()) {

@@ -1,148 +1,107 @@
 package io.foreflow.controller;
 
 import io.foreflow.control.AgentClient;
-import io.foreflow.control.BatchWriter;
+import io.foreflow.control.SwitchClient;
 import io.foreflow.core.history.History;
+import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.net.Network;
-import io.foreflow.core.plan.Guidance;
 import io.foreflow.core.settings.Address;
 import io.foreflow.planner.PlannerSettings;
-import io.foreflow.wire.Advice;
-import io.foreflow.wire.Assignments;
-import io.foreflow.wire.Demand;
-import io.foreflow.wire.Endings;
-import io.foreflow.wire.Observation;
-import io.foreflow.wire.Reducer;
+import io.foreflow.wire.Counters;
+import io.foreflow.wire.PortCounters;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs storms through a throwaway controller on loopback, so that the JVM has compiled the storm's path before the real
- * one serves. Followers need it most: they run none of that path until the moment that they take over.
+ * Runs storms and failovers through a throwaway controller, so that the JVM has compiled their code before the real one
+ * needs it. Followers need this most: they run none of that code until the moment that they take over.
  */
 final class Rehearsal {
-    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-
     /** A smaller cluster has no storm that cold code could not answer in time. */
     private static final int HOSTS_MIN = 200;
 
-    private static final int AGENTS = 100;
-    private static final int REPORTS_PER_AGENT = 400;
-    private static final int REPORTS_PER_SHUFFLE = 8;
-    private static final int ROWS_MAX = 250;
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final int AGENTS_MAX = 400;
 
-    /** Announces a new batch whenever the last is acknowledged, and ends an earlier one. */
-    private static final class Actor implements Guidance {
-        private final int host;
-        private final int hosts;
-        private final AgentClient client;
-        private final CountDownLatch finished;
-        private final SplittableRandom random;
-        private int reports;
-        private long nextSequence;
-        private long endedBelow;
+    /** More than one, because closing a stage throws compiled code away the first time that it happens. */
+    private static final int ACTS = 3;
 
-        Actor(int host, int hosts, AgentClient client, CountDownLatch finished) {
-            this.host = host;
-            this.hosts = hosts;
-            this.client = client;
-            this.finished = finished;
-            this.random = new SplittableRandom(host);
-        }
+    private static final int STORMS_PER_ACT = 24;
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-        void act() {
-            if (reports++ == REPORTS_PER_AGENT) {
-                finished.countDown();
-                return;
-            }
-            Endings.Builder endings = Endings.newBuilder();
-            for (; endedBelow < nextSequence - 2 * ROWS_MAX; endedBelow++) {
-                endings.addSequence(endedBelow);
-            }
-            client.ended(endings.build());
-            long shuffle = reports / REPORTS_PER_SHUFFLE;
-            client.observed(observation(shuffle));
-            BatchWriter batch = new BatchWriter();
-            for (int rows = random.nextInt(1, ROWS_MAX); rows > 0; rows--) {
-                long sizeBytes = 1L << random.nextInt(20, 32);
-                batch.add(
-                        nextSequence++, shuffle + rows % 2, rows, random.nextInt(hosts), random.nextInt(4), sizeBytes);
-            }
-            batch.finish().forEach(client::announce);
-        }
+    private final Topology topology;
+    private final long deadlineNanos;
+    private final List<Address> controllers;
+    private final MeterRegistry noMeters = new CompositeMeterRegistry();
+    private final Semaphore acknowledged = new Semaphore(0);
+    private final List<Runnable> cues = new ArrayList<>();
 
-        private Observation observation(long shuffle) {
-            Observation.Builder observation = Observation.newBuilder()
-                    .addDemands(Demand.newBuilder().setShuffle(shuffle - 2))
-                    .addDemands(Demand.newBuilder()
-                            .setShuffle(shuffle)
-                            .setName("rehearsal/" + shuffle)
-                            .addBytesByDisk(random.nextLong(1L << 33))
-                            .addBytesByDisk(random.nextLong(1L << 33)));
-            if (random.nextInt(AGENTS / 4) == 0) {
-                observation.addReducers(Reducer.newBuilder()
-                        .setShuffle(shuffle)
-                        .setFirstPartition(host)
-                        .setEndPartition(host + 1)
-                        .setHost(host));
-            }
-            return observation.build();
-        }
-
-        @Override
-        public void resumed(long nowNanos) {}
-
-        @Override
-        public void advised(Advice advice, long nowNanos) {}
-
-        @Override
-        public void assigned(Assignments assignments, long nowNanos) {}
-
-        @Override
-        public void lapsed(long nowNanos) {}
+    private Rehearsal(Topology topology, Address stage, long deadlineNanos) {
+        this.topology = topology;
+        this.controllers = List.of(stage);
+        this.deadlineNanos = deadlineNanos;
     }
 
-    private Rehearsal() {}
-
-    /** Takes a few seconds. */
+    /** Takes a few seconds, and on a slow machine gives up after fifteen. */
     static void run(Topology topology, PlannerSettings settings) throws InterruptedException {
-        int hosts = topology.hosts().size();
-        if (hosts < HOSTS_MIN) {
+        if (topology.hosts().size() < HOSTS_MIN) {
             return;
         }
         long startedNanos = System.nanoTime();
-        MeterRegistry meters = new CompositeMeterRegistry();
-        EventLoopGroup loops = Network.eventLoops("rehearsal", 2);
-        List<AgentClient> clients = new ArrayList<>();
-        try (Stage stage = new Stage(topology, settings)) {
-            List<Address> addresses = List.of(stage.address());
-            CountDownLatch finished = new CountDownLatch(AGENTS);
-            for (int i = 0; i < AGENTS; i++) {
-                EventLoop loop = loops.next();
-                int host = i * hosts / AGENTS;
-                AgentClient client = new AgentClient(loop, Network.PLAIN, addresses, host, History.NONE, meters);
-                Actor actor = new Actor(host, hosts, client, finished);
-                clients.add(client);
-                client.start(actor, acknowledged -> loop.execute(actor::act));
-                loop.execute(actor::act);
+        for (int act = 0; act < ACTS && System.nanoTime() - startedNanos < PATIENCE_NANOS; act++) {
+            EventLoopGroup loops = Network.eventLoops("rehearsal", 2);
+            try (Stage stage = new Stage(topology, settings)) {
+                new Rehearsal(topology, stage.address(), startedNanos + PATIENCE_NANOS).act(stage, loops);
+            } finally {
+                Network.stop(loops);
             }
-            boolean whole = finished.await(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
-            LOG.info("Rehearsed {}in {} ms", whole ? "" : "in part ", (System.nanoTime() - startedNanos) / 1_000_000);
-        } finally {
-            clients.forEach(AgentClient::close);
-            loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         }
+        LoggerFactory.getLogger(Rehearsal.class)
+                .info("Rehearsed for {} ms", (System.nanoTime() - startedNanos) / 1_000_000);
+    }
+
+    private void act(Stage stage, EventLoopGroup loops) throws InterruptedException {
+        int hosts = topology.hosts().size();
+        int agents = Math.min(hosts, AGENTS_MAX);
+        for (int i = 0; i < agents; i++) {
+            castAgent(i * hosts / agents, loops.next());
+        }
+        castLeaf(loops.next());
+        for (int storm = 0; storm < STORMS_PER_ACT; storm++) {
+            if (storm == STORMS_PER_ACT / 4) {
+                stage.failOver();
+            }
+            cues.forEach(Runnable::run);
+            if (!acknowledged.tryAcquire(agents, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                return;
+            }
+        }
+    }
+
+    private void castAgent(int host, EventLoop loop) {
+        AgentClient client = new AgentClient(loop, Network.PLAIN, controllers, host, History.NONE, noMeters);
+        Understudy understudy = new Understudy(host, topology.hosts().size(), client);
+        client.start(understudy, end -> acknowledged.release());
+        cues.add(() -> loop.execute(understudy::report));
+    }
+
+    private void castLeaf(EventLoop loop) {
+        NodeId leaf = new NodeId(NodeId.Role.LEAF, 0);
+        SwitchClient client =
+                new SwitchClient(loop, Network.PLAIN, controllers, leaf, History.NONE, noMeters, rules -> {});
+        List<PortCounters> ports = Collections.nCopies(
+                topology.spines(), PortCounters.newBuilder().setUp(true).build());
+        cues.add(() -> loop.execute(() -> client.report(Counters.newBuilder()
+                .setSampledNanos(System.nanoTime())
+                .addAllPorts(ports)
+                .build())));
     }
 }

@@ -39,6 +39,11 @@ public final class Stage implements AutoCloseable {
         return address;
     }
 
+    /** Starts a second term, with the ledger of the first. */
+    void failOver() {
+        applying.execute(() -> server.controller().startLeading(2));
+    }
+
     @Override
     public void close() {
         server.close();

@@ -48,7 +48,7 @@ class RolesTest {
 
     @AfterEach
     void stop() {
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loops);
         server.close();
     }
 

@@ -58,27 +58,31 @@ final class Placer {
     /** Safe from any thread. */
     Assignments choose(int host, Transfers transfers) {
         Order now = order;
-        long cap = rateCapBytesPerSecond;
         long[] ofShuffles = new long[transfers.getShufflesCount()];
         for (int i = 0; i < ofShuffles.length; i++) {
             ofShuffles[i] = now.ofShuffle(transfers.getShuffles(i));
         }
-        Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(transfers.getFirstSequence());
         int rack = layout.rackOf(host);
         synchronized (paths.lockOf(rack)) {
-            for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
-                long sizeBytes = transfers.getSizeBytes(i);
-                int destination = transfers.getDestination(i);
-                if (sizeBytes <= 0 || !layout.isHost(destination)) {
-                    addBlank(rows);
-                    continue;
-                }
-                int shuffle = transfers.getShuffle(i);
-                long reducer = StandingPlans.reducerKey(transfers.getShuffles(shuffle), transfers.getPartition(i));
-                long packed = now.planned().getOrDefault(reducer, ofShuffles[shuffle]);
-                int label = paths.choose(layout.pair(rack, layout.rackOf(destination)), sizeBytes);
-                addRow(rows, label, (int) packed, (int) (packed >>> Integer.SIZE), cap);
+            return chooseRows(rack, transfers, now.planned(), ofShuffles);
+        }
+    }
+
+    private Assignments chooseRows(int rack, Transfers transfers, Long2LongMap planned, long[] ofShuffles) {
+        long cap = rateCapBytesPerSecond;
+        Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(transfers.getFirstSequence());
+        for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
+            long sizeBytes = transfers.getSizeBytes(i);
+            int destination = transfers.getDestination(i);
+            if (sizeBytes <= 0 || !layout.isHost(destination)) {
+                addBlank(rows);
+                continue;
             }
+            int shuffle = transfers.getShuffle(i);
+            long reducer = StandingPlans.reducerKey(transfers.getShuffles(shuffle), transfers.getPartition(i));
+            long packed = planned.getOrDefault(reducer, ofShuffles[shuffle]);
+            int label = paths.choose(layout.pair(rack, layout.rackOf(destination)), sizeBytes);
+            addRow(rows, label, (int) packed, (int) (packed >>> Integer.SIZE), cap);
         }
         return rows.build();
     }
