@@ -11,11 +11,6 @@ final class Backlog {
     /** Disks' worth that one reducer can draw. Spark and Hadoop keep five fetches open, and some wait. */
     private static final double REDUCER_DISKS = 4;
 
-    /** A disk with less than this ahead of it, or less of a shuffle's own, is no reason to brake that shuffle. */
-    private static final double BUSY_SECONDS = 45;
-
-    private static final double OWN_SECONDS = 3;
-
     final double[][] diskSeconds;
     final double[] upSeconds;
     final double[] downSeconds;
@@ -34,7 +29,6 @@ final class Backlog {
     private int index;
     private int detail;
     private double worstSeconds;
-    private double pileUpSeconds;
 
     Backlog(Layout layout, Links links, Disks disks) {
         this.layout = layout;
@@ -57,7 +51,7 @@ final class Backlog {
     /** Returns what holds the shuffle up, if those added before it go first. */
     Holdup add(ShuffleState shuffle) {
         worstSeconds = -1;
-        pileUpSeconds = 0;
+
         for (Int2ObjectMap.Entry<long[]> held : Int2ObjectMaps.fastIterable(shuffle.demand)) {
             addOutput(held.getIntKey(), held.getValue());
         }
@@ -79,11 +73,6 @@ final class Backlog {
     /** The least time in which all that was added can be done. */
     double longestSeconds() {
         return longestSeconds;
-    }
-
-    /** The longest queue that the shuffle last added would go on lengthening. */
-    double pileUpSeconds() {
-        return pileUpSeconds;
     }
 
     /** How long the reducer needs if nothing is ahead of it. */
@@ -109,14 +98,6 @@ final class Backlog {
         int rack = layout.rackOf(host);
         note(Resource.SENDING_HOST, host, 0, sendSeconds[host] += bytes / layout.nicBytesPerSecond);
         note(Resource.UPLINKS, rack, 0, upSeconds[rack] += bytes * upSecondsPerByte[rack]);
-
-        for (int disk = 0; disk < bytesByDisk.length; disk++) {
-            if (Math.max(diskSeconds[host][disk], sendSeconds[host]) > BUSY_SECONDS
-                    && (double) bytesByDisk[disk]
-                            > OWN_SECONDS * Math.min(layout.nicBytesPerSecond, disks.rate(host, disk))) {
-                pileUpSeconds = Math.max(pileUpSeconds, disks.queuedSeconds(host, disk));
-            }
-        }
     }
 
     private void note(Resource kind, int where, int within, double seconds) {

@@ -62,7 +62,7 @@ final class Ordering {
         double totalBytes = 0;
         for (ShuffleState shuffle : order) {
             shuffle.finishSeconds = backlog.add(shuffle).seconds();
-            shuffle.pileUpSeconds = brakes ? backlog.pileUpSeconds() : 0;
+
             totalBytes += (double) shuffle.remainingBytes;
         }
         double nightSeconds = backlog.longestSeconds();
@@ -72,9 +72,9 @@ final class Ordering {
         double bytesAhead = 0;
         for (ShuffleState shuffle : order) {
             bytesAhead += (double) shuffle.remainingBytes;
-            boolean feeder = Supply.isFeeder(shuffle, backlog, disks);
-            shuffle.braked = Supply.needsBrake(shuffle, feeder);
-            shuffle.slackSeconds = (feeder ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
+            Supply supply = Supply.of(shuffle, backlog, disks);
+            shuffle.supply = brakes ? supply : supply.withoutBrakes();
+            shuffle.slackSeconds = (supply.feeder() ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
             shuffle.rule.deadline().ifPresent(deadline -> meet(shuffle, deadline, backlog, nowNanos));
             for (ReducerState reducer : shuffle.reducers.values()) {
                 hurry(reducer, backlog);
@@ -109,7 +109,7 @@ final class Ordering {
         reducer.slackSeconds = Math.min(
                 shuffle.slackSeconds * Math.max(JOB_SLACK_MIN / (1 + ofJob), 1 - ofJob),
                 nightSeconds * Math.max(NIGHT_SLACK_MIN / Math.pow(Math.max(1, ofNight), NIGHT_POWER), 1 - ofNight));
-        reducer.braked = ofNight < 1 && Supply.needsFullStop(shuffle);
+        reducer.braked = ofNight < 1 && shuffle.supply.stopped();
         reducer.critical = seconds > Math.max(STAGE_MIN_SECONDS, STAGE_SHARE * shuffle.finishSeconds);
     }
 

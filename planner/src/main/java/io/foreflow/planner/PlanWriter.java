@@ -15,7 +15,7 @@ final class PlanWriter {
     static void addOrder(StandingPlan.Builder plan, List<ShuffleState> shuffles) {
         List<Row> rows = new ArrayList<>();
         for (ShuffleState shuffle : shuffles) {
-            rows.add(new Row(shuffle.key, shuffle.rank, shuffle.priority, shuffle.braked));
+            rows.add(new Row(shuffle.key, shuffle.rank, shuffle.priority, shuffle.supply.braked()));
             for (ReducerState reducer : shuffle.reducers.values()) {
                 if (reducer.lifted) {
                     rows.add(new Row(

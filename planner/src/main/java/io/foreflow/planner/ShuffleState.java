@@ -39,12 +39,10 @@ final class ShuffleState {
     double slackSeconds;
     /** When it would end if only the shuffles ahead of it went first. */
     double finishSeconds;
-    /** The longest queue among the busy disks that it has yet to ask for much. */
-    double pileUpSeconds;
 
     int rank;
     int priority;
-    boolean braked;
+    Supply supply = Supply.FREE;
 
     ShuffleState(long key, int serial) {
         this.key = key;

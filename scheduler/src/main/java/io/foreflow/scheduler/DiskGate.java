@@ -7,9 +7,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which reads have one disk. The most urgent stream that the network lets flow gets the whole disk; the others
- * yield to it at a trickle, and take over the moment that it ends or is held back. More streams are opened only to use
- * a disk that would otherwise idle, or for a more urgent read.
+ * Decides which reads have one disk. It keeps as few streams flowing as will keep the disk busy, so that the
+ * most urgent get it, and opens more only for a more urgent read or while the network holds the others back. Behind a
+ * long block the less urgent streams yield, at a trickle, and take over the moment that it ends or is held back.
  */
 final class DiskGate {
     /** Carries out the gate's decisions. */
@@ -83,7 +83,7 @@ final class DiskGate {
                 meter.progressed(bytes, nowNanos);
             }
         }
-        return profile.isCurious(running.size()) && meter.isRipe(nowNanos);
+        return profile.isCurious(running.size()) && meter.isRipe();
     }
 
     void heldBack(Read read, boolean held) {
@@ -112,7 +112,7 @@ final class DiskGate {
 
     void decide(long nowNanos) {
         dirty = false;
-        meter.closeIfRipe(nowNanos);
+        meter.account(nowNanos);
         Read next = next(nowNanos);
         while (next != null && admits(next)) {
             long heldNanos = nowNanos - next.activeNanos;
@@ -124,7 +124,7 @@ final class DiskGate {
         if (!firstCome) {
             pace(blocked, nowNanos);
         }
-        meter.enter(regime(blocked != null), running.size(), nowNanos);
+        meter.enter(regime(), running.size(), next != null, nowNanos);
     }
 
     /** The most urgent waiter, or the oldest if otherwise one that came earlier could not start in time. */
@@ -178,7 +178,7 @@ final class DiskGate {
         if (room <= 0) {
             return false;
         }
-        if (firstCome || !next.large) {
+        if (firstCome || !next.large || profile.isRoomy()) {
             return true;
         }
         int flowing = 0;
@@ -209,13 +209,14 @@ final class DiskGate {
         for (int i = 0; i < running.size(); i++) {
             Read read = running.get(i);
             read.yielding = read.capBytesPerSecond > 0 && flowing >= profile.width() && profile.isWidthKnown();
-            flowing += !read.held
-                            && (double) read.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * profile.bytesPerSecond()
-                            && profile.bytesPerSecond() > 0
-                    ? 1
-                    : 0;
+            flowing += !read.held && isWorthYieldingTo(read) ? 1 : 0;
             valve.adjust(read);
         }
+    }
+
+    private boolean isWorthYieldingTo(Read read) {
+        double rate = profile.bytesPerSecond();
+        return rate > 0 && (double) read.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * rate && !profile.isRoomy();
     }
 
     /** Lends a waiter's urgency to the stream in its way that is nearest its end. Starved streams would lock the disk. */
@@ -246,24 +247,18 @@ final class DiskGate {
         }
     }
 
-    private Regime regime(boolean full) {
+    private Regime regime() {
         boolean saturated = false;
         for (int i = 0; i < running.size(); i++) {
             Read read = running.get(i);
             if (read.isStaging()) {
-                return Regime.SLACK;
+                return Regime.STAGING;
             } else if (!read.large) {
                 return Regime.SMALL_READS;
             }
             saturated |= !read.held && !read.yielding;
         }
-        if (saturated) {
-            return Regime.SATURATED;
-        }
-        if (running.isEmpty()) {
-            return Regime.SLACK;
-        }
-        return full ? Regime.STARVED : Regime.HELD;
+        return saturated ? Regime.SATURATED : Regime.SLACK;
     }
 
     private static long rankOf(Read read) {

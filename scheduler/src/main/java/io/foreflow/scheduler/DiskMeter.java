@@ -1,50 +1,78 @@
 package io.foreflow.scheduler;
 
-/** Cuts one disk's time into stretches in which its streams stayed the same in kind, and tells the profile of each. */
+/**
+ * Measures one disk for its profile, in two ways. A stretch lasts while the streams stay the same in number and kind,
+ * and tells what the disk gives when it sets the pace. A window lasts a fixed time, and tells what it gave at least.
+ */
 final class DiskMeter {
     /** What set the pace. */
     enum Regime {
-        /** Nothing worth measuring. */
+        /** Not the disk. */
         SLACK,
+        /** A read into the cache, which reports no progress. */
+        STAGING,
         /** Some large stream waited for the disk. */
         SATURATED,
-        /** The network held back every stream. */
-        HELD,
-        /** Likewise, while others waited at a full gate. */
-        STARVED,
         SMALL_READS
     }
 
     /** A stream is found to be held back only a little after it has begun to be, so shorter stretches prove nothing. */
     private static final long DOUBT_NANOS = 70_000_000;
 
+    /** Progress may be reported late, so a rate is taken between two reports. */
+    private static final class Tally {
+        private boolean reported;
+        private long firstNanos;
+        private long lastNanos;
+        private long bytes;
+
+        void add(long moreBytes, long nowNanos) {
+            if (!reported) {
+                reported = true;
+                firstNanos = nowNanos;
+            }
+            bytes += nowNanos == firstNanos ? 0 : moreBytes;
+            lastNanos = nowNanos;
+        }
+
+        long nanos() {
+            return reported ? lastNanos - firstNanos : 0;
+        }
+
+        void restart(long nowNanos) {
+            reported &= lastNanos == nowNanos;
+            firstNanos = nowNanos;
+            bytes = 0;
+        }
+    }
+
     private final DiskProfile profile;
     private Regime regime = Regime.SLACK;
     private int streams;
-    private long sinceNanos;
-    private int reads;
+    private boolean keptWaiting;
 
-    // Progress may be reported late, so a rate is taken between two reports within the stretch.
-    private boolean reported;
-    private long firstReportNanos;
-    private long lastReportNanos;
-    private long bytes;
+    private final Tally stretch = new Tally();
+    private long stretchStartNanos;
+    private int stretchReads;
+
+    private final Tally window = new Tally();
+    private long windowStartNanos;
+    private long accountedNanos;
+    private double streamNanos;
+    private long waitedNanos;
+    private long diskBoundNanos;
 
     DiskMeter(DiskProfile profile) {
         this.profile = profile;
     }
 
-    void progressed(long moreBytes, long nowNanos) {
-        if (!reported) {
-            reported = true;
-            firstReportNanos = nowNanos;
-        }
-        bytes += nowNanos == firstReportNanos ? 0 : moreBytes;
-        lastReportNanos = nowNanos;
+    void progressed(long bytes, long nowNanos) {
+        stretch.add(bytes, nowNanos);
+        window.add(bytes, nowNanos);
     }
 
     void readEnded() {
-        reads++;
+        stretchReads++;
     }
 
     /** The stretch may not have been the disk's doing. */
@@ -54,48 +82,64 @@ final class DiskMeter {
         }
     }
 
-    /** Whether the stretch is long enough to learn from. */
-    boolean isRipe(long nowNanos) {
-        long nanos = regime == Regime.SATURATED ? reportedNanos() : nowNanos - sinceNanos;
-        return regime != Regime.SLACK && nanos >= DiskProfile.SAMPLE_NANOS;
+    /** Whether there is enough to learn from. */
+    boolean isRipe() {
+        return window.nanos() >= DiskProfile.SAMPLE_NANOS;
     }
 
-    void closeIfRipe(long nowNanos) {
-        if (isRipe(nowNanos)) {
-            close(nowNanos);
-        }
-    }
-
-    /** Starts a new stretch if the streams have changed in kind. */
-    void enter(Regime next, int nextStreams, long nowNanos) {
-        if (regime != next || (streams != nextStreams && next != Regime.SMALL_READS)) {
-            close(nowNanos);
-            regime = next;
-            streams = nextStreams;
-        }
-    }
-
-    private long reportedNanos() {
-        return reported ? lastReportNanos - firstReportNanos : 0;
-    }
-
-    private void close(long nowNanos) {
-        if (regime == Regime.SATURATED && reportedNanos() >= DOUBT_NANOS) {
-            profile.saturated(streams, bytes, reportedNanos());
-        } else if (regime == Regime.HELD || regime == Regime.STARVED) {
-            if (reportedNanos() >= 2 * DOUBT_NANOS) {
-                profile.gave(streams, (double) bytes * 1e9 / (double) reportedNanos());
+    /** Call before the streams change. */
+    void account(long nowNanos) {
+        long nanos = nowNanos - accountedNanos;
+        accountedNanos = nowNanos;
+        streamNanos += (double) streams * (double) nanos;
+        waitedNanos += keptWaiting ? nanos : 0;
+        if (streams == 0 || regime == Regime.STAGING) {
+            restartWindow(nowNanos);
+        } else if (isRipe()) {
+            if (stretch.nanos() >= DOUBT_NANOS) {
+                closeStretch(nowNanos);
             }
-            if (regime == Regime.STARVED) {
-                profile.starved(nowNanos - sinceNanos);
-            }
-        } else if (regime == Regime.SMALL_READS) {
-            profile.busyWithSmallReads(reads, nowNanos - sinceNanos);
+            double windowNanos = (double) (nowNanos - windowStartNanos);
+            profile.window(
+                    streamNanos / windowNanos,
+                    (double) window.bytes * 1e9 / (double) window.nanos(),
+                    Math.min(1, (double) diskBoundNanos / windowNanos),
+                    waitedNanos);
+            restartWindow(nowNanos);
         }
-        sinceNanos = nowNanos;
-        reported &= lastReportNanos == nowNanos;
-        firstReportNanos = nowNanos;
-        bytes = 0;
-        reads = 0;
+    }
+
+    /** Call after the streams may have changed. */
+    void enter(Regime next, int nextStreams, boolean nextKeptWaiting, long nowNanos) {
+        if (regime != next || (streams != nextStreams && next == Regime.SATURATED)) {
+            closeStretch(nowNanos);
+        }
+        regime = next;
+        streams = nextStreams;
+        keptWaiting = nextKeptWaiting;
+    }
+
+    private void closeStretch(long nowNanos) {
+        long nanos = nowNanos - stretchStartNanos;
+        if (regime == Regime.SMALL_READS) {
+            profile.busyWithSmallReads(stretchReads, nanos);
+            diskBoundNanos += profile.isSeekless() ? 0 : nanos;
+        } else if (regime == Regime.SATURATED && nanos >= DOUBT_NANOS) {
+            diskBoundNanos += nanos;
+            if (stretch.nanos() >= DOUBT_NANOS) {
+                profile.saturated(streams, stretch.bytes, stretch.nanos());
+            }
+        }
+        stretchStartNanos = nowNanos;
+        stretchReads = 0;
+        stretch.restart(nowNanos);
+    }
+
+    private void restartWindow(long nowNanos) {
+        window.restart(nowNanos);
+        windowStartNanos = nowNanos;
+        streamNanos = 0;
+        waitedNanos = 0;
+        diskBoundNanos = 0;
     }
 }

@@ -7,15 +7,19 @@ import java.util.Optional;
  * disk counts as a sample, so streams that the network holds back cannot pass for a slow disk.
  *
  * <p>Two numbers come out. The {@link #width} is how many flowing streams it takes to get the whole rate. The {@link
- * #limit} is how many may be open before the rate falls. A higher limit is tried only while every open stream is held
- * back and others wait, which is when the disk has time to spare for an experiment.
+ * #limit} is how many may be open before the rate falls. A higher limit is tried only while reads wait
+ * and the disk is not what sets the pace, which is when it has time to spare for an experiment.
  */
 final class DiskProfile {
-    private static final int LIMIT_MAX = 64;
+    private static final int LIMIT_MAX = 8192;
+    /** More streams than this are measured as one level. */
+    private static final int LEVEL_MAX = 64;
     /** A first guess that suits most spinning disks. Measurement moves it either way. */
     private static final int FIRST_LIMIT = 4;
     /** A poor sample is far likelier than a flattering one, so the rate starts as the best of a few. */
     private static final int FIRST_SAMPLES = 3;
+
+    private static final int ROOMY_STREAMS = 16;
 
     static final long SAMPLE_NANOS = 250_000_000;
     private static final double COMMON_SMOOTHING = 0.2;
@@ -31,10 +35,15 @@ final class DiskProfile {
     private static final double COLLAPSE_SHARE = 0.87;
 
     private static final double FIRST_LIMIT_COLLAPSE_SHARE = 0.7;
-    /** A disk that gives this part of its rate while the network holds it back has not collapsed. */
+    /** A disk that gives this part of its rate has not collapsed. */
     private static final double HARMLESS_SHARE = 0.8;
-    /** Nor has one that gives this many times more than it ever did while held back. */
+    /** Nor has one that gives this many times more than it ever did. */
     private static final double RECORD_FACTOR = 1.1;
+
+    /** The gate is never quite full, between one stream's end and the next one's start. */
+    private static final double NEARLY = 1.06;
+    /** A disk that sets the pace for less of the time than this has capacity to spare. */
+    private static final double SPARE_SHARE = 0.1;
 
     private static final int UNSEEN = Integer.MAX_VALUE;
     private static final long PATIENCE_NANOS = 1_000_000_000L;
@@ -48,13 +57,17 @@ final class DiskProfile {
 
     private final boolean told;
     /** Bytes a second by number of streams; 0 where unknown. */
-    private final double[] rates = new double[LIMIT_MAX + 1];
+    private final double[] rates = new double[LEVEL_MAX + 1];
 
-    private final long[] sampleBytes = new long[LIMIT_MAX + 1];
-    private final long[] sampleNanos = new long[LIMIT_MAX + 1];
+    private final long[] sampleBytes = new long[LEVEL_MAX + 1];
+    private final long[] sampleNanos = new long[LEVEL_MAX + 1];
     private double usualRate;
     /** The most that it has given while held back. Behind a slow link that is all there is to go by. */
     private double floorRate;
+
+    private double floorStreams;
+    /** The same, unsmoothed, and only since the last collapse. */
+    private double recordRate;
 
     private int limit;
     private int width = 1;
@@ -71,8 +84,12 @@ final class DiskProfile {
     private int suspects;
     /** Every number of streams up to this has been measured, so that there is something to compare the next with. */
     private int climbed = 1;
+    /** The most streams with which it has been saturated and kept its rate. */
+    private int proven;
 
     private int samples;
+    /** The part of its busy time in which the disk has set the pace, lately. */
+    private double saturation;
 
     private int smallReads;
     private long smallNanos;
@@ -85,7 +102,14 @@ final class DiskProfile {
 
     /** The limit while some stream is flowing. The disk has nothing to spare then, so it takes no chances. */
     int busyLimit() {
-        return told ? limit : Math.min(Math.min(limit, climbed + 1), Math.max(FIRST_LIMIT, width + 2));
+        if (told || isRoomy()) {
+            return limit;
+        }
+        return Math.min(
+                limit,
+                proven > FIRST_LIMIT
+                        ? Math.max(proven, Math.min(climbed + 1, width + 2))
+                        : Math.min(climbed + 1, Math.max(FIRST_LIMIT, width + 2)));
     }
 
     int limit(boolean forLargeRead) {
@@ -93,6 +117,17 @@ final class DiskProfile {
             return limit;
         }
         return seekless && !told ? Math.max(limit, SEEKLESS_LIMIT) : busyLimit();
+    }
+
+    /** It takes more streams than a spinning disk and is seldom what they wait for, so nothing is gained by holding any. */
+    boolean isRoomy() {
+        return (told ? limit : harmless) > (samples == 0 ? FIRST_LIMIT : ROOMY_STREAMS)
+                && retryNanos == 0
+                && saturation < SPARE_SHARE;
+    }
+
+    boolean isSeekless() {
+        return seekless;
     }
 
     int width() {
@@ -111,7 +146,7 @@ final class DiskProfile {
 
     /** Whether a sample with this many streams could change a decision, and so should be taken promptly. */
     boolean isCurious(int streams) {
-        return !widthKnown || streams > harmless || streams >= limit;
+        return !widthKnown || streams > proven || streams >= limit;
     }
 
     /** 0 until measured. */
@@ -120,10 +155,8 @@ final class DiskProfile {
     }
 
     /** The disk gave all that it could to this many large streams. */
-    void saturated(int streams, long bytes, long nanos) {
-        if (streams > LIMIT_MAX) {
-            return;
-        }
+    void saturated(int openStreams, long bytes, long nanos) {
+        int streams = Math.min(openStreams, LEVEL_MAX);
         sampleBytes[streams] += bytes;
         sampleNanos[streams] += nanos;
         if (sampleNanos[streams] >= SAMPLE_NANOS) {
@@ -136,26 +169,33 @@ final class DiskProfile {
         }
     }
 
-    /** The disk gave this rate while the network held back every stream, so it can give at least that. */
-    void gave(int streams, double rate) {
-        boolean record = rate > RECORD_FACTOR * floorRate;
-        floorRate += rate > floorRate ? DOUBTFUL_SMOOTHING * (rate - floorRate) : 0;
-        if (record || rate >= HARMLESS_SHARE * Math.max(usualRate, floorRate)) {
-            harmless = Math.max(harmless, Math.min(streams, limit));
+    /**
+     * In one window the disk gave this rate to this many streams on average, and set the pace for this part of the time. For
+     * {@code waitedNanos} of it the gate kept reads waiting.
+     */
+    void window(double streams, double rate, double diskBoundShare, long waitedNanos) {
+        saturation += COMMON_SMOOTHING * (diskBoundShare - saturation);
+        if (told || diskBoundShare > SPARE_SHARE) {
+            return;
         }
-    }
-
-    /** The gate was full and reads were waiting, yet the network held back every stream. */
-    void starved(long nanos) {
-        starvedNanos += nanos;
+        boolean record = rate > RECORD_FACTOR * recordRate;
+        recordRate = Math.max(recordRate, rate);
+        if (record || rate >= HARMLESS_SHARE * Math.max(usualRate, floorRate)) {
+            harmless = Math.max(harmless, Math.min((int) (NEARLY * streams), collapsedAt - 1));
+        }
+        if (rate > floorRate) {
+            floorRate += DOUBTFUL_SMOOTHING * (rate - floorRate);
+            floorStreams = rate > RECORD_FACTOR * floorRate ? streams : Math.min(floorStreams, streams);
+        }
+        starvedNanos += waitedNanos;
         boolean retry = limit + 1 >= collapsedAt;
-        if (!told
-                && limit <= Math.max(harmless, FIRST_LIMIT)
-                && starvedNanos >= (retry ? retryNanos : PATIENCE_NANOS)) {
+        long patienceNanos = retry ? retryNanos : samples == 0 ? SAMPLE_NANOS : PATIENCE_NANOS;
+        if (starvedNanos >= patienceNanos && limit <= Math.max(harmless, FIRST_LIMIT)) {
             starvedNanos = 0;
             collapsedAt = retry ? UNSEEN : collapsedAt;
             limit = Math.min(
-                    Math.min(LIMIT_MAX, collapsedAt - 1), limit + (retryNanos == 0 ? Math.max(1, limit / 4) : 1));
+                    Math.min(LIMIT_MAX, collapsedAt - 1),
+                    harmless > FIRST_LIMIT && retryNanos == 0 ? 2 * limit : limit + 1);
         }
     }
 
@@ -178,9 +218,10 @@ final class DiskProfile {
             // Most of any change is the disk's or the blocks', and so holds for every number of streams.
             boolean changed = surprise && surprisedAt == streams;
             double factor = changed ? rate / known : 1 + COMMON_SMOOTHING * (rate / known - 1);
-            for (int level = 1; level <= LIMIT_MAX; level++) {
+            for (int level = 1; level <= LEVEL_MAX; level++) {
                 rates[level] *= factor;
             }
+            floorRate *= Math.min(1, factor);
             rates[streams] += OWN_SMOOTHING * (rate - rates[streams]);
         } else {
             rates[streams] = rate;
@@ -203,7 +244,7 @@ final class DiskProfile {
             return;
         }
         if (rates[width] > 0 && rates[streams] > (1 + WIDENING_GAIN / width) * rates[width]) {
-            width = Math.min(LIMIT_MAX - 1, streams);
+            width = Math.min(LEVEL_MAX - 1, streams);
             limit = told ? limit : Math.min(LIMIT_MAX, Math.max(limit, width + 2));
         } else {
             widthKnown = true;
@@ -212,11 +253,13 @@ final class DiskProfile {
 
     private void judgeLimit() {
         double bestRate = 0;
-        for (int level = 1; level <= LIMIT_MAX; level++) {
+        proven = 0;
+        for (int level = 1; level <= LEVEL_MAX; level++) {
             double share = level > FIRST_LIMIT ? COLLAPSE_SHARE : FIRST_LIMIT_COLLAPSE_SHARE;
-            if (rates[level] >= share * (level > 1 ? Math.max(bestRate, floorRate) : 0)) {
+            if (rates[level] >= share * Math.max(bestRate, level > Math.max(1, floorStreams) ? floorRate : 0)) {
+                proven = rates[level] > 0 && bestRate > 0 ? level : proven;
                 bestRate = Math.max(bestRate, rates[level]);
-                harmless = rates[level] > 0 ? Math.max(harmless, level) : harmless;
+                harmless = Math.max(harmless, proven);
             } else if (rates[level] > 0) {
                 rates[level] = 0;
                 // A busy machine can spoil one sample.
@@ -231,6 +274,7 @@ final class DiskProfile {
     private void collapsed(int streams) {
         if (!told && streams <= limit) {
             collapsedAt = streams;
+            recordRate = 0;
             harmless = Math.min(harmless, streams - 1);
             limit = Math.min(streams - 1, Math.max(harmless, FIRST_LIMIT));
             starvedNanos = 0;

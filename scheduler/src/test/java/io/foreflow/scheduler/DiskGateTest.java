@@ -69,6 +69,15 @@ class DiskGateTest {
     }
 
     @Test
+    void aDiskThatNeverSetsThePaceSoonHoldsNothing() {
+        host.diskRate = streams -> 1e6 * MB;
+        backlog(host, host.write(0, 40 * MB), 300).forEach(pull -> pull.networkRate = MB);
+        host.run(6);
+
+        assertThat(host.running).hasSize(300);
+    }
+
+    @Test
     void aDiskThatSlowsDownIsNoticedAndKeepsItsLimit() {
         backlog(host, host.write(0, 45 * MB), 100);
         host.run(5);
