@@ -47,7 +47,7 @@ public final class Job {
     }
 
     private static long part(long bytes, double share) {
-        return (long) ((double) bytes * share + 0.5);
+        return Math.round((double) bytes * share);
     }
 
     /** Its place in {@link Workload#jobs}. */

@@ -101,11 +101,12 @@ public final class FixedReadAhead implements ReadAhead {
 
     private boolean serve(Fetch fetch, Extent extent) {
         int place = fetch.block().firstPartition() - extent.range.firstPartition();
-        if (extent.served.get(place)) {
+        int end = fetch.block().endPartition() - extent.range.firstPartition();
+ if (!extent.served.get(place, end).isEmpty()) {
             // The cache gives each byte up as it is served, so a retry pays the disk.
             return false;
         }
-        extent.served.set(place);
+        extent.served.set(place, end);
         byUse.addAndMoveToLast(extent);
         host.serveFromCache(fetch);
         return true;
