@@ -100,8 +100,7 @@ public final class Simulation {
     }
 
     private Map<String, Number> counts() {
-        Map<String, Number> counts = new LinkedHashMap<>();
-        deployment.liveTransfersPeak().ifPresent(peak -> counts.put("live_transfers_peak", peak));
+        Map<String, Number> counts = new LinkedHashMap<>(deployment.figures());
         counts.put("read_ahead_bytes", racks.sumOverCaches(Cache::readBytes));
         counts.put("read_ahead_unused_bytes", racks.sumOverCaches(Cache::unusedBytes));
         return counts;

@@ -23,6 +23,7 @@ public final class FixedReadAhead implements ReadAhead {
         final List<Fetch> waiting = new ArrayList<>(1);
         final BitSet served = new BitSet(0);
         boolean loaded;
+        boolean fileRemoved;
 
         Extent(Block range) {
             this.range = range;
@@ -86,7 +87,7 @@ public final class FixedReadAhead implements ReadAhead {
             }
         }
         extent.waiting.clear();
-        if (!complete) {
+        if (!complete || extent.fileRemoved) {
             evict(extent);
         }
     }
@@ -95,6 +96,7 @@ public final class FixedReadAhead implements ReadAhead {
     public void outputRemoved(MapOutput output) {
         TreeMap<Integer, Extent> extents = extentsByFile.get(output);
         if (extents != null) {
+            extents.values().forEach(extent -> extent.fileRemoved = true);
             extents.values().stream().filter(extent -> extent.loaded).toList().forEach(this::evict);
         }
     }
@@ -102,7 +104,7 @@ public final class FixedReadAhead implements ReadAhead {
     private boolean serve(Fetch fetch, Extent extent) {
         int place = fetch.block().firstPartition() - extent.range.firstPartition();
         int end = fetch.block().endPartition() - extent.range.firstPartition();
- if (!extent.served.get(place, end).isEmpty()) {
+        if (!extent.served.get(place, end).isEmpty()) {
             // The cache gives each byte up as it is served, so a retry pays the disk.
             return false;
         }

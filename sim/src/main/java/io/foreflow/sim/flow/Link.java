@@ -13,7 +13,9 @@ import java.util.function.Consumer;
  * budget, and aims off its capacity until the surplus is paid back.
  */
 public final class Link {
-    /** A surplus of one budget shifts the aim by the inverse of this. */
+    /** A surplus is paid back over this long. A faster payback makes links that share flows swing against each other. */
+    private static final double PAYBACK_SECONDS = 0.1;
+    /** Or over this many budgets, if that is longer. */
     private static final double PAYBACK_BUDGETS = 20;
     /** The aim stays within this share of the capacity. */
     private static final double AIM_OFF_MAX = 0.5;
@@ -188,7 +190,8 @@ public final class Link {
                 waterLine.add(flow.priority, Flow.least(flow.sourceOffer, flow.offerOfLanesBut(lane)));
             }
         }
-        double aimOff = capacity == 0 ? 0 : surplusBytes / (PAYBACK_BUDGETS * budgetBytes());
+        double paybackBytes = Math.max(PAYBACK_SECONDS * capacity, PAYBACK_BUDGETS * budgetBytes());
+        double aimOff = capacity == 0 ? 0 : surplusBytes / paybackBytes;
         waterLine.fill(capacity * (1 - Math.max(-AIM_OFF_MAX, Math.min(AIM_OFF_MAX, aimOff))));
         int marginalClass = waterLine.marginalClass;
         double level = Flow.least(waterLine.level, capacity);

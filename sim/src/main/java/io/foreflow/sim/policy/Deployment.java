@@ -20,9 +20,10 @@ import io.foreflow.sim.fetch.Racks;
 import io.foreflow.sim.fetch.Server;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,16 +85,21 @@ public final class Deployment {
     }
 
     public RunReport.Prediction prediction() {
-        SchedulerCounts counts =
-                agents.stream().map(AgentGate::counts).reduce(SchedulerCounts.ZERO, SchedulerCounts::plus);
-        return new RunReport.Prediction(counts.predictedShare(), counts.predictedPrecision());
+        return new RunReport.Prediction(counts().predictedShare(), counts().predictedPrecision());
     }
 
-    /** Empty for a policy that announces nothing. */
-    public OptionalLong liveTransfersPeak() {
-        return controller instanceof ControlPlane plane
-                ? OptionalLong.of(plane.liveTransfersPeak())
-                : OptionalLong.empty();
+    /** For the report, by key. None for a policy that announces nothing. */
+    public Map<String, Number> figures() {
+        Map<String, Number> figures = new LinkedHashMap<>();
+        if (controller instanceof ControlPlane plane) {
+            figures.put("live_transfers_peak", plane.liveTransfersPeak());
+            figures.putAll(counts().leads().figures());
+        }
+        return figures;
+    }
+
+    private SchedulerCounts counts() {
+        return agents.stream().map(AgentGate::counts).reduce(SchedulerCounts.ZERO, SchedulerCounts::plus);
     }
 
     private List<Gate> everywhere(Gate gate) {

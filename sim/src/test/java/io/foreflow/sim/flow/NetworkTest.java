@@ -19,7 +19,7 @@ import net.jqwik.api.Property;
 
 class NetworkTest {
     private static final Duration DEFAULT = Duration.ofMillis(1);
-    private static final Duration FINE = Duration.ofNanos(10_000);
+    private static final Duration FINE = Duration.ofNanos(1000);
 
     private static Cluster cluster(String disk) {
         return SettingsFile.parse(
@@ -67,7 +67,7 @@ class NetworkTest {
     private static void assertNearlyExact(Cluster cluster, List<Transfer> transfers) {
         double[] exact = new ExactModel(cluster, transfers).endSeconds();
 
-        assertThat(simulate(cluster, transfers, FINE)).containsExactly(exact, within(0.02));
+        assertThat(simulate(cluster, transfers, FINE)).containsExactly(exact, within(0.002));
         double exactMean = Arrays.stream(exact).average().orElseThrow();
         assertThat(Arrays.stream(simulate(cluster, transfers, DEFAULT))
                         .average()
