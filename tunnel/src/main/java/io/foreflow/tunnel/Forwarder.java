@@ -6,7 +6,6 @@ import io.foreflow.core.settings.Address;
 import io.foreflow.core.status.StatusServer;
 import io.netty.channel.EventLoop;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /** A gateway on its own: no parsing, no gate and no controller. */
 public final class Forwarder implements AutoCloseable {
@@ -39,6 +38,6 @@ public final class Forwarder implements AutoCloseable {
     public void close() {
         status.close();
         gateway.close();
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loop);
     }
 }

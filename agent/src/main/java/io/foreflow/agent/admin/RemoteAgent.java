@@ -6,6 +6,7 @@ import io.foreflow.core.settings.Address;
 import io.foreflow.core.status.Reply;
 import io.foreflow.core.status.StatusClient;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,8 @@ import java.util.concurrent.CompletionException;
 record RemoteAgent(String name, Address address, Optional<Path> adminToken, StatusClient client) {
     /** Never fails: an agent that cannot be reached answers 503. */
     CompletableFuture<Reply> post(String uri) {
-        return client.post(address, uri, adminToken).exceptionally(failure -> Reply.text(503, "no answer: " + failure));
+        return client.post(address, uri, adminToken)
+                .exceptionally(failure -> Reply.text(503, "no answer: " + describe(failure)));
     }
 
     /** Empty unless an agent is running there and is ready for traffic. */
@@ -36,5 +38,10 @@ record RemoteAgent(String name, Address address, Optional<Path> adminToken, Stat
         boolean accepted = reply.code() == Reply.OK;
         (accepted ? System.out : System.err).print(name + " (" + address + "): " + reply.body());
         return accepted;
+    }
+
+    private static String describe(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause == null ? Objects.requireNonNullElse(failure.getMessage(), "timed out") : describe(cause);
     }
 }

@@ -4,11 +4,13 @@ import io.foreflow.core.history.History;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,11 +75,20 @@ final class Supervisor {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Worker.class.getName()));
+        command.addAll(List.of("-cp", classPath(), Worker.class.getName()));
         command.addAll(List.of(duty.name(), configFile.toString()));
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
+    }
+
+    /** An installation's jars are looked up afresh, because an upgrade changes their names. */
+    private static String classPath() {
+        return Optional.ofNullable(System.getProperty("foreflow.home"))
+                .map(home -> Path.of(home, "lib"))
+                .filter(Files::isDirectory)
+                .map(lib -> lib + "/*")
+                .orElse(System.getProperty("java.class.path"));
     }
 
     private Ending watch(Process worker, Duty duty) throws IOException, InterruptedException {
