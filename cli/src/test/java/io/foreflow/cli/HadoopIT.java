@@ -65,7 +65,7 @@ class HadoopIT {
         JsonNode run = lab.demo(
                 lab.scenario(CLUSTER + "jobs: [{name: sort, maps: 12, reducers: 4, shuffle: 2GB}]"),
                 "foreflow",
-                "mapreduce.reduce.memory.totalbytes=2000000",
+                "mapreduce.reduce.memory.totalbytes=3000000",
                 "mapreduce.reduce.shuffle.memory.limit.percent=0.5");
         assertNothingFailed(run);
         assertThat(lab.logs(SHUFFLE_LOG)).contains("MergeManager returned status WAIT");

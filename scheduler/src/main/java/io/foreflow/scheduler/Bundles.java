@@ -60,6 +60,7 @@ final class Bundles {
     }
 
     private final Memory memory;
+    private final long bundleBytesMax;
     private final Stager.Host host;
     private final ObjLongConsumer<Read> admission;
     private final List<Bundle> waiting = new ArrayList<>();
@@ -72,13 +73,14 @@ final class Bundles {
     /** @param admission treats a read as ready. It comes back to {@link #stage} or to {@link #settle} */
     Bundles(Memory memory, Stager.Host host, ObjLongConsumer<Read> admission) {
         this.memory = memory;
+        this.bundleBytesMax = memory.capacityBytes() / BUNDLES_IN_MEMORY_MIN;
         this.host = host;
         this.admission = admission;
     }
 
     /** Takes charge of a request, unless it is too large. */
     boolean offer(List<Read> reads, long nowNanos) {
-        if (reads.stream().mapToLong(read -> read.sizeBytes).sum() > memory.capacityBytes() / BUNDLES_IN_MEMORY_MIN) {
+        if (reads.stream().mapToLong(read -> read.sizeBytes).sum() > bundleBytesMax) {
             return false;
         }
         Bundle bundle = new Bundle(reads, nowNanos);
@@ -107,24 +109,30 @@ final class Bundles {
 
     /** A reducer is starting. If its framework takes a while to ask, idle disks may read its blocks meanwhile. */
     void expect(LocalShuffle shuffle, int firstPartition, int endPartition) {
+        List<Part> request = new ArrayList<>(0);
         for (LocalOutput output : shuffle.outputs) {
-            if (output.file.hasSlowStartingReducers()
-                    && expected.size() < EXPECTED_MAX
-                    && endPartition <= output.file.partitions()
-                    && output.awaitedAt(firstPartition) != Read.UNANNOUNCED) {
-                expected.add(new Part(output, new Block(output.file, firstPartition, endPartition), true));
+            if (!output.file.hasSlowStartingReducers() || expected.size() + request.size() == EXPECTED_MAX) {
+                break;
             }
+            if (endPartition <= output.file.partitions() && output.awaitedAt(firstPartition) != Read.UNANNOUNCED) {
+                request.add(new Part(output, new Block(output.file, firstPartition, endPartition), true));
+            }
+        }
+        // A request that is too large to be a bundle would wait at the gate until its blocks had been given up.
+        if (!request.isEmpty()
+                && request.stream().mapToLong(part -> part.own.sizeBytes).sum() <= bundleBytesMax) {
+            expected.addAll(request);
         }
     }
 
     /** Leaves room for the largest bundle, so that no request waits for a guess. */
     void readExpected(IntPredicate isDiskIdle, long nowNanos) {
-        long roomBytes = memory.capacityBytes() / BUNDLES_IN_MEMORY_MIN;
         for (Iterator<Part> each = expected.iterator(); each.hasNext(); ) {
             Part part = each.next();
             if (!part.isAwaited() || parts.containsKey(part.block())) {
                 each.remove();
-            } else if (isDiskIdle.test(part.own.output.disk) && memory.freeBytes() - part.own.sizeBytes >= roomBytes) {
+            } else if (isDiskIdle.test(part.own.output.disk)
+                    && memory.freeBytes() - part.own.sizeBytes >= bundleBytesMax) {
                 each.remove();
                 part.unclaimedNanos = nowNanos;
                 begin(part, nowNanos);
