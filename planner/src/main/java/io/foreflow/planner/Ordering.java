@@ -27,7 +27,7 @@ final class Ordering {
     /** A reducer counts as up to this many times longer for sharing its host's link. */
     private static final double SHARED_MAX = 4;
     /** Of the length of a reducer that would free a slot. */
-    private static final double SLOT_SLACK = 0.3;
+    private static final double SLOT_SLACK = 0.1;
     /** Of the slack that a shuffle would have if no disk were idling for it. */
     private static final double FEEDER_SLACK = 0.2;
 
