@@ -33,8 +33,8 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One host's agent: its gateway, adapter, scheduler and link to the controllers, all on one event loop. */
-public final class Agent implements AutoCloseable {
+/** One host's agent: its gateway, adapter, scheduler and link to the controllers, all on one event loop. It ends with its process. */
+public final class Agent {
     private static final long METRICS_NANOS = 1_000_000_000;
     private static final long HISTORY_NANOS = 20_000_000;
 
@@ -53,7 +53,6 @@ public final class Agent implements AutoCloseable {
     private final FrameworkSettings framework;
     private final Network network;
     private final History history;
-    private final Cache cache;
     private final AgentClient control;
     private final Dispatcher dispatcher;
     private final Gateway gateway;
@@ -69,7 +68,7 @@ public final class Agent implements AutoCloseable {
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
         this.history = History.open(config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
-        this.cache = config.cache()
+        Cache cache = config.cache()
                 .<Cache>map(address -> new RemoteCache(loop, address))
                 .orElseGet(PageCache::new);
         this.control =
@@ -112,20 +111,6 @@ public final class Agent implements AutoCloseable {
 
     public EventLoop loop() {
         return loop;
-    }
-
-    @Override
-    public void close() {
-        statusServer.close();
-        gateway.close();
-        control.close();
-        loop.submit(() -> {
-                    dispatcher.adapter().close();
-                    cache.close();
-                })
-                .awaitUninterruptibly();
-        Network.stop(loop);
-        stopped.complete(null);
     }
 
     private void startOnLoop(Mode mode) {

@@ -30,11 +30,6 @@ final class PageCache implements Cache {
     @Override
     public void drop(Path file, long offset, long lengthBytes) {}
 
-    @Override
-    public void close() {
-        readers.shutdownNow();
-    }
-
     private boolean warm(Path file, long start, long end) {
         ByteBuffer buffer = sink.duplicate();
         try (FileChannel channel = FileChannel.open(file)) {

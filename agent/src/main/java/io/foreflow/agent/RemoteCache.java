@@ -56,13 +56,6 @@ final class RemoteCache implements Cache {
         }
     }
 
-    @Override
-    public void close() {
-        if (connection != null) {
-            connection.channel().close();
-        }
-    }
-
     private void send(String line) {
         ChannelFuture current = connection;
         if (current == null) {

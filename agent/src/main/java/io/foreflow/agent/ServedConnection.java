@@ -9,12 +9,8 @@ import io.foreflow.scheduler.HostScheduler;
 import io.foreflow.tunnel.Duplex;
 import io.foreflow.tunnel.Relay;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,25 +24,17 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     /** Beyond this, the client is not read. */
     static final int REQUESTS_MAX = 20_000;
 
-    /** How far back in the queue a more urgent stream is looked for. */
-    private static final int OVERTAKING_REACH = 64;
-
     private final Dispatcher dispatcher;
     private final HostScheduler scheduler;
     private final int clientHost;
     private final Conversation conversation;
-    private final ArrayDeque<Ticket> held = new ArrayDeque<>(2);
-    private final ArrayDeque<Ticket> unanswered = new ArrayDeque<>(2);
+    private final Tickets tickets = new Tickets();
     private final Pacer pacer = new Pacer();
     private final BackPressure backPressure;
-
-    /** What the server has yet to send for the unanswered requests. */
-    private long owedBytes;
 
     private @Nullable ServedFetch streaming;
     private OpaqueTurns.@Nullable Pass opaque;
     private boolean paused;
-    private boolean mayReorder;
 
     ServedConnection(Duplex client, int clientHost, Duplex server, Dispatcher dispatcher) {
         super(client, server);
@@ -69,8 +57,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             fetches.add(new ServedFetch(block, clientHost, this));
         }
         fetches.get(0).followers = fetches.subList(1, fetches.size());
-        held.add(new Ticket(request, fetches));
-        mayReorder = true;
+        tickets.hold(new Ticket(request, fetches));
         if (streaming != null && streaming.steering.rateCapBytesPerSecond() > 0) {
             setCap(0);
         }
@@ -92,7 +79,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     @Override
     public void blockStarted(Request request, int block) {
         endStreaming(true);
-        Ticket ticket = find(request);
+        Ticket ticket = tickets.findSent(request);
         if (ticket == null) {
             return;
         }
@@ -111,7 +98,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         dispatcher.counts().servedBytes += size;
         if (streaming != null) {
             streaming.receivedBytes += size;
-            owedBytes -= size;
+            tickets.settle(size);
             scheduler.progressed(streaming, size, dispatcher.nowNanos());
             dispatcher.wantsTurn(this);
         }
@@ -119,9 +106,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     @Override
     public void answered(Request request, boolean complete) {
-        Ticket ticket = find(request);
+        Ticket ticket = tickets.findSent(request);
         if (ticket != null) {
-            unanswered.remove(ticket);
+            tickets.answered(ticket);
             ticket.fetches().forEach(fetch -> end(fetch, complete));
         }
     }
@@ -134,11 +121,14 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     /** Offers the scheduler whatever the server could start on next. */
     void takeTurn() {
-        if (mayReorder && owedBytes <= dispatcher.pipelineBytes()) {
-            bringMostUrgentForward();
+        ServedFetch next = tickets.next();
+        if (next != null
+                && dispatcher.isActive()
+                && dispatcher.isLarge(next)
+                && tickets.owedBytes() <= dispatcher.pipelineBytes()) {
+            tickets.bringMostUrgentForward(scheduler);
         }
-        while (!held.isEmpty()) {
-            ServedFetch next = held.getFirst().first();
+        for (next = tickets.next(); next != null; next = tickets.next()) {
             if (!dispatcher.isActive()) {
                 send();
             } else if (next.stage == Stage.QUEUED && hasRoomForNext()) {
@@ -154,7 +144,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     void release(ServedFetch fetch) {
         if (fetch.stage == Stage.READY) {
             fetch.stage = Stage.RUNNING;
-            if (!held.isEmpty() && held.getFirst().first() == fetch) {
+            if (tickets.next() == fetch) {
                 send();
             }
             dispatcher.wantsTurn(this);
@@ -174,7 +164,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             Steering steering = dispatcher.isActive() ? streaming.steering : Steering.DEFAULT;
             client.steer(steering, dispatcher.isLarge(streaming));
             // A cap would also slow whatever waits behind it on this connection, which may be more urgent.
-            setCap(held.isEmpty() && unanswered.size() == 1 ? steering.rateCapBytesPerSecond() : 0);
+            setCap(tickets.count() == 1 ? steering.rateCapBytesPerSecond() : 0);
         }
     }
 
@@ -186,9 +176,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     /** Voids the steering of running and waiting fetches alike. */
     void unsteer() {
-        for (ArrayDeque<Ticket> tickets : List.of(unanswered, held)) {
-            tickets.forEach(ticket -> ticket.fetches().forEach(fetch -> steer(fetch, Steering.DEFAULT)));
-        }
+        tickets.fetches().forEach(fetch -> steer(fetch, Steering.DEFAULT));
     }
 
     void sampleBackPressure() {
@@ -201,7 +189,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     }
 
     int heldRequests() {
-        return held.size();
+        return tickets.countHeld();
     }
 
     @Override
@@ -242,7 +230,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     @Override
     protected boolean wantsFromClient() {
-        return super.wantsFromClient() && held.size() + unanswered.size() < REQUESTS_MAX;
+        return super.wantsFromClient() && tickets.count() < REQUESTS_MAX;
     }
 
     @Override
@@ -259,12 +247,12 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     }
 
     private boolean hasRoomForNext() {
-        return unanswered.isEmpty() || (owedBytes <= dispatcher.pipelineBytes() && client.isWritable());
+        return tickets.countSent() == 0 || (tickets.owedBytes() <= dispatcher.pipelineBytes() && client.isWritable());
     }
 
     /** These few bytes are read even if the client has stalled, which would otherwise keep a slot for each fetch. */
     private boolean isFinishingPipelined() {
-        return unanswered.size() > 1 && owedBytes - unanswered.getLast().sizeBytes() <= dispatcher.pipelineBytes();
+        return tickets.countSent() > 1 && tickets.owedBeforeLastBytes() <= dispatcher.pipelineBytes();
     }
 
     private void resume() {
@@ -281,34 +269,8 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         }
     }
 
-    /** All the tasks of a Spark executor share a connection, so one job's large block can stand before another's. */
-    private void bringMostUrgentForward() {
-        mayReorder = false;
-        Ticket best = held.peekFirst();
-        if (held.size() < 2 || best == null || !dispatcher.isActive() || !dispatcher.isLarge(best.first())) {
-            return;
-        }
-        Set<Long> streams = new HashSet<>();
-        Iterator<Ticket> queue = held.iterator();
-        for (int seen = 0; seen < OVERTAKING_REACH && queue.hasNext(); seen++) {
-            Ticket ticket = queue.next();
-            if (streams.add(ticket.request().stream())
-                    && seen > 0
-                    && scheduler.givesWay(best.first(), ticket.first())) {
-                best.first().stage = Stage.QUEUED;
-                best = ticket;
-            }
-        }
-        held.remove(best);
-        held.addFirst(best);
-    }
-
     private void send() {
-        mayReorder = true;
-        Ticket ticket = held.removeFirst();
-        unanswered.add(ticket);
-        owedBytes += ticket.sizeBytes();
-        server.write(ticket.request().bytes());
+        server.write(tickets.sendNext().bytes());
     }
 
     /** Accounts for a fetch that the server has begun unasked, as it does a request's later blocks. */
@@ -330,7 +292,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             return;
         }
         fetch.stage = Stage.ENDED;
-        owedBytes -= fetch.sizeBytes - fetch.receivedBytes;
+        tickets.settle(fetch.sizeBytes - fetch.receivedBytes);
         if (fetch == streaming) {
             streaming = null;
             setCap(0);
@@ -341,20 +303,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     }
 
     private void passOnAndForget() {
-        while (!held.isEmpty()) {
+        while (tickets.next() != null) {
             send();
         }
-        unanswered.forEach(ticket -> ticket.fetches().forEach(fetch -> end(fetch, false)));
-        unanswered.clear();
-    }
-
-    /** Answers come in order, so it is nearly always the first. */
-    private @Nullable Ticket find(Request request) {
-        for (Ticket ticket : unanswered) {
-            if (ticket.request() == request) {
-                return ticket;
-            }
-        }
-        return null;
+        tickets.giveUpSent().forEach(ticket -> ticket.fetches().forEach(fetch -> end(fetch, false)));
     }
 }
