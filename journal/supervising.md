@@ -1,0 +1,39 @@
+# When is an agent hung?
+
+An agent must be back within 2 s, and a kill that was not needed costs each of its fetches one of Spark's three retries.
+Times are from the signal until a connection reached the server again, three runs each on a shared machine.
+
+| Design | Killed | Stopped |
+|---|---|---|
+| Kill after 1 s of silence, then start a JVM | 0.75 to 0.79 s | 1.79 to 2.10 s |
+| Start loading the replacement half way through the silence | 0.80 to 0.98 s | 1.22 to 1.45 s |
+
+A spare that is always warm would be quicker still, but doubles the memory and would hold the old version through an
+upgrade. It was not built. The rule below later added 100 ms to the detection.
+
+## The supervisor killed a healthy agent
+
+With 100,000 map outputs of 10,000 partitions on disk, the agent was judged hung three times while it listed them, and the
+host fell back to plain forwarding for good.
+
+1. The machine's load average was 240, so the first guess was starvation. The supervisor now looks at processor time: none
+   means stuck, a whole core means spinning, and anything between gets 5 s. That rule is worth having, but was not the cause.
+2. The second guess was the collector. Its log showed no pause over 150 ms.
+3. Netty 4.2 runs queued tasks for up to a second before it looks at a socket or a timer, and the index watcher refilled the
+   queue as fast as it drained. The first fix, a timer with no delay, did nothing: from another thread a timer that is already
+   due runs as a plain task. It has to be set from the loop itself.
+4. Each task also took a millisecond, to walk a new index through the offset cache and push everything else out. An output
+   now works out its largest partition once, and caches only its first 256 offsets.
+
+The same host now lists its outputs in 20 s without a restart.
+
+## Giving way
+
+Three failures in 30 s end in plain forwarding, since a fourth would use up a fetch's retries. The supervisor does not go
+back by itself: that would cut every connection again, for an agent that will probably fail again.
+
+## One stalled reducer could lock every disk
+
+Small fetches pipeline, and each holds a disk slot until its bytes are read from the server. A reducer that stopped reading
+would have kept up to fifty. This was found by reading the code, not in a run. The agent now reads the pipelined bytes
+regardless, less than a chunk in all, and offers no more, so a stalled client keeps one slot.
