@@ -14,6 +14,8 @@ import io.foreflow.sim.fetch.Racks;
 import io.foreflow.sim.flow.Network;
 import io.foreflow.sim.jobs.Night;
 import io.foreflow.sim.policy.Controller;
+import io.foreflow.sim.policy.Deployment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * afresh. Events may overlap: capacities multiply and background traffic adds up.
  */
 final class Mishaps {
+    private static final Duration HUNG = Duration.ofSeconds(1);
+    private static final Duration RESTART = Duration.ofMillis(500);
+
     private final Clock clock;
     private final Racks racks;
     private final Network network;
@@ -35,22 +40,23 @@ final class Mishaps {
     private final List<Effect> active = new ArrayList<>();
     private int changesToCome;
 
-    Mishaps(Clock clock, Racks racks, Night night, Optional<Controller> controller, List<Event> events) {
+    Mishaps(Clock clock, Racks racks, Night night, Deployment deployment, List<Event> events) {
         this.clock = clock;
         this.racks = racks;
         this.network = racks.network();
         this.cluster = network.cluster();
         this.night = night;
-        this.controller = controller;
+        this.controller = deployment.controller();
         boolean five = events.stream()
                 .map(event -> event.effect().target())
                 .anyMatch(target -> target.kind() == Kind.CONTROLLER && target.index() >= 3);
         this.quorum = controller.map(present -> new Quorum(clock, present, five ? 5 : 3));
         for (Event event : events) {
-            schedule(event.at().toNanos(), () -> {
-                Runnable undo = begin(event.effect());
-                event.lasting().ifPresent(time -> schedule(time.toNanos(), undo));
-            });
+            if (event.effect().target().kind() != Kind.AGENT) {
+                schedule(event.at(), event.effect(), event.lasting());
+            } else if (deployment.hasAgents()) {
+                scheduleUnderSupervisor(event);
+            }
         }
     }
 
@@ -61,6 +67,30 @@ final class Mishaps {
     @Nullable
     Double fallbackMs() {
         return quorum.isPresent() ? quorum.get().fallbackMs() : null;
+    }
+
+    /** A supervisor replaces a dead agent unless the event holds it back, and a hung one in any case. */
+    private void scheduleUnderSupervisor(Event event) {
+        Effect kill = new Fault(Fault.Kind.KILL, event.effect().target());
+        boolean hung = event.effect().equals(new Fault(Fault.Kind.PAUSE, kill.target()))
+                && event.lasting().map(time -> time.compareTo(HUNG) > 0).orElse(true);
+        if (hung) {
+            schedule(event.at(), kill, Optional.of(HUNG.plus(RESTART)));
+        } else if (event.effect().equals(kill)) {
+            schedule(
+                    event.at(),
+                    kill,
+                    Optional.of(event.lasting().orElse(Duration.ZERO).plus(RESTART)));
+        } else {
+            schedule(event.at(), event.effect(), event.lasting());
+        }
+    }
+
+    private void schedule(Duration at, Effect effect, Optional<Duration> lasting) {
+        schedule(at.toNanos(), () -> {
+            Runnable undo = begin(effect);
+            lasting.ifPresent(time -> schedule(time.toNanos(), undo));
+        });
     }
 
     private void schedule(long delayNanos, Runnable change) {

@@ -57,7 +57,7 @@ public final class Simulation {
         racks = new Racks(world, network, scenario.seed());
         deployment = new Deployment(policy, tuning, workload, world, racks);
         night = new Night(clock, workload, deployment.servers());
-        mishaps = new Mishaps(clock, racks, night, deployment.controller(), scenario.events());
+        mishaps = new Mishaps(clock, racks, night, deployment, scenario.events());
         loads = new LoadRecorder(clock, network);
     }
 

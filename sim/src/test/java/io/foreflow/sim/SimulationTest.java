@@ -68,6 +68,9 @@ class SimulationTest {
             STOCK | 1 | 2.008  | {at: 0s, link: rack1/spine0, background: 70%}
             STOCK | 1 | 3.008  | {at: 0.5s, for: 2s, kill: spine0}
             STOCK | 1 | 3.508  | {at: 0.5s, for: 2s, kill: rack1/host0}
+            STOCK | 1 | 1.008  | {at: 0.5s, kill: rack0/host0/agent}
+            LOCAL | 1 | 2.008  | {at: 0.5s, kill: rack0/host0/agent}
+            LOCAL | 1 | 3.008  | {at: 0.5s, for: 9s, pause: rack0/host0/agent}
             """)
     void smallCasesTakeWhatArithmeticSays(Policy policy, int reducers, double seconds, String event) {
         RunReport report = run("""

@@ -36,6 +36,7 @@ public final class Deployment {
     private final Topology topology;
     private final List<AgentGate> agents = new ArrayList<>();
     private final List<? extends Gate> gates;
+    private final boolean hasAgents;
     private @Nullable Controller controller;
 
     public Deployment(Policy policy, Tuning tuning, Workload workload, World world, Racks racks) {
@@ -44,6 +45,7 @@ public final class Deployment {
         Clock clock = world.hub().clock();
         this.cluster = workload.scenario().cluster();
         this.topology = cluster.topology(1);
+        this.hasAgents = policy != Policy.STOCK;
         Size memory = cluster.agentMemory();
         int knee = cluster.disk().knee();
         gates = switch (policy) {
@@ -78,6 +80,10 @@ public final class Deployment {
         return IntStream.range(0, cluster.hosts())
                 .mapToObj(host -> new Server(host, racks.ofHost(host), gates.get(host)))
                 .toList();
+    }
+
+    public boolean hasAgents() {
+        return hasAgents;
     }
 
     public Optional<Controller> controller() {
