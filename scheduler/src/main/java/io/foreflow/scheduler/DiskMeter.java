@@ -9,7 +9,7 @@ final class DiskMeter {
     enum Regime {
         /** Not the disk. */
         SLACK,
-        /** A read into the cache, which reports no progress. */
+        /** A read into the cache. It waits for nothing but the disk, and reports no progress. */
         STAGING,
         /** Some large stream waited for the disk. */
         SATURATED,
@@ -93,7 +93,7 @@ final class DiskMeter {
         accountedNanos = nowNanos;
         streamNanos += (double) streams * (double) nanos;
         waitedNanos += keptWaiting ? nanos : 0;
-        if (streams == 0 || regime == Regime.STAGING) {
+        if (streams == 0) {
             restartWindow(nowNanos);
         } else if (isRipe()) {
             if (stretch.nanos() >= DOUBT_NANOS) {
@@ -121,7 +121,9 @@ final class DiskMeter {
 
     private void closeStretch(long nowNanos) {
         long nanos = nowNanos - stretchStartNanos;
-        if (regime == Regime.SMALL_READS) {
+        if (regime == Regime.STAGING) {
+            diskBoundNanos += nanos;
+        } else if (regime == Regime.SMALL_READS) {
             profile.busyWithSmallReads(stretchReads, nanos);
             diskBoundNanos += profile.isSeekless() ? 0 : nanos;
         } else if (regime == Regime.SATURATED && nanos >= DOUBT_NANOS) {
