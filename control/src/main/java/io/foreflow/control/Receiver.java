@@ -63,6 +63,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private final Wire wire;
 
     private final Replicas replicas;
+    private final Backoff backoff;
 
     /** Not stored: after a start, the first answer to a fresh nonce comes from the current leader, and sets it. */
     private Epoch held = Epoch.NONE;
@@ -79,6 +80,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         this.safeguards = surroundings.safeguards();
         this.wire = surroundings.wire();
         RandomGenerator random = surroundings.random();
+        this.backoff = new Backoff(surroundings.random(), nowNanos);
         this.replicas = new Replicas(self, surroundings.controllers(), wire);
         // 53 bits, so that every reader of a history's JSON sees the same number.
         this.incarnation = random.nextLong(1, 1L << 53);
@@ -135,7 +137,9 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             renewalDueNanos += ((nowNanos - renewalDueNanos) / Protocol.RENEWAL_NANOS + 1) * Protocol.RENEWAL_NANOS;
             replicas.tick(nowNanos);
             if (session == null) {
-                open(nowNanos);
+                if (backoff.isOver(nowNanos)) {
+                    open(nowNanos);
+                }
             } else {
                 send(ToController.newBuilder().setNonce(session.lease.nextNonce(nowNanos)));
                 if (isLeased(nowNanos)) {
@@ -185,7 +189,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
                 && (leadingTerm > session.claimedTerm || (controller == session.controller && leadingTerm == 0))) {
             end(Lapse.SUPERSEDED, nowNanos);
         }
-        // A new leader is asked at once. One that has been tried waits for the next tick, which spreads retries out.
+        // A new leader is asked at once. One that has been tried waits for a tick, and for the backoff.
         if (session == null && leadingTerm > triedTerm) {
             open(nowNanos);
         }
@@ -196,6 +200,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         long term = replicas.termOf(controller);
         if (term != 0 && safeguards.fence().admits(new Epoch(term, Long.MAX_VALUE), held)) {
             Lease lease = new Lease(safeguards.leaseNanos(), nowNanos);
+            backoff.opened(term > triedTerm, nowNanos);
             triedTerm = term;
             session = new Session(++lastSessionId, controller, term, lease);
             send(ToController.newBuilder().setNonce(lease.nextNonce(nowNanos)));
@@ -244,6 +249,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         boolean wasLeased = session != null && session.resumed;
         send(ToController.newBuilder().setClose(Close.getDefaultInstance()));
         session = null;
+        backoff.ended(nowNanos);
         if (wasLeased) {
             lapses++;
             lapsed(nowNanos);
