@@ -44,7 +44,7 @@ spark.authenticate.secret $(cat "$kit/secret")
 spark.master.rest.enabled false
 spark.ui.enabled false
 spark.shuffle.service.enabled true
-spark.executor.memory 4g
+spark.executor.memory 2g
 spark.executor.extraClassPath $kit/job.jar
 spark.driver.port 7100
 spark.blockManager.port 7400
@@ -85,7 +85,7 @@ start() {
         return
     fi
     SPARK_LOCAL_DIRS=$dir/disk spark -Dspark.shuffle.service.port=7338 org.apache.spark.deploy.worker.Worker \
-        --host "$self" --port 7078 --memory 4g "spark://$master:7077" > "$dir/logs/worker.log" 2>&1 &
+        --host "$self" --port 7078 --memory 2g "spark://$master:7077" > "$dir/logs/worker.log" 2>&1 &
     "$foreflow" supervisor --config "$dir/agent.yaml" > "$dir/logs/agent.log" 2>&1 &
 }
 
