@@ -11,6 +11,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Three controllers and the load processes, on this machine. */
@@ -74,13 +76,17 @@ final class LocalCluster {
 
     /** As {@code ./foreflow controller} runs, in place of the lab's lean defaults. */
     private static Jvm forLatency(Jvm jvm, int cores) {
-        String chosen = System.getenv().getOrDefault("FOREFLOW_JAVA_OPTS", "").strip();
+        String more = System.getenv().getOrDefault("FOREFLOW_JAVA_OPTS", "");
         return jvm.optimising()
-                .options("-XX:-UseSerialGC", "-XX:ActiveProcessorCount=" + cores)
                 .options(
-                        chosen.isEmpty()
-                                ? new String[] {"@" + Jvm.home().resolve(OPTIONS_FILE)}
-                                : chosen.split(" +", -1));
+                        "-XX:-UseSerialGC",
+                        "-XX:ActiveProcessorCount=" + cores,
+                        "@" + Jvm.home().resolve(OPTIONS_FILE))
+                .options(Pattern.compile("\\S+")
+                        .matcher(more)
+                        .results()
+                        .map(MatchResult::group)
+                        .toArray(String[]::new));
     }
 
     private static void requireFiles(long needed) {
