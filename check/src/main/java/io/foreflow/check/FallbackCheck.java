@@ -1,6 +1,7 @@
 package io.foreflow.check;
 
 import io.foreflow.check.Transfers.Source;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -10,6 +11,8 @@ import java.util.stream.Stream;
 /** Looks for a steered chunk more than 200 ms after its agent lost a prompt controller, and for a job left waiting. */
 final class FallbackCheck {
     private static final long LIMIT_US = 200_000;
+    /** How long an agent leaves a leader alone after a refusal. */
+    private static final long RETRY_US = 75_000;
 
     private final Recording recording;
     private final Transfers transfers;
@@ -84,28 +87,39 @@ final class FallbackCheck {
         }
     }
 
-    /** A leader whose planner is stuck may still renew leases. */
+    /** A leader whose disk is stuck may still renew leases. A new lease or a refusal starts the wait again. */
     private void checkAnswered(Event announced) {
+        String agent = announced.node();
         LongSummaryStatistics answeredUs = new LongSummaryStatistics();
         transfers.update(
                 Source.ofAgent(announced),
                 announced,
                 life -> answeredUs.accept(Math.min(life.acknowledgedUs, life.endedUs)));
-        String agent = announced.node();
-        // A refusal is an answer too: the leader is prompt, and has said no.
-        long untilUs = Stream.of("lease_began", "report_refused")
-                .flatMap(name -> recording.between(agent, name, announced.atUs(), answeredUs.getMax()).stream()
-                        .limit(1))
+        long endUs = recording.between(agent, "receiver_started", announced.atUs(), answeredUs.getMax()).stream()
                 .mapToLong(Event::atUs)
-                .min()
+                .findFirst()
                 .orElse(answeredUs.getMax());
-        for (Event steered : recording.between(agent, "steered", announced.atUs() + LIMIT_US, untilUs)) {
-            if (isLate(steered, announced.atUs(), steered.number("last_us"), "an announcement that had no answer")) {
+        List<Event> restarts = Stream.of("lease_began", "report_refused")
+                .flatMap(name -> recording.between(agent, name, announced.atUs(), endUs).stream())
+                .sorted(Comparator.comparingLong(Event::atUs))
+                .toList();
+        long sinceUs = announced.atUs();
+        for (Event restart : restarts) {
+            checkWait(agent, sinceUs, restart.atUs());
+            sinceUs = Math.max(sinceUs, restart.atUs() + (restart.name().equals("report_refused") ? RETRY_US : 0));
+        }
+        checkWait(agent, sinceUs, endUs);
+    }
+
+    private void checkWait(String agent, long sinceUs, long untilUs) {
+        for (Event steered : recording.between(agent, "steered", sinceUs + LIMIT_US, untilUs)) {
+            if (isLate(steered, sinceUs, steered.number("last_us"), "an announcement that had no answer")) {
                 return;
             }
         }
     }
 
+    /** Until the last agent that lost its lease has another, leaving out those that were struck themselves. */
     private void measureResumption(Fault fault) {
         boolean leaderAlone = fault.nodes().equals(List.of(fault.began().text("leader")))
                 && faults.stream()
@@ -113,11 +127,20 @@ final class FallbackCheck {
                                 .filter(other -> other.overlapUs(fault.earliestUs(), fault.endUs()) > 0)
                                 .count()
                         == 1;
-        if (leaderAlone) {
-            recording.all("lease_began").stream()
-                    .filter(lease -> lease.term() > fault.began().term() && lease.atUs() > fault.earliestUs())
+        if (!leaderAlone) {
+            return;
+        }
+        for (String agent : recording.nodesWith("announced")) {
+            recording.between(agent, "lease_ended", fault.earliestUs(), fault.latestUs() + LIMIT_US + skewUs).stream()
+                    .flatMap(lapse -> recording.between(agent, "lease_began", lapse.atUs(), Long.MAX_VALUE).stream())
+                    .mapToLong(Event::atUs)
+                    .filter(leasedUs -> leasedUs > fault.latestUs())
                     .findFirst()
-                    .ifPresent(lease -> findings.longest("placement_gap_max_ms", lease.atUs() - fault.earliestUs()));
+                    .stream()
+                    .filter(leasedUs -> faults.stream()
+                            .noneMatch(other ->
+                                    other.nodes().contains(agent) && other.overlapUs(fault.earliestUs(), leasedUs) > 0))
+                    .forEach(leasedUs -> findings.longest("placement_gap_max_ms", leasedUs - fault.earliestUs()));
         }
     }
 

@@ -29,6 +29,7 @@ class CheckerTest {
             950 agent0 ended 'incarnation':5,'sequences':[[0,1]]
             990 agent0 epoch_accepted 'term':1,'sequence':9,'nonce_age_us':5000
             1000 lab fault_began 'fault':0,'kind':'kill','nodes':['controller0'],'from_us':999000,'leader':'controller0','term':1,'removes_controller':true
+            1145 agent0 lease_ended 'term':1
             1300 agent0 steered 'term':1,'first_us':1100000,'last_us':1140000,'chunks':4
             1400 controller1 leader_knows 'term':2,'books':[{'host':0,'incarnation':5,'sequences':[[1,3]]}]
             1500 controller1 took_office 'term':2
@@ -79,6 +80,29 @@ class CheckerTest {
         assertThat(judge(CLEAN.replace(good, bad)).violations()).anyMatch(found -> found.startsWith(violation));
     }
 
+    @ParameterizedTest
+    @CsvSource({"report_refused, 3375, false", "report_refused, 3376, true", "lease_began, 3300, false", "lease_began, 3301, true"})
+    void anAnnouncementThatIsOfferedAgainIsTimedAgain(String event, int lastMs, boolean broken) throws IOException {
+        String unanswered = """
+                3000 agent0 announced 'incarnation':6,'sequences':[[0,1]]
+                3100 agent0 %s 'term':2
+                3290 agent0 epoch_accepted 'term':2,'sequence':9,'nonce_age_us':5000
+                3400 agent0 steered 'term':2,'first_us':3295000,'last_us':%d000,'chunks':4
+                """;
+        assertThat(judge(CLEAN + unanswered.formatted(event, lastMs)).breaks(Promise.FALLBACK))
+                .isEqualTo(broken);
+    }
+
+    @Test
+    void placementHasResumedWhenTheLastAgentHasALease() throws IOException {
+        String slowAgent = """
+                900 agent1 announced 'incarnation':9,'sequences':[[0,1]]
+                1150 agent1 lease_ended 'term':1
+                1900 agent1 lease_began 'term':2
+                """;
+        assertThat(judge(CLEAN + slowAgent).evidence()).containsEntry("placement_gap_max_ms", 901.0);
+    }
+
     @Test
     void silenceJustifiesACancellationOnlyAfterTwoMinutes() throws IOException {
         String silence = """
@@ -94,7 +118,7 @@ class CheckerTest {
     void anEventWithoutItsFieldsIsBadInput() {
         assertThatThrownBy(() -> judge(CLEAN.replace("'last_us'", "'end_us'")))
                 .isInstanceOf(BadInputException.class)
-                .hasMessage("all.jsonl:13: the event has no 'last_us'");
+                .hasMessage("all.jsonl:14: the event has no 'last_us'");
     }
 
     private Verdict judge(String shorthand) throws IOException {
