@@ -37,7 +37,7 @@ final class ControllerDisks {
         free(node);
     }
 
-    /** Cuts the log's last record short. */
+    /** Cuts the log's last record short. Its file was filled in advance, so the length stays and zeros follow. */
     void tear(NodeId node) {
         try (DiskStorage storage = new DiskStorage(dataOf(node), Optional.empty())) {
             storage.recover();
@@ -45,7 +45,8 @@ final class ControllerDisks {
             if (end.offset() > TORN_BYTES) {
                 io(() -> {
                     try (RandomAccessFile log = new RandomAccessFile(end.file().toFile(), "rw")) {
-                        log.setLength((long) end.offset() - TORN_BYTES);
+                        log.seek((long) end.offset() - TORN_BYTES);
+                        log.write(new byte[TORN_BYTES]);
                     }
                 });
             }
