@@ -31,7 +31,7 @@ final class Driver {
     private final Nodes nodes;
     private final Runnable requireAlive;
     private final long[] clockOffsetsNanos;
-    private final ControllerStatus firstLeader;
+    private final Result atRest;
 
     /** Returns once the controllers are ready and every receiver holds a lease. */
     Driver(Nodes nodes, Runnable requireAlive) {
@@ -40,11 +40,12 @@ final class Driver {
         require("the controllers did not become ready", nodes::areControllersReady);
         require("the agents and switches did not all get a lease", () -> nodes.isTrueOfAllLoads("/api/settled"));
         this.clockOffsetsNanos = nodes.clockOffsetsNanos();
-        this.firstLeader = leader();
+        this.atRest = new Result(settle(), leader(), Optional.empty());
     }
 
-    ControllerStatus firstLeader() {
-        return firstLeader;
+    /** How things stood before the first storm. */
+    Result atRest() {
+        return atRest;
     }
 
     /** {@code strike} is given the leader's number, in the middle of the storm. */

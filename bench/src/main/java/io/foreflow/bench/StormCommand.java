@@ -124,12 +124,7 @@ public final class StormCommand implements Callable<Integer> {
                 System.out.println(
                         StormReport.Row.of(number, results.get(number)).describe());
             }
-            return StormReport.of(
-                    topology.hosts().size(),
-                    topology.spines(),
-                    fetches,
-                    driver.firstLeader().term(),
-                    results);
+            return StormReport.of(topology.hosts().size(), topology.spines(), fetches, driver.atRest(), results);
         }
     }
 }

@@ -97,7 +97,7 @@ record StormReport(
         }
     }
 
-    static StormReport of(int hosts, int spines, int fetches, long firstTerm, List<Driver.Result> results) {
+    static StormReport of(int hosts, int spines, int fetches, Driver.Result atRest, List<Driver.Result> results) {
         Delays all = new Delays();
         List<Row> rows = new ArrayList<>();
         List<String> violations = new ArrayList<>();
@@ -118,9 +118,9 @@ record StormReport(
                 new Balance(
                         highest(results, outcome -> Tally.imbalance(outcome.placedBytes(), spines)),
                         highest(results, outcome -> Tally.imbalance(outcome.hashedBytes(), spines))),
-                totals.lapses(),
-                totals.refusals(),
-                last.leader().term() - firstTerm,
+                totals.lapses() - atRest.outcome().lapses(),
+                totals.refusals() - atRest.outcome().refusals(),
+                last.leader().term() - atRest.leader().term(),
                 totals.rulesPeak(),
                 totals.ruleOverflows(),
                 last.struckNanos()
