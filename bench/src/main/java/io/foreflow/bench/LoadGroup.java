@@ -2,6 +2,7 @@ package io.foreflow.bench;
 
 import io.foreflow.control.AgentClient;
 import io.foreflow.control.SwitchClient;
+import io.foreflow.controller.Stage;
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.NodeId.Role;
@@ -10,7 +11,6 @@ import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.fabric.switches.RuleTable;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,7 +36,7 @@ final class LoadGroup {
     private final Topology topology;
     private final List<Address> controllers;
     private final Function<NodeId, Network> networks;
-    private final MeterRegistry noMeters = new CompositeMeterRegistry();
+    private final MeterRegistry noMeters = Stage.noMeters();
     private final List<LoadAgent> agents = new ArrayList<>();
     private final List<LoadSwitch> switches = new ArrayList<>();
     private final Queue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::offsetNanos));

@@ -11,7 +11,6 @@ import io.foreflow.planner.PlannerSettings;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ final class Rehearsal {
     private final Topology topology;
     private final long deadlineNanos;
     private final List<Address> controllers;
-    private final MeterRegistry noMeters = new CompositeMeterRegistry();
+    private final MeterRegistry noMeters = Stage.noMeters();
     private final Semaphore acknowledged = new Semaphore(0);
     private final List<Runnable> cues = new ArrayList<>();
 

@@ -6,6 +6,9 @@ import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.planner.ClusterPlanner;
 import io.foreflow.planner.PlannerSettings;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
@@ -33,6 +36,13 @@ public final class Stage implements AutoCloseable {
         server.start(new MemoryLog(server.controller(), applying), cause -> LoggerFactory.getLogger(Stage.class)
                 .warn("The rehearsal failed", cause));
         server.controller().startLeading(1);
+    }
+
+    /** For a process that plays many receivers, whose meters would all have the same names. */
+    public static MeterRegistry noMeters() {
+        MeterRegistry registry = new SimpleMeterRegistry();
+        registry.config().meterFilter(MeterFilter.deny());
+        return registry;
     }
 
     public Address address() {
