@@ -48,8 +48,8 @@ final class DiskGate {
     /** Something has happened since the last decision. */
     boolean dirty;
 
-    DiskGate(Optional<Integer> toldLimit, boolean firstCome, Valve valve) {
-        this.profile = new DiskProfile(toldLimit);
+    DiskGate(Optional<Integer> toldLimit, double nicBytesPerSecond, boolean firstCome, Valve valve) {
+        this.profile = new DiskProfile(toldLimit, nicBytesPerSecond);
         this.meter = new DiskMeter(profile);
         this.firstCome = firstCome;
         this.valve = valve;

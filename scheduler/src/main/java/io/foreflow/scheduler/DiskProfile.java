@@ -20,6 +20,8 @@ final class DiskProfile {
     private static final int FIRST_SAMPLES = 3;
 
     private static final int ROOMY_STREAMS = 16;
+    /** A disk that has not given this part of its host's link may well be a starved spinning one. */
+    private static final double KNOWN_FAST_SHARE = 0.4;
 
     static final long SAMPLE_NANOS = 250_000_000;
     private static final double COMMON_SMOOTHING = 0.2;
@@ -47,6 +49,7 @@ final class DiskProfile {
 
     private static final int UNSEEN = Integer.MAX_VALUE;
     private static final long PATIENCE_NANOS = 1_000_000_000L;
+
     private static final long FIRST_RETRY_NANOS = 15_000_000_000L;
     private static final long RETRY_MAX_NANOS = 3_600_000_000_000L;
     /** No disk that seeks ends small reads this often. */
@@ -56,6 +59,7 @@ final class DiskProfile {
     private static final int SEEKLESS_LIMIT = 128;
 
     private final boolean told;
+    private final double nicBytesPerSecond;
     /** Bytes a second by number of streams; 0 where unknown. */
     private final double[] rates = new double[LEVEL_MAX + 1];
 
@@ -95,7 +99,8 @@ final class DiskProfile {
     private long smallNanos;
     private boolean seekless;
 
-    DiskProfile(Optional<Integer> toldLimit) {
+    DiskProfile(Optional<Integer> toldLimit, double nicBytesPerSecond) {
+        this.nicBytesPerSecond = nicBytesPerSecond;
         told = toldLimit.isPresent();
         limit = toldLimit.orElse(FIRST_LIMIT);
     }
@@ -189,13 +194,10 @@ final class DiskProfile {
         }
         starvedNanos += waitedNanos;
         boolean retry = limit + 1 >= collapsedAt;
-        long patienceNanos = retry ? retryNanos : samples == 0 ? SAMPLE_NANOS : PATIENCE_NANOS;
-        if (starvedNanos >= patienceNanos && limit <= Math.max(harmless, FIRST_LIMIT)) {
+        if (starvedNanos >= (retry ? retryNanos : patienceNanos()) && limit <= Math.max(harmless, FIRST_LIMIT)) {
             starvedNanos = 0;
             collapsedAt = retry ? UNSEEN : collapsedAt;
-            limit = Math.min(
-                    Math.min(LIMIT_MAX, collapsedAt - 1),
-                    harmless > FIRST_LIMIT && retryNanos == 0 ? 2 * limit : limit + 1);
+            limit = Math.min(Math.min(LIMIT_MAX, collapsedAt - 1), mayDouble() ? 2 * limit : limit + 1);
         }
     }
 
@@ -209,7 +211,26 @@ final class DiskProfile {
         }
     }
 
+    private long patienceNanos() {
+        return samples == 0 && isFast() ? SAMPLE_NANOS : PATIENCE_NANOS;
+    }
+
+    /** Streams cannot be closed early, so too many would keep a spinning disk collapsed for a long time. */
+    private boolean mayDouble() {
+        return harmless > FIRST_LIMIT && retryNanos == 0 && isFast();
+    }
+
+    private boolean isFast() {
+        return Math.max(usualRate, floorRate) >= KNOWN_FAST_SHARE * nicBytesPerSecond;
+    }
+
     private void learn(int streams, double rate) {
+        if (samples == 0 && streams > FIRST_LIMIT && !told && rate >= COLLAPSE_SHARE * floorRate) {
+            // Nothing shows whether fewer streams would give more, so go back and see.
+            limit = FIRST_LIMIT;
+            harmless = 0;
+            return;
+        }
         double known = rates[streams];
         boolean surprise = known > 0 && (rate > known * CHANGE_FACTOR || rate < known / CHANGE_FACTOR);
         if (known > 0 && streams > Math.max(FIRST_LIMIT, width + 2)) {

@@ -307,7 +307,8 @@ public final class PredictiveScheduler implements HostScheduler {
             output = inventory.add(file);
             predictor.outputWritten(output, nowNanos);
             while (gates.size() <= file.disk()) {
-                gates.add(new DiskGate(settings.streamsPerDisk(), settings.alone() == Alone.PLAIN, valves));
+                gates.add(new DiskGate(
+                        settings.streamsPerDisk(), nicBytesPerSecond, settings.alone() == Alone.PLAIN, valves));
             }
             readAhead.outputWritten(file);
         }

@@ -71,10 +71,23 @@ class DiskGateTest {
     @Test
     void aDiskThatNeverSetsThePaceSoonHoldsNothing() {
         host.diskRate = streams -> 1e6 * MB;
-        backlog(host, host.write(0, 40 * MB), 300).forEach(pull -> pull.networkRate = MB);
+        backlog(host, host.write(0, 4000 * MB), 300).forEach(pull -> pull.networkRate = 200 * MB);
         host.run(6);
 
         assertThat(host.running).hasSize(300);
+    }
+
+    @Test
+    void aDiskThatTheNetworkHasAlwaysStarvedDoesNotTakeACollapseForItsRate() {
+        List<Pull> pulls = backlog(host, host.write(0, 40 * MB), 200);
+        pulls.forEach(pull -> pull.networkRate = MB);
+        host.run(10);
+        pulls.forEach(pull -> pull.networkRate = Double.MAX_VALUE);
+        host.run(15);
+        long before = host.deliveredBytes;
+        host.run(10);
+
+        assertThat(host.deliveredBytes - before).isGreaterThan(10 * 145 * MB);
     }
 
     @Test
