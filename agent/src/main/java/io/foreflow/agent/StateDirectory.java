@@ -1,11 +1,11 @@
 package io.foreflow.agent;
 
 import io.foreflow.core.BadInputException;
+import io.foreflow.core.DurableFile;
 import io.foreflow.core.settings.Scalars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 
 /** The little that outlives an agent's process: its admin token, and the mode that an operator last set. */
@@ -29,8 +29,7 @@ public record StateDirectory(Path directory) {
 
     void saveMode(Mode mode) {
         try {
-            Path draft = Files.writeString(directory.resolve("mode.new"), Scalars.format(mode) + "\n");
-            Files.move(draft, directory.resolve("mode"), StandardCopyOption.ATOMIC_MOVE);
+            DurableFile.write(directory.resolve("mode"), Scalars.format(mode) + "\n");
         } catch (IOException e) {
             throw new BadInputException("the mode is set, but will not outlast a restart: " + e, e);
         }

@@ -31,11 +31,16 @@ public final class ReplayHost {
     private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long CONNECT_RETRY_MILLIS = 200;
 
-    /** Spark's defaults, but for fewer threads. */
+    /** Spark's defaults, but for fewer threads, and no search for links in the path of every block. */
     private static final Map<String, String> SPARK_SETTINGS = Map.of(
-            "spark.shuffle.io.mode", "NIO",
-            "spark.shuffle.io.serverThreads", "1",
-            "spark.shuffle.io.clientThreads", "1");
+            "spark.shuffle.io.mode",
+            "NIO",
+            "spark.shuffle.service.verifyBlockPathsAtRead",
+            "false",
+            "spark.shuffle.io.serverThreads",
+            "1",
+            "spark.shuffle.io.clientThreads",
+            "1");
 
     private final ReplayConfig config;
     private final Script script;

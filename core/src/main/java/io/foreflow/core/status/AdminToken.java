@@ -1,10 +1,10 @@
 package io.foreflow.core.status;
 
 import io.foreflow.core.BadInputException;
+import io.foreflow.core.DurableFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
 
 /** The secret that stands in for an operator's certificate on a node without TLS. Whoever can read its file may act. */
@@ -14,9 +14,7 @@ final class AdminToken {
     static String readOrCreate(Path file) {
         try {
             if (Files.notExists(file)) {
-                Files.createFile(
-                        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-                Files.writeString(file, UUID.randomUUID() + "\n");
+                DurableFile.write(file, UUID.randomUUID() + "\n");
             }
         } catch (IOException e) {
             throw new BadInputException("cannot write the admin token: " + e, e);
