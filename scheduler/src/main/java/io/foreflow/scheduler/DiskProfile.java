@@ -19,6 +19,7 @@ final class DiskProfile {
     /** A poor sample is far likelier than a flattering one, so the rate starts as the best of a few. */
     private static final int FIRST_SAMPLES = 3;
 
+    /** No spinning disk takes more streams than this unharmed. */
     private static final int ROOMY_STREAMS = 16;
     /** A disk that has not given this part of its host's link may well be a starved spinning one. */
     private static final double KNOWN_FAST_SHARE = 0.4;
@@ -69,9 +70,10 @@ final class DiskProfile {
     /** The most that it has given while held back. Behind a slow link that is all there is to go by. */
     private double floorRate;
 
-    private double floorStreams;
     /** The same, unsmoothed, and only since the last collapse. */
     private double recordRate;
+    /** How many streams it took to reach the floor, which says nothing of fewer. */
+    private double floorStreams;
 
     private int limit;
     private int width = 1;
@@ -124,7 +126,7 @@ final class DiskProfile {
         return seekless && !told ? Math.max(limit, SEEKLESS_LIMIT) : busyLimit();
     }
 
-    /** It takes more streams than a spinning disk and is seldom what they wait for, so nothing is gained by holding any. */
+    /** It takes more streams than a spinning disk and seldom sets their pace, so holding any gains nothing. */
     boolean isRoomy() {
         return (told ? limit : harmless) > (samples == 0 ? FIRST_LIMIT : ROOMY_STREAMS)
                 && retryNanos == 0

@@ -16,7 +16,6 @@ import io.foreflow.wire.Reducer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /** Routes one host's events to the parts that predict, guide and gate, and their decisions to the caller. */
 public final class PredictiveScheduler implements HostScheduler {
@@ -26,10 +25,8 @@ public final class PredictiveScheduler implements HostScheduler {
     private final SchedulerSettings settings;
     private final int host;
     private final int hosts;
-    private final double nicBytesPerSecond;
     private final Actions actions;
-    private final List<DiskGate> gates = new ArrayList<>();
-    private final List<DiskGate> dirtyGates = new ArrayList<>();
+    private final Gates gates;
     private final Inventory inventory;
     private final Announcements announcements;
     private final Observations observations;
@@ -39,33 +36,30 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Valves valves = new Valves();
     private final Stager stager;
     private final Bundles bundles;
-    private final Walks walks = new Walks(disk -> gates.get(disk).profile.limit(true), this::admit);
+    private final Walks walks;
     private final SmallReads smallReads;
     private final ReadAhead readAhead;
-    /** Large fetches that are served from the cache, and so are at no gate. */
-    private final List<Read> cached = new ArrayList<>();
 
     private int reads;
     private boolean ticking;
     private long tickedNanos;
-    private long moves;
-    private long holdMaxNanos;
 
     public PredictiveScheduler(
             SchedulerSettings settings, Topology topology, int host, Actions actions, Reports reports) {
         this.settings = settings;
         this.host = host;
         this.hosts = topology.hosts().size();
-        this.nicBytesPerSecond = (double) topology.nic().bytesPerSecond();
         this.actions = actions;
         inventory = new Inventory(settings.announce() == Announce.PREDICTIONS);
         announcements = new Announcements(reports);
         predictor = new Predictor(settings, host, announcements);
-        observations = new Observations(reports, inventory, predictor, gates);
         guide = new Guide(announcements, topology, host);
+        gates = new Gates(settings, (double) topology.nic().bytesPerSecond(), guide, actions);
+        observations = new Observations(reports, inventory, predictor, gates.all);
+        walks = new Walks(disk -> gates.all.get(disk).profile.limit(true), this::admit);
         Memory memory = new Memory(settings.memory().bytes());
         stager = new Stager(memory, valves);
-        smallReads = new SmallReads(settings, memory, inventory, gates, valves);
+        smallReads = new SmallReads(settings, memory, inventory, gates.all, valves);
         readAhead = smallReads.readAhead;
         bundles = new Bundles(memory, valves, this::admit);
     }
@@ -132,7 +126,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (advice.hasPlan()) {
             boolean first = guide.isAlone();
             guide.follow(advice.getPlan());
-            revise(first ? guide::apply : guide::order, Long.MIN_VALUE, Long.MAX_VALUE);
+            gates.revise(first ? guide::apply : guide::order, Long.MIN_VALUE, Long.MAX_VALUE);
         }
     }
 
@@ -140,7 +134,7 @@ public final class PredictiveScheduler implements HostScheduler {
     public void assigned(Assignments assignments, long nowNanos) {
         announcements.assign(assignments);
         if (assignments.getFirstSequence() <= predictor.newestArrival()) {
-            revise(
+            gates.revise(
                     guide::apply,
                     assignments.getFirstSequence(),
                     assignments.getFirstSequence() + assignments.getLabelCount());
@@ -152,9 +146,9 @@ public final class PredictiveScheduler implements HostScheduler {
         announcements.clearAssignments();
         guide.follow(null);
         stager.forgetWanted();
-        revise(guide::apply, Long.MIN_VALUE, Long.MAX_VALUE);
+        gates.revise(guide::apply, Long.MIN_VALUE, Long.MAX_VALUE);
         // At once, because the caller may send a chunk before it next calls advance.
-        gates.forEach(gate -> gate.running.forEach(valves::adjust));
+        gates.forEachRunning(gates::adjust);
     }
 
     @Override
@@ -199,7 +193,7 @@ public final class PredictiveScheduler implements HostScheduler {
             return false;
         }
         if (first.stage == Read.Stage.WAITING) {
-            touch(gateOf(first)).remove(first);
+            gates.changing(first).remove(first);
             first.stage = Read.Stage.REQUESTED;
         }
         return true;
@@ -210,15 +204,15 @@ public final class PredictiveScheduler implements HostScheduler {
         Read read = fetch.read;
         if (read != null && (read.stage == Read.Stage.REQUESTED || read.stage == Read.Stage.WAITING)) {
             guide.apply(read);
-            touch(gateOf(read)).run(read, nowNanos);
+            gates.changing(read).run(read, nowNanos);
         }
     }
 
     @Override
     public void progressed(Fetch fetch, long bytes, long nowNanos) {
         Read read = fetch.read;
-        if (read != null && gateOf(read).progressed(read, bytes, nowNanos)) {
-            touch(gateOf(read));
+        if (read != null) {
+            gates.progressed(read, bytes, nowNanos);
         }
     }
 
@@ -226,7 +220,7 @@ public final class PredictiveScheduler implements HostScheduler {
     public void heldBack(Fetch fetch, boolean held, long nowNanos) {
         Read read = fetch.read;
         if (read != null && read.stage == Read.Stage.RUNNING && read.held != held) {
-            touch(gateOf(read)).heldBack(read, held);
+            gates.changing(read).heldBack(read, held);
         }
     }
 
@@ -238,8 +232,7 @@ public final class PredictiveScheduler implements HostScheduler {
         }
         fetch.read = null;
         reads--;
-        touch(gateOf(read)).remove(read);
-        cached.remove(read);
+        gates.ended(read);
         stager.fetchEnded(read);
         bundles.fetchEnded(read, nowNanos);
         walks.fetchEnded(read);
@@ -272,13 +265,9 @@ public final class PredictiveScheduler implements HostScheduler {
         walks.admit();
         stager.advance(nowNanos);
         long readAheadNanos = readAhead.advance(nowNanos);
-        bundles.readExpected(disk -> gates.get(disk).isIdle(), nowNanos);
+        bundles.readExpected(disk -> gates.all.get(disk).isIdle(), nowNanos);
         bundles.releaseSettled(nowNanos);
-        valves.releaseCached();
-        for (int i = 0; i < dirtyGates.size(); i++) {
-            dirtyGates.get(i).decide(nowNanos);
-        }
-        dirtyGates.clear();
+        gates.decide(nowNanos);
         announcements.flush();
         long dueNanos = Math.min(readAheadNanos, observations.flush(nowNanos));
         return ticking ? Math.min(dueNanos, tickNanos - (nowNanos - tickedNanos)) : dueNanos;
@@ -286,18 +275,12 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public SchedulerCounts counts() {
-        return predictor.counts(moves, Math.max(holdMaxNanos, bundles.holdMaxNanos()));
+        return predictor.counts(gates.moves(), Math.max(gates.holdMaxNanos(), bundles.holdMaxNanos()));
     }
 
     @Override
     public List<DiskStatus> disks() {
-        List<DiskStatus> disks = new ArrayList<>();
-        for (DiskGate gate : gates) {
-            DiskProfile profile = gate.profile;
-            disks.add(new DiskStatus(disks.size(), gate.running.size(), gate.waiting.size(), profile.limit(true), (long)
-                    profile.bytesPerSecond()));
-        }
-        return disks;
+        return gates.statuses();
     }
 
     /** A request may come before the watcher has seen its file. */
@@ -306,10 +289,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (output == null) {
             output = inventory.add(file);
             predictor.outputWritten(output, nowNanos);
-            while (gates.size() <= file.disk()) {
-                gates.add(new DiskGate(
-                        settings.streamsPerDisk(), nicBytesPerSecond, settings.alone() == Alone.PLAIN, valves));
-            }
+            gates.addUpTo(file.disk());
             readAhead.outputWritten(file);
         }
         return output;
@@ -366,78 +346,26 @@ public final class PredictiveScheduler implements HostScheduler {
         bundles.sweep(nowNanos);
         ticking = reads > 0 || !stager.isIdle() || !bundles.isIdle();
         tickedNanos = nowNanos;
-        for (Read read : cached) {
-            read.effectivePriority = DiskGate.priorityOf(read, nowNanos);
-            valves.adjust(read);
-        }
-        double waitingBytes = 0;
-        for (DiskGate gate : gates) {
-            waitingBytes += (double) gate.waitingBytes;
-        }
-        for (DiskGate gate : gates) {
-            gate.linkBytesPerSecond = gate.waitingBytes == 0
-                    ? nicBytesPerSecond
-                    : nicBytesPerSecond * (double) gate.waitingBytes / waitingBytes;
-            if (!gate.isIdle()) {
-                touch(gate);
-            }
-            for (int i = 0; rehashes() && i < gate.running.size(); i++) {
-                Read read = gate.running.get(i);
-                if (read.large
-                        && read.label == Steering.HASHED
-                        && guide.crossesRacks(read)
-                        && rehasher.isSlow(read, nowNanos)) {
-                    moves++;
-                    actions.rehash(read.fetch);
-                }
-            }
+        gates.tick(nowNanos);
+        if (rehashes()) {
+            gates.forEachRunning(read -> rehashIfSlow(read, nowNanos));
         }
         if (settings.announce() != Announce.NOTHING) {
             observations.reportDisks();
         }
     }
 
-    /** For the ready reads whose sequence numbers lie in {@code [first, end)}. */
-    private void revise(Consumer<Read> revision, long first, long end) {
-        for (int disk = 0; disk < gates.size(); disk++) {
-            DiskGate gate = gates.get(disk);
-            boolean anyRunning = revise(gate.running, revision, first, end);
-            if (revise(gate.waiting, revision, first, end) || anyRunning) {
-                touch(gate);
-            }
-        }
-        if (revise(cached, revision, first, end)) {
-            cached.forEach(valves::adjust);
+    private void rehashIfSlow(Read read, long nowNanos) {
+        if (read.large
+                && read.label == Steering.HASHED
+                && guide.crossesRacks(read)
+                && rehasher.isSlow(read, nowNanos)) {
+            gates.rehash(read);
         }
     }
 
-    private static boolean revise(List<Read> list, Consumer<Read> revision, long first, long end) {
-        boolean any = false;
-        for (int i = 0; i < list.size(); i++) {
-            Read read = list.get(i);
-            if (read.sequence >= first && read.sequence < end) {
-                revision.accept(read);
-                any = true;
-            }
-        }
-        return any;
-    }
-
-    private DiskGate gateOf(Read read) {
-        return gates.get(read.output.disk);
-    }
-
-    private DiskGate touch(DiskGate gate) {
-        if (!gate.dirty) {
-            gate.dirty = true;
-            dirtyGates.add(gate);
-        }
-        return gate;
-    }
-
-    private final class Valves implements DiskGate.Valve, Stager.Host {
-        private final List<Read> unreleased = new ArrayList<>();
-
+    /** How the parts that read into the cache reach the gates. */
+    private final class Valves implements Stager.Host {
         @Override
         public void guide(Read read) {
             guide.order(read);
@@ -449,13 +377,13 @@ public final class PredictiveScheduler implements HostScheduler {
                 bundles.stage(read, nowNanos);
                 return;
             }
-            touch(gateOf(read)).enqueue(read, nowNanos);
+            gates.changing(read).enqueue(read, nowNanos);
             startTicking(nowNanos);
         }
 
         @Override
         public void dequeue(Read read) {
-            touch(gateOf(read)).remove(read);
+            gates.changing(read).remove(read);
         }
 
         @Override
@@ -464,59 +392,12 @@ public final class PredictiveScheduler implements HostScheduler {
                 bundles.settle(read, true);
                 return;
             }
-            read.stage = Read.Stage.CACHED;
-            if (read.large) {
-                cached.add(read);
-            }
-            unreleased.add(read);
+            gates.serveFromCache(read);
         }
 
         @Override
         public void drop(Block block) {
             actions.drop(block);
-        }
-
-        void releaseCached() {
-            for (int i = 0; i < unreleased.size(); i++) {
-                Read read = unreleased.get(i);
-                if (read.fetch.read != null) {
-                    guide.apply(read);
-                    adjust(read);
-                    actions.release(read.fetch);
-                }
-            }
-            unreleased.clear();
-        }
-
-        @Override
-        public void open(Read read, long heldNanos) {
-            if (read.isStaging()) {
-                actions.readAhead(read.block());
-                return;
-            }
-            holdMaxNanos = Math.max(holdMaxNanos, heldNanos);
-            actions.release(read.fetch);
-        }
-
-        @Override
-        public void adjust(Read read) {
-            if (read.isStaging()) {
-                return;
-            }
-            Steering told = read.steering;
-            int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
-            long cap = read.yielding ? read.capBytesPerSecond : 0;
-            if (told.basis() == read.basis
-                    && told.label() == read.label
-                    && told.priority() == priority
-                    && told.rateCapBytesPerSecond() == cap) {
-                return;
-            }
-            if (told.label() != read.label && read.remainingBytes < read.sizeBytes) {
-                moves++;
-            }
-            read.steering = new Steering(read.basis, read.label, priority, cap);
-            actions.steer(read.fetch, read.steering);
         }
     }
 }
