@@ -7,6 +7,7 @@ import io.foreflow.report.RunReport;
 import io.foreflow.scenario.Policy;
 import io.foreflow.scenario.RunOptions;
 import io.foreflow.scenario.Scenario;
+import io.foreflow.scenario.Workload;
 import io.foreflow.sim.policy.Tuning;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -33,6 +34,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "simulate", description = "Runs a scenario in the flow-level simulator and compares policies.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final long PROGRESS_SECONDS = 5;
+    /** About a day's work for one core. */
+    private static final long BLOCKS_MAX = 10_000_000_000L;
+
     private static final Duration TOLERANCE_MIN = Duration.ofNanos(1000);
     private static final Duration TOLERANCE_MAX = Duration.ofSeconds(1);
 
@@ -88,6 +92,11 @@ public final class SimulateCommand implements Callable<Integer> {
             throw new BadInputException("--tolerance must be from 0.001ms to 1s");
         }
         Scenario scenario = options.read(file);
+        long blocks = Workload.of(scenario).blocks();
+        if (blocks > BLOCKS_MAX) {
+            throw new BadInputException(file + ": too large: its jobs' maps times reducers make " + blocks
+                    + " blocks, and the simulator takes " + BLOCKS_MAX);
+        }
         if (threads < 1
                 || (zones != null && (zones < 1 || zones > scenario.cluster().racks()))) {
             throw new BadInputException("--threads must be at least 1, and --zones from 1 to the number of racks");
