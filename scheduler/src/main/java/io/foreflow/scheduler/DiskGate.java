@@ -23,6 +23,9 @@ final class DiskGate {
     /** Well inside frameworks' timeouts, with time left for the streams in the way to finish. */
     private static final long WAIT_MAX_NANOS = 46_000_000_000L;
 
+    /** The streams in the way may never finish in time. A collapsed disk is slow, but a timeout fails the fetch. */
+    private static final long HOLD_MAX_NANOS = 100_000_000_000L;
+
     /** A braked read is held this long, unless so much waits at its disk that holding it would risk the limit above. */
     private static final long BRAKE_MAX_NANOS = 32_000_000_000L;
 
@@ -42,6 +45,9 @@ final class DiskGate {
     private final DiskMeter meter;
     private final Valve valve;
     private final boolean firstCome;
+    /** A limit that was told is never exceeded. */
+    private final boolean mayOverfill;
+
     long waitingBytes;
     /** This disk's part of the host's link, if every disk's queue were to drain together. */
     double linkBytesPerSecond = Double.POSITIVE_INFINITY;
@@ -52,6 +58,7 @@ final class DiskGate {
         this.profile = new DiskProfile(toldLimit, nicBytesPerSecond);
         this.meter = new DiskMeter(profile);
         this.firstCome = firstCome;
+        this.mayOverfill = toldLimit.isEmpty();
         this.valve = valve;
     }
 
@@ -113,11 +120,13 @@ final class DiskGate {
     void decide(long nowNanos) {
         dirty = false;
         meter.account(nowNanos);
+        while (mayOverfill && !waiting.isEmpty() && nowNanos - waiting.get(0).activeNanos >= HOLD_MAX_NANOS) {
+            waiting.get(0).overdue = true;
+            open(waiting.get(0), nowNanos);
+        }
         Read next = next(nowNanos);
         while (next != null && admits(next)) {
-            long heldNanos = nowNanos - next.activeNanos;
-            run(next, nowNanos);
-            valve.open(next, heldNanos);
+            open(next, nowNanos);
             next = next(nowNanos);
         }
         Read blocked = next != null && room(next) <= 0 ? next : null;
@@ -125,6 +134,12 @@ final class DiskGate {
             pace(blocked, nowNanos);
         }
         meter.enter(regime(), running.size(), next != null, nowNanos);
+    }
+
+    private void open(Read read, long nowNanos) {
+        long heldNanos = nowNanos - read.activeNanos;
+        run(read, nowNanos);
+        valve.open(read, heldNanos);
     }
 
     /** The most urgent waiter, or the oldest if otherwise one that came earlier could not start in time. */

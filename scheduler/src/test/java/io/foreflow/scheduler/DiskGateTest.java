@@ -145,6 +145,17 @@ class DiskGateTest {
     }
 
     @Test
+    void aQueueTooLongForItsDiskIsLetGoBeforeAFrameworkTimesOut() {
+        host.diskRate = streams -> 0.1 * TestHost.disk(4, 40).applyAsDouble(streams);
+        List<Pull> pulls = backlog(host, host.write(0, 1000 * MB), 20);
+        host.run(99);
+        assertThat(host.running).hasSizeLessThanOrEqualTo(4);
+
+        host.run(3);
+        assertThat(host.released).containsAll(pulls);
+    }
+
+    @Test
     void noFetchWaitsAMinuteBehindMoreUrgentOnes() {
         Output bulk = host.write(0, 150 * MB);
         Output urgent = host.write(1, 150 * MB);

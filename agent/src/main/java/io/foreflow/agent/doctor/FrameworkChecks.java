@@ -13,7 +13,7 @@ final class FrameworkChecks {
     /** A hung agent is noticed and replaced well within this. */
     private static final long RETRIES_MIN_MILLIS = 10_000;
     /** The gate's longest hold, with room to spare. */
-    private static final long TIMEOUT_MIN_MILLIS = 90_000;
+    private static final long TIMEOUT_MIN_MILLIS = 120_000;
 
     private final FrameworkConf conf;
     private final GatewayConfig gateway;
