@@ -82,14 +82,10 @@ class PagesIT {
                     .singleElement()
                     .extracting(ExplainCommand::tell)
                     .asString()
-                    .contains(NAME, "the disk host7/disk1", "served it");
+                    .contains(NAME, "the disk h7/disk1", "served it");
             assertThat(Browser.render("http://" + address, directory))
                     .contains(
-                            "controller1",
-                            "<b class=\"bad\">2</b>",
-                            "<td>h7/disk1</td>",
-                            "disk host7/disk1",
-                            NAME_AS_TEXT)
+                            "controller1", "<b class=\"bad\">2</b>", "<td>h7/disk1</td>", "disk h7/disk1", NAME_AS_TEXT)
                     .doesNotContain("<img", "NaN", "undefined");
         }
     }
@@ -97,7 +93,7 @@ class PagesIT {
     private static PlanView planWithOneFullDisk(Topology topology) {
         Planner planner = new ClusterPlanner(PlannerSettings.DEFAULT, topology);
         for (int host = 0; host < topology.hosts().size(); host++) {
-            Shuffle shuffle = Shuffle.of(host == 7 ? NAME : "app" + host % 900, 0);
+            Shuffle shuffle = Shuffle.of(host == 7 ? NAME : "app" + host % 20, 0);
             Demand.Builder demand = Demand.newBuilder()
                     .setShuffle(shuffle.key())
                     .setName(shuffle.name())

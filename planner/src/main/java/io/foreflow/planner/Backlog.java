@@ -111,10 +111,10 @@ final class Backlog {
 
     private String where() {
         return switch (resource) {
-            case DISK -> "host" + index + "/disk" + detail;
-            case SENDING_HOST, RECEIVING_HOST -> "host" + index;
+            case DISK -> layout.nameOf(index) + "/disk" + detail;
+            case SENDING_HOST, RECEIVING_HOST -> layout.nameOf(index);
             case UPLINKS, DOWNLINKS -> "rack" + index;
-            case REDUCER -> "partition " + detail + " on host" + index;
+            case REDUCER -> "partition " + detail + " on " + layout.nameOf(index);
         };
     }
 

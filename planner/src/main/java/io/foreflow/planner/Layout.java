@@ -1,6 +1,7 @@
 package io.foreflow.planner;
 
 import io.foreflow.core.model.Topology;
+import java.util.List;
 
 /**
  * The topology as flat numbers. A port is {@code rack * spines + spine}, and a pair is {@code source rack * racks +
@@ -14,9 +15,11 @@ final class Layout {
     final double uplinkBytesPerSecond;
     final int ruleCapacity;
     private final int[] rackByHost;
+    private final List<Topology.Host> listed;
 
     Layout(Topology topology) {
         rackByHost = topology.hosts().stream().mapToInt(Topology.Host::rack).toArray();
+        listed = topology.hosts();
         hosts = rackByHost.length;
         racks = topology.countRacks();
         spines = topology.spines();
@@ -27,6 +30,10 @@ final class Layout {
 
     boolean isHost(int host) {
         return host >= 0 && host < hosts;
+    }
+
+    String nameOf(int host) {
+        return listed.get(host).name();
     }
 
     int rackOf(int host) {

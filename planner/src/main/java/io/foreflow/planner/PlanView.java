@@ -52,7 +52,7 @@ public record PlanView(
     /**
      * What will take longest to get through this shuffle's bytes and those of the shuffles ahead of it.
      *
-     * @param where such as {@code host7/disk2}, {@code host7}, {@code rack1} or {@code partition 12 on host7}
+     * @param where such as {@code worker7/disk2}, {@code worker7}, {@code rack1} or {@code partition 12 on worker7}
      */
     public record Holdup(Resource resource, String where, double seconds) {}
 

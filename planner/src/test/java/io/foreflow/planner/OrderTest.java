@@ -62,7 +62,7 @@ class OrderTest {
         assertThat(rank(2, 0)).isLessThan(rank(1, 1));
         PlanView.ShuffleView large =
                 cluster.planner.view(cluster.nowNanos).shuffles().get(1);
-        assertThat(large.holdup().where()).isEqualTo("partition 0 on host7");
+        assertThat(large.holdup().where()).isEqualTo("partition 0 on h7");
     }
 
     @Test
