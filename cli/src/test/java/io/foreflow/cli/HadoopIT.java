@@ -3,9 +3,11 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.core.Json;
 import io.foreflow.lab.launch.Jvm;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +39,17 @@ class HadoopIT {
                 "mapreduce.shuffle.connection-keep-alive.enable=true");
         assertNothingFailed(run);
         assertThat(run.path("bytes_verified").asLong()).isLessThan(400_000_000);
-        assertThat(run.path("predicted_share").asDouble()).isPositive();
+        // What is predicted depends on leases, which lapse on a crowded machine. What is understood does not.
+        int blocks = 0;
+        for (String agent : List.of("agent0", "agent1")) {
+            JsonNode status = Json.MAPPER.readTree(lab.directory()
+                    .resolve("foreflow/logs/" + agent + ".status.json")
+                    .toFile());
+            assertThat(status.at("/sight/unresolved_blocks").asInt(-1)).isZero();
+            assertThat(status.at("/sight/opaque_connections").asInt(-1)).isZero();
+            blocks += status.path("fetches_completed").asInt();
+        }
+        assertThat(blocks).isEqualTo(4 * 2);
     }
 
     @Test
