@@ -218,8 +218,16 @@ final class Bundles {
         }
     }
 
-    /** Gives up the blocks that nobody has come back for. Call it about once a second. */
+    /**
+     * Lets a request go ungated before its reducer would time out, and gives up the blocks that nobody has come back
+     * for. Call it about once a second.
+     */
     void sweep(long nowNanos) {
+        while (!waiting.isEmpty() && nowNanos - waiting.get(0).readyNanos >= DiskGate.HOLD_MAX_NANOS) {
+            Bundle overdue = waiting.remove(0);
+            overdue.cached.add(overdue.reads.get(0));
+            settled.add(overdue);
+        }
         for (Part part : List.copyOf(parts.values())) {
             if (part.cached && part.claimant == null && nowNanos - part.unclaimedNanos > UNCLAIMED_KEPT_NANOS) {
                 drop(part);

@@ -24,7 +24,7 @@ final class DiskGate {
     private static final long WAIT_MAX_NANOS = 46_000_000_000L;
 
     /** The streams in the way may never finish in time. A collapsed disk is slow, but a timeout fails the fetch. */
-    private static final long HOLD_MAX_NANOS = 100_000_000_000L;
+    static final long HOLD_MAX_NANOS = 100_000_000_000L;
 
     /** A braked read is held this long, unless so much waits at its disk that holding it would risk the limit above. */
     private static final long BRAKE_MAX_NANOS = 32_000_000_000L;

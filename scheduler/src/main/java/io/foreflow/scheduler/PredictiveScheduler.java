@@ -344,6 +344,9 @@ public final class PredictiveScheduler implements HostScheduler {
     private void tick(long nowNanos) {
         stager.sweep();
         bundles.sweep(nowNanos);
+        if (settings.streamsPerDisk().isEmpty()) {
+            walks.releaseOverdue(valves::serveFromCache, nowNanos);
+        }
         ticking = reads > 0 || !stager.isIdle() || !bundles.isIdle();
         tickedNanos = nowNanos;
         gates.tick(nowNanos);

@@ -3,6 +3,7 @@ package io.foreflow.scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjLongConsumer;
 
@@ -51,6 +52,14 @@ final class Walks {
             admission.accept(walk.unread().get(0), walk.readyNanos());
         }
         changed = false;
+    }
+
+    /** Lets requests go ungated before their reducers would time out. */
+    void releaseOverdue(Consumer<Read> release, long nowNanos) {
+        while (!waiting.isEmpty() && nowNanos - waiting.getFirst().readyNanos() >= DiskGate.HOLD_MAX_NANOS) {
+            running.add(waiting.getFirst());
+            release.accept(waiting.removeFirst().unread().get(0));
+        }
     }
 
     private boolean fits(Walk next) {

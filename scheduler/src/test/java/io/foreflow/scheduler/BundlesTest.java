@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests for one 100 MB block on each of three disks, with memory for three such requests. */
 class BundlesTest implements HostScheduler.Actions {
@@ -110,6 +112,22 @@ class BundlesTest implements HostScheduler.Actions {
         send(requests.get(0), 3);
         assertThat(finishReads()).isEqualTo(3);
         assertThat(released).contains(requests.get(3).get(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noRequestIsHeldUntilItsReducerWouldTimeOut(boolean readAhead) {
+        scheduler = schedulerWith(SchedulerSettings.foreflow(TestHost.MEMORY).withReadAhead(readAhead));
+        List<Fetch> firsts = IntStream.range(0, 10)
+                .mapToObj(reducer -> request(reducer, outputs).get(0))
+                .toList();
+        finishReads();
+        assertThat(released).doesNotContain(firsts.get(9));
+        for (int second = 0; second < 102; second++) {
+            nowNanos += SECOND;
+            scheduler.advance(nowNanos);
+        }
+        assertThat(released).containsAll(firsts);
     }
 
     @Test
