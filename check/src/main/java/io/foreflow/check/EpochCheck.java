@@ -7,10 +7,13 @@ import java.util.TreeMap;
 
 /** Follows each receiver's epochs across its restarts, and looks for a leader that acts after its successor has. */
 record EpochCheck(Recording recording, long skewUs, Findings findings) {
+    private static final long LEASE_US = 160_000;
+
     void run() {
         findings.counted("epochs_accepted", recording.all("epoch_accepted").size());
         findings.counted("epochs_refused", recording.all("epoch_refused").size());
         recording.nodesWith("epoch_accepted").forEach(this::checkOrder);
+        recording.all("epoch_accepted").forEach(this::checkFresh);
         checkOneLeaderEachTerm();
         checkDeposed();
     }
@@ -29,6 +32,14 @@ record EpochCheck(Recording recording, long skewUs, Findings findings) {
                 term = accepted.term();
                 sequence = accepted.number("sequence");
             }
+        }
+    }
+
+    private void checkFresh(Event accepted) {
+        long ageUs = accepted.number("nonce_age_us");
+        if (ageUs > LEASE_US) {
+            findings.violation(
+                    Promise.EPOCHS, accepted, accepted.node() + " accepted a nonce " + ageUs / 1000 + " ms old");
         }
     }
 

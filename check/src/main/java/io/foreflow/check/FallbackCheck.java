@@ -41,6 +41,7 @@ final class FallbackCheck {
         });
         recording.all("steered").forEach(this::checkHeardLately);
         recording.all("announced").forEach(this::checkAnswered);
+        recording.all("lease_began").forEach(this::checkRulesCleared);
         checkJobsEnded();
     }
 
@@ -116,6 +117,18 @@ final class FallbackCheck {
             if (isLate(steered, sinceUs, steered.number("last_us"), "an announcement that had no answer")) {
                 return;
             }
+        }
+    }
+
+    private void checkRulesCleared(Event lease) {
+        List<Event> starts = recording.between(lease.node(), "receiver_started", Long.MIN_VALUE, lease.atUs());
+        long startUs = starts.isEmpty()
+                ? Long.MIN_VALUE
+                : starts.get(starts.size() - 1).atUs();
+        // The new lease's first table may bear the same time.
+        List<Event> tables = recording.between(lease.node(), "rules", startUs, lease.atUs() - 1);
+        if (!tables.isEmpty() && tables.get(tables.size() - 1).number("held") > 0) {
+            findings.violation(Promise.FALLBACK, lease, lease.node() + " kept rules from one lease to the next");
         }
     }
 

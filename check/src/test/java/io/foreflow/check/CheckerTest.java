@@ -39,6 +39,9 @@ class CheckerTest {
             1610 agent0 epoch_accepted 'term':2,'sequence':4,'nonce_age_us':5000
             1620 controller1 cancelled 'cause':'agent_restarted','book':{'host':0,'incarnation':5,'sequences':[[1,3]]}
             2000 host1 fetched 'shuffle':7,'partition':0,'whole':true,'maps':[1,0],'sizes':[20,10],'checksums':[222,111]
+            800 leaf0 rules 'held':2
+            1150 leaf0 rules 'held':0
+            1510 leaf0 lease_began 'term':2
             2100 lab job_finished 'job':'j','shuffle':7,'maps':2,'reducers':1
             """;
 
@@ -73,6 +76,8 @@ class CheckerTest {
             1140000 | 1201000 | fallback: agent0 steered a chunk 201 ms after fault 0
             9,'nonce_age_us':5000 | 9,'nonce_age_us':90000 | fallback: agent0 steered a chunk 240 ms after it sent the last nonce
             910 agent0 acknowledged | 1490 agent0 acknowledged | fallback: agent0 steered a chunk 240 ms after an announcement
+            8,'nonce_age_us':5000 | 8,'nonce_age_us':161000 | epochs: agent0 accepted a nonce 161 ms old
+            'held':0 | 'held':2 | fallback: leaf0 kept rules
             lab job_finished | lab something_else | fallback: job j never ended
             """)
     void eachFlawIsFound(String good, String bad, String violation) throws IOException {
