@@ -1,0 +1,51 @@
+# Learning a disk's knee
+
+## The problem
+
+The `local` baseline is told each disk's knee. The product is not, yet it must be within 3% of `local` on a night of 90 s,
+lose nothing on flash, and not be fooled when the network, rather than the disk, is what makes streams slow.
+
+## What decided it: ask the socket
+
+Throughput alone cannot tell a collapsed disk from a congested link. But the agent knows which it is, because a stream
+that the network holds has a full send window. With that one bit, time in which some stream is *not* held measures the
+disk, and time in which all are held is when the disk is idle and an experiment is free. So there is no probing on a busy
+disk at all. It also showed that a saturated disk needs only one stream, and two to hide the gap between requests, so the
+gate can give the most urgent fetch half the disk or all of it, not a quarter.
+
+A search over throughput alone was not built.
+
+## Every way it was fooled
+
+Each was found in the simulator or by a test, and each is now a test or a scenario. Figures are single runs of seed 1
+unless they say otherwise.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A knee of 8 was learnt as 3 | A new stream is not known to be held for its first 20 ms, and passed for a slow disk | Stretches under 70 ms, or that end with a stream being held, do not count |
+| Rates off by up to 5 times, so the planner's backlog jumped between 130 and 460 s | Progress is reported late, so a stretch missed its own bytes and got the last one's | Rates are taken between two reports |
+| 33 streams on a spinning disk behind a 1 Gbit/s link | The disk was never saturated with few streams, so there was nothing to compare with | What it gave while held back is a floor |
+| `knee-2`: 263 s, against 227 s with a first limit of 2 | Urgent fetches opened four streams before any were measured | The limit for a busy disk climbs one measured step at a time: 227 s |
+| The first 120 coflows of the Facebook trace: mean 20.5 s, against 3.2 s with no gate | Its disks are unlimited, and a few streams to a busy receiver blocked the rest | A disk that never sets the pace doubles its limit and holds nothing: 3.9 s |
+| `sim-240-degraded`: a fetch waited 89 s | A staging read reports no progress, and hid a collapse for as long as it ran | It counts as the disk setting the pace: 48 s |
+| `shifting-load`, seed 2: 247 s, against 194 s for `local-adaptive` | Disks that had always been starved doubled to 20 streams, then took 40 MB/s for their usual rate | A first saturation with many streams sends the limit back to 4, and only a disk that has shown speed doubles: about 200 s |
+
+The last change undid part of the Facebook one (10.2 s). A stream cannot be closed early, so opening too many is paid for
+in tens of seconds, and a starved spinning disk looks exactly like an unlimited one until the network lets go. We chose
+to be safe on spinning disks. An operator who knows better sets `streams_per_disk`.
+
+## Rate caps: a wrong guess
+
+We expected preemption to be the main tool: hold every stream but the most urgent to a trickle, and the hot reducer gets
+whole disks. The first real runs of `lab-night` took 133 and 143 s with it, and 95 s without. The machine was starved of
+processor time in the slow runs, so the caps are not proven guilty, but any delay in the one flowing stream idles the
+disk. In the simulator they earned almost nothing:
+
+| Streams yield to | `lab-night` | `lab-degraded` | `sim-240` | `sim-240-1gbit` |
+|---|---|---|---|---|
+| Every block | 93 / 24.0 | 71 / 18.3 | 470 / 64.3 | 367 / 43.9 |
+| Blocks of 0.5 s or more (kept) | 92 / 24.3 | 71 / 19.6 | 468 / 65.5 | 377 / 44.1 |
+| Nothing | 92 / 24.7 | 71 / 19.7 | 470 / 65.0 | 374 / 44.2 |
+
+(Makespan / mean job time in seconds.) Keeping only two streams flowing had already taken the gain. Caps stay for long
+blocks, where the delay is repaid, and the next real run took 95.4 s against `local`'s 95.8 s.
