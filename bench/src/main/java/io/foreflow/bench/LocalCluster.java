@@ -37,7 +37,7 @@ final class LocalCluster {
                         .limit(CONTROLLERS)
                         .toList(),
                 Stream.generate(sandbox::address).limit(loads).toList(),
-                Math.max(1, Math.min(12, cores / 2) / loads),
+                Math.max(1, Math.min(16, cores / 2) / loads),
                 tls);
         directory = sandbox.directory("cluster");
         layout.write(directory);

@@ -15,10 +15,12 @@ final class Audience implements Planner.Output {
     final AtomicInteger agents = new AtomicInteger();
     final AtomicInteger switches = new AtomicInteger();
 
+    private final AdvicePacer pacer;
     private final int firstLeafSlot;
     private final @Nullable Session[] sessions;
 
-    Audience(Roster roster) {
+    Audience(Roster roster, long nowNanos) {
+        pacer = new AdvicePacer(nowNanos);
         firstLeafSlot = roster.hosts();
         sessions = new Session[roster.size()];
     }
@@ -40,6 +42,7 @@ final class Audience implements Planner.Output {
     void remove(Session session) {
         sessions[session.slot] = null;
         countOf(session).decrementAndGet();
+        pacer.forget(session);
         outbox.close(session);
     }
 
@@ -53,7 +56,21 @@ final class Audience implements Planner.Output {
 
     @Override
     public void advise(int host, Advice advice) {
-        guide(host, FromController.newBuilder().setAdvice(advice));
+        Session session = sessions[host];
+        if (session != null) {
+            pacer.add(session, advice);
+        }
+    }
+
+    int adviceBacklog() {
+        return pacer.backlog();
+    }
+
+    void releaseAdvice(long nowNanos) {
+        pacer.release(
+                nowNanos,
+                (session, advice) ->
+                        outbox.send(session, FromController.newBuilder().setAdvice(advice)));
     }
 
     @Override

@@ -10,24 +10,17 @@ import java.util.Map;
 /** One thread's messages to receivers, handed to each lane in one piece, because waking a thread is dear. */
 final class Outbox {
     private final Map<Lane, List<Lane.Outgoing>> byLane = new LinkedHashMap<>();
-    private int size;
 
     void send(Session session, FromController.Builder message) {
         byLane.computeIfAbsent(session.peer.lane, lane -> new ArrayList<>()).add(new Lane.Outgoing(session, message));
-        size++;
     }
 
     void close(Session session) {
         send(session, FromController.newBuilder().setClose(Close.getDefaultInstance()));
     }
 
-    int size() {
-        return size;
-    }
-
     void flush() {
         byLane.forEach(Lane::deliver);
         byLane.clear();
-        size = 0;
     }
 }

@@ -27,7 +27,7 @@ final class PlannerFeed {
     private static final int CALL_ROWS = 32;
 
     private static final long ADVICE_DELAY_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-    private static final long FAN_OUT_NANOS_PER_MESSAGE = 10_000;
+    private static final int ADVICE_BACKLOG_MAX = 200_000;
 
     final Audience audience;
 
@@ -39,16 +39,17 @@ final class PlannerFeed {
     private final Queue<Session> joiners = new ArrayDeque<>();
     private volatile long ranNanos;
     private long advancedNanos;
-    private int fanOut;
+    private long calmNanos;
 
     PlannerFeed(Term term, Roster roster, Supplier<Planner> planners, Ledger ledger, Meters meters, long nowNanos) {
         this.term = term;
-        this.audience = new Audience(roster);
+        this.audience = new Audience(roster, nowNanos);
         this.planners = planners;
         this.ledger = ledger;
         this.meters = meters;
         this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
+        this.calmNanos = nowNanos;
     }
 
     /** From the office. A join must wait until the ledger holds all that the agent's earlier sessions reported. */
@@ -149,17 +150,20 @@ final class PlannerFeed {
     }
 
     /**
-     * One new reducer can mean a message to every host. So advice waits out a storm, which needs the lanes, and after
-     * a large fan-out it waits until they have had time to send that. What piles up leaves in fewer messages.
+     * Advice waits out the start of a storm, which needs the lanes. The planner is not asked for more while some is still
+     * to be sent, so that what piles up meanwhile leaves in fewer messages.
      */
     private void advanceIfDue(long nowNanos) {
-        long sinceNanos = nowNanos - advancedNanos;
-        if (sinceNanos >= ADVICE_DELAY_MAX_NANOS
-                || (sinceNanos >= fanOut * FAN_OUT_NANOS_PER_MESSAGE && !term.admission.isBusy())) {
-            int before = audience.outbox.size();
+        if (!term.admission.isBusy()) {
+            calmNanos = nowNanos;
+        } else if (nowNanos - calmNanos < ADVICE_DELAY_MAX_NANOS) {
+            return;
+        }
+        int backlog = audience.adviceBacklog();
+        if (backlog == 0 || (nowNanos - advancedNanos >= ADVICE_DELAY_MAX_NANOS && backlog < ADVICE_BACKLOG_MAX)) {
             term.planner.advance(nowNanos, audience);
-            fanOut = audience.outbox.size() - before;
             advancedNanos = nowNanos;
         }
+        audience.releaseAdvice(nowNanos);
     }
 }
