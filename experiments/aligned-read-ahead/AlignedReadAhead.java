@@ -46,11 +46,11 @@ public final class AlignedReadAhead implements ReadAhead {
             host.serveFromCache(fetch);
             return true;
         }
-        if (!blocks.isReading()) {
+        if (!waiting.containsKey(file)) {
             read(blocks, partition, nowNanos);
         }
-        if (blocks.isReading()) {
-            waiting.computeIfAbsent(file, key -> new ArrayList<>()).add(fetch);
+        if (waiting.containsKey(file)) {
+            waiting.get(file).add(fetch);
             return true;
         }
         blocks.settle(partition);
@@ -82,6 +82,7 @@ public final class AlignedReadAhead implements ReadAhead {
                 && first <= partition
                 && end - first > 1
                 && file.sizeBytes(first, end) <= memory.freeBytes() - memory.capacityBytes() / 10) {
+            waiting.put(file, new ArrayList<>());
             blocks.read(new Block(file, first, end), nowNanos);
         }
     }

@@ -30,10 +30,6 @@ final class Blocks {
         return settled.get(partition) && !cached.get(partition);
     }
 
-    boolean isReading() {
-        return reading != null;
-    }
-
     boolean isOnItsWay(Block block) {
         return reading != null
                 && reading.firstPartition() < block.endPartition()

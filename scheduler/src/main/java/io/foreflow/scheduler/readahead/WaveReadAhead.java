@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads each file in long stretches that follow the wave of reducers. {@link Waves} chooses the partitions that fit in
@@ -53,6 +55,17 @@ public final class WaveReadAhead implements ReadAhead {
 
         boolean probed;
         long probedNanos;
+
+        /** By file, because a read can outlive its wave, and the next wave must not read that file meanwhile. */
+        @Nullable
+        Blocks readOf(MapOutput file) {
+            for (int i = 0; i < reading.size(); i++) {
+                if (reading.get(i).file == file) {
+                    return reading.get(i);
+                }
+            }
+            return null;
+        }
     }
 
     private final Memory memory;
@@ -162,10 +175,7 @@ public final class WaveReadAhead implements ReadAhead {
     @Override
     public void readEnded(Block range, boolean complete, long tookNanos, long nowNanos) {
         DiskWork disk = disk(range.output().disk());
-        Blocks blocks = disk.reading.stream()
-                .filter(candidate -> candidate.file == range.output())
-                .findFirst()
-                .orElseThrow();
+        Blocks blocks = Objects.requireNonNull(disk.readOf(range.output()));
         disk.reading.remove(blocks);
         disk.seeks = complete && tookNanos >= SEEKLESS_NANOS * Math.max(1, range.sizeBytes() / seekBytes);
         Wave wave = waves.find(range.output().shuffle().key());
@@ -255,7 +265,7 @@ public final class WaveReadAhead implements ReadAhead {
             Blocks behind = null;
             int first = Integer.MAX_VALUE;
             for (Blocks blocks : wave.filesOn(number)) {
-                int unread = blocks.isReading() ? Wave.NONE : wave.nextUnread(blocks, 0);
+                int unread = disk.readOf(blocks.file) != null ? Wave.NONE : wave.nextUnread(blocks, 0);
                 if (unread != Wave.NONE && unread < first) {
                     behind = blocks;
                     first = unread;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -134,6 +135,27 @@ class ReadAheadTest {
         fetchAll(host, files);
 
         assertThat(host.hits - firstHits).isGreaterThan(80);
+    }
+
+    @Test
+    void aReadThatOutlivesItsWaveIsNotStartedAgain() {
+        TestCache host = TestCache.waves(100_000);
+        List<MapOutput> files = write(host, 0);
+        host.launch(files.get(0), 0, 8);
+        host.endRead(true);
+        host.endRead(true);
+        host.endRead(true);
+        host.pass(61 * SECOND);
+
+        host.launch(files.get(0), 0, 8);
+        for (int read = 0; read < 3; read++) {
+            // The old read is the last to end.
+            Collections.rotate(host.reading, host.reading.get(0).output() == files.get(3) ? -1 : 0);
+            host.endRead(true);
+        }
+        host.settle();
+
+        assertThat(host.cached).hasSize(160);
     }
 
     @Test

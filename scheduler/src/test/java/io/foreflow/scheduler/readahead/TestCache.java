@@ -169,6 +169,7 @@ final class TestCache implements ReadAhead.Host {
 
     @Override
     public void read(Block range, long startNanos) {
+        assertThat(reading).doesNotContain(range);
         reading.add(range);
         reads++;
         assertThat(Stream.concat(cached.stream(), reading.stream())
