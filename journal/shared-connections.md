@@ -34,3 +34,16 @@ A stream with others behind it is no longer capped. `local` stays first come, fi
 
 Spark's `maxSizeInFlight` is in whole MiB, so the demo's scale is 48, which makes it exactly 1. Left at 48 MiB, every task
 would ask for all of its input at once, as no full-size task does.
+
+## Two cores
+
+The first run on two vCPUs, which other work also used, had 41 failed fetches under `foreflow` and took 117 s against
+`stock`'s 59. The supervisors took starved agents for hung ones and killed them, and a replacement needed 11 to 23 s to start,
+which is beyond Spark's retries. With the supervisor telling starved from stuck, the same run had no restart and no failed
+fetch, and took 51 s.
+
+That run also showed the meter counting rerun maps' bytes twice, because a SQL query's maps run again under a new stage id.
+Tasks are now keyed by shuffle.
+
+A lighter scenario for small machines (scale 192, half the task slots) gave 47.9, 36.3 and 39.0 s for `stock`, `local` and
+`foreflow` on the same two vCPUs. The switches still waited for a core most of the time, so it was not kept.

@@ -30,9 +30,11 @@ always right, but come later. Logs alone are wrong for every coalesced stage. So
 agree and disagree with its lines, and an application that has once coalesced must earn trust again in each stage.
 
 In the demo's cluster, a sort and a grouping together were predicted with a share and a precision of 1.00. With the skewed
-SQL join beside them the precision fell to 0.83. Two errors remain there: the first tasks of the first coalesced stage
-start before any request can warn of it, and a task that reads part of a split partition looks like one that reads all of
-it.
+SQL join beside them the precision fell to 0.83. The join alone had 0.40. Its first wave starts before any request can
+warn that indexes are not partitions, and splitting a partition shifts every later index. Executors log `Code generated in`
+during a SQL job's maps, so that line now withdraws trust in advance, which gave 0.55 with the same share (0.90, 0.91; one run
+each). I had expected it to remove most of the error. What probably remains is that a task that reads part of a split
+partition looks like one that reads all of it. The demo's published precision was measured before this change.
 
 ## Offsets
 

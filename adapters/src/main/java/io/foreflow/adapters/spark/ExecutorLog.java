@@ -45,6 +45,8 @@ final class ExecutorLog implements LogTailer.Reader {
             if (!old) {
                 tasks.accept(new TaskLine.NeedsShuffle(Integer.parseInt(found.group(1))));
             }
+        } else if (text.contains("Code generated in ")) {
+            tasks.accept(new TaskLine.RunsSql());
         } else if ((found = find(text, "Created local directory", DIRECTORY)) != null) {
             if (directories.size() < DIRECTORIES_MAX) {
                 directories.add(found.group(1));

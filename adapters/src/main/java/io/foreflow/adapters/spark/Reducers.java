@@ -52,7 +52,7 @@ final class Reducers {
     private final Map<TaskLine.StageId, Stage> stages = new Recent<>(64);
     private final Map<Range, Evidence> seen = new Recent<>(2048);
 
-    /** Whether a task has read several partitions, after which each stage has to earn trust first. */
+    /** Whether it runs SQL, or a task has read several partitions. If so, each stage has to earn trust first. */
     private boolean coalesces;
 
     Reducers(Sink sink) {
@@ -72,6 +72,8 @@ final class Reducers {
                 // Another attempt at the same partition is a new reducer.
                 stage.shuffles.forEach(shuffle -> seen.remove(new Range(shuffle, index, index + 1)));
             }
+        } else if (line instanceof TaskLine.RunsSql) {
+            coalesces = true;
         } else if (line instanceof TaskLine.NeedsShuffle needs && reading(needs.shuffle()) == null) {
             Stage stage = only(candidate -> !candidate.anyEnded && nowNanos - candidate.startedNanos < YOUNG_NANOS);
             if (stage != null) {

@@ -13,4 +13,7 @@ sealed interface TaskLine {
 
     /** Some task is the first on its executor to read this shuffle. */
     record NeedsShuffle(int shuffle) implements TaskLine {}
+
+    /** Some task has compiled a SQL plan, and adaptive execution is on for SQL by default. */
+    record RunsSql() implements TaskLine {}
 }

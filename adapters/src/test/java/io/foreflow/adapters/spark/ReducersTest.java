@@ -82,6 +82,19 @@ class ReducersTest {
     }
 
     @Test
+    void believesASqlStageOnlyOnceRequestsAgreeWithIt() {
+        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
+        running(4, "1.0");
+        running(5, "1.0");
+        running(6, "1.0");
+        needs(0);
+        reducers.requested(0, 4, 5, false, nowNanos);
+        assertThat(heard).containsExactly("0:4-5");
+        reducers.requested(0, 5, 6, false, nowNanos);
+        assertThat(heard).containsExactly("0:4-5", "0:5-6", "0:6-7");
+    }
+
+    @Test
     void reportsAnotherAttemptAfterAFailure() {
         running(4, "1.0");
         needs(0);
