@@ -74,7 +74,7 @@ record Layout(Topology topology, List<Replica> controllers, List<Address> loads,
                             "status", controllers.get(id).status(),
                             "tls", certify(directory, new NodeId(Role.CONTROLLER, id))));
         }
-        Optional<TlsFiles> operator = certify(directory, new NodeId(Role.OPERATOR, 0));
+        Optional<TlsFiles> operator = certify(directory, NodeId.OPERATOR);
         for (int index = 0; index < loads.size(); index++) {
             SettingsWriter.write(
                     directory.resolve(loadFile(index)),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import io.foreflow.controller.watch.Story;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.Json;
+import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Size;
 import io.foreflow.core.status.Reply;
@@ -68,7 +69,7 @@ final class ExplainCommand implements Callable<Integer> {
 
     private Optional<Reply> askLeader(List<Address> addresses) {
         String uri = "/api/shuffles?name=" + URLEncoder.encode(job, StandardCharsets.UTF_8);
-        try (StatusClient client = StatusClient.asOperator(Optional.ofNullable(certificates))) {
+        try (StatusClient client = new StatusClient(Network.asOperator(Optional.ofNullable(certificates)))) {
             List<CompletableFuture<Reply>> replies = addresses.stream()
                     .map(address -> client.get(address, uri).exceptionally(failure -> Reply.text(503, "unreachable")))
                     .toList();

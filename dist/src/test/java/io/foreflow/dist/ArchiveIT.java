@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.core.Json;
+import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.status.Reply;
 import io.foreflow.core.status.StatusClient;
@@ -107,7 +108,7 @@ class ArchiveIT {
                  tls: {authority: authority.pem, certificate: spine0.pem, key: spine0.key}}
                 """);
 
-        try (StatusClient client = StatusClient.asOperator(Optional.of(etc))) {
+        try (StatusClient client = new StatusClient(Network.asOperator(Optional.of(etc)))) {
             StringBuilder metrics = new StringBuilder();
             Map.of(
                             "0.0.0.0:7612", "foreflow_lease_held 1",

@@ -77,10 +77,6 @@ public record SchedulerSettings(
                 memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.ADAPTIVE, false, Optional.empty());
     }
 
-    public SchedulerSettings withAnnounce(Announce other) {
-        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, other, alone, readAhead, fixedReadAhead);
-    }
-
     public SchedulerSettings withReadAhead(boolean other) {
         return new SchedulerSettings(memory, largeFetch, streamsPerDisk, announce, alone, other, fixedReadAhead);
     }

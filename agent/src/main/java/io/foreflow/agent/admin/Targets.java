@@ -4,6 +4,7 @@ import io.foreflow.agent.AgentConfig;
 import io.foreflow.agent.StateDirectory;
 import io.foreflow.core.BadInputException;
 import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.status.StatusClient;
@@ -40,7 +41,7 @@ final class Targets {
     private @Nullable Path certificates;
 
     StatusClient newClient() {
-        return StatusClient.asOperator(Optional.ofNullable(certificates));
+        return new StatusClient(Network.asOperator(Optional.ofNullable(certificates)));
     }
 
     List<RemoteAgent> resolve(StatusClient client) {

@@ -1,7 +1,6 @@
 package io.foreflow.consensus.command;
 
 import io.foreflow.consensus.net.OperatorClient;
-import io.foreflow.core.net.Authority;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import java.nio.file.Path;
@@ -34,9 +33,7 @@ final class ClusterOptions {
     }
 
     OperatorClient connect() {
-        String operator = OperatorClient.OPERATOR.toString();
-        return new OperatorClient(
-                Network.of(Optional.ofNullable(certificates).map(directory -> Authority.filesOf(directory, operator))));
+        return new OperatorClient(Network.asOperator(Optional.ofNullable(certificates)));
     }
 
     static final class AddressConverter implements ITypeConverter<Address> {

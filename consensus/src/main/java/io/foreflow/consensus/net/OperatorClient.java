@@ -1,6 +1,5 @@
 package io.foreflow.consensus.net;
 
-import io.foreflow.core.model.NodeId;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.wire.replica.Hello;
@@ -16,9 +15,6 @@ import java.util.concurrent.TimeUnit;
 
 /** An operator's calls to replicas. Each returns the replica's answer, or nothing if it is unreachable or refuses. */
 public final class OperatorClient implements AutoCloseable {
-    /** Whose certificate the calls need. */
-    public static final NodeId OPERATOR = new NodeId(NodeId.Role.OPERATOR, 0);
-
     private static final int ANSWER_SECONDS = 3;
 
     private final Network network;
@@ -42,7 +38,7 @@ public final class OperatorClient implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loop);
     }
 
     private Optional<Hello> call(Address replica, Hello.Builder request) {

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 
 /** Two connections to each other replica, each on its own thread, so that a ping never queues behind entries. */
 public final class PeerLinks implements Peers, AutoCloseable {
@@ -60,6 +59,6 @@ public final class PeerLinks implements Peers, AutoCloseable {
             pair.pulse().close();
             pair.bulk().close();
         }
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loops);
     }
 }

@@ -1,5 +1,6 @@
 package io.foreflow.consensus.net;
 
+import io.foreflow.core.model.NodeId;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.wire.replica.Hello;
@@ -57,7 +58,7 @@ public final class PeerServer implements AutoCloseable {
     public void close() {
         // An event loop that is shut down while busy may leave its channels open.
         channels.close().awaitUninterruptibly();
-        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loops);
     }
 
     private final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
@@ -89,7 +90,7 @@ public final class PeerServer implements AutoCloseable {
 
         private void serveOperator(ChannelHandlerContext context, Hello hello) throws IOException {
             Frames.require(hello.getVersion() == Frames.VERSION, "it speaks version " + hello.getVersion());
-            Frames.require(Network.isFrom(context.channel(), OperatorClient.OPERATOR), "it is not the operator");
+            Frames.require(Network.isFrom(context.channel(), NodeId.OPERATOR), "it is not the operator");
             if (hello.hasMove()) {
                 listener.move(
                         hello.getMove().getReplica(),

@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
 
 /** Who a process is, in certificates, sessions and histories: {@code agent7}, {@code leaf0}, {@code controller2}. */
 public record NodeId(Role role, int index) {
+    /** The one identity that commands and the lab's driver use. */
+    public static final NodeId OPERATOR = new NodeId(Role.OPERATOR, 0);
+
     private static final Pattern NAME = Pattern.compile("(controller|agent|leaf|spine|operator)(\\d{1,6})");
 
     /** An agent's index is its host's number, and a leaf's is its rack's. */

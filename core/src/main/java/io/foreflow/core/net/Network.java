@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,6 +44,11 @@ public final class Network {
 
     public static Network of(Optional<TlsFiles> files) {
         return new Network(files.map(Network::load));
+    }
+
+    /** With the operator's certificate from a directory that {@code foreflow certs} wrote, or without TLS. */
+    public static Network asOperator(Optional<Path> certificates) {
+        return of(certificates.map(directory -> Authority.filesOf(directory, NodeId.OPERATOR.toString())));
     }
 
     /** Daemon threads, named for what they serve. */

@@ -2,8 +2,6 @@ package io.foreflow.core.status;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.foreflow.core.model.NodeId;
-import io.foreflow.core.net.Authority;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.netty.channel.ChannelFuture;
@@ -36,12 +34,6 @@ public final class StatusClient implements AutoCloseable {
         this.network = network;
     }
 
-    /** With the operator's certificate from a directory that {@code foreflow certs} wrote, or without TLS. */
-    public static StatusClient asOperator(Optional<Path> certificates) {
-        String operator = new NodeId(NodeId.Role.OPERATOR, 0).toString();
-        return new StatusClient(Network.of(certificates.map(directory -> Authority.filesOf(directory, operator))));
-    }
-
     public CompletableFuture<Reply> get(Address node, String uri) {
         return send(node, new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri));
     }
@@ -60,7 +52,7 @@ public final class StatusClient implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loop);
     }
 
     private CompletableFuture<Reply> send(Address node, FullHttpRequest request) {

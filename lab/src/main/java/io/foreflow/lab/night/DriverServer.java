@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 /** The {@link Driver} on a thread of its own, with its hosts' connections. Safe from any other thread. */
 public final class DriverServer implements AutoCloseable {
     /** Whose certificate the driver shows. A replay host shows its agent's. */
-    public static final NodeId IDENTITY = new NodeId(NodeId.Role.OPERATOR, 0);
+    public static final NodeId IDENTITY = NodeId.OPERATOR;
 
     private static final long TICK_MILLIS = 5;
 
@@ -68,7 +68,7 @@ public final class DriverServer implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Network.stop(loop);
     }
 
     private void submit(List<Job> jobs) {
