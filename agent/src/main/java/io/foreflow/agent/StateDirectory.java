@@ -31,7 +31,7 @@ public record StateDirectory(Path directory) {
         try {
             DurableFile.write(directory.resolve("mode"), Scalars.format(mode) + "\n");
         } catch (IOException e) {
-            throw new BadInputException("the mode is set, but will not outlast a restart: " + e, e);
+            throw BadInputException.ofFile("the mode is set, but will not outlast a restart", e);
         }
     }
 }

@@ -57,7 +57,7 @@ public final class CheckCommand implements Callable<Integer> {
             }
             return found;
         } catch (IOException e) {
-            throw new BadInputException(directory + ": cannot be read: " + e, e);
+            throw BadInputException.ofFile(directory + ": cannot be read", e);
         }
     }
 }

@@ -34,7 +34,7 @@ final class Recording {
                     .sorted(Comparator.comparingLong(Event::atUs))
                     .toList());
         } catch (IOException e) {
-            throw new BadInputException(directory + ": cannot be read: " + e, e);
+            throw BadInputException.ofFile(directory + ": cannot be read", e);
         }
     }
 
@@ -84,7 +84,7 @@ final class Recording {
         } catch (JsonProcessingException e) {
             throw new BadInputException(file + ":" + (events.size() + 1) + ": not a line of JSON", e);
         } catch (IOException e) {
-            throw new BadInputException(file + ": cannot be read: " + e, e);
+            throw BadInputException.ofFile(file + ": cannot be read", e);
         }
     }
 }

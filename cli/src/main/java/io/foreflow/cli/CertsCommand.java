@@ -37,6 +37,9 @@ final class CertsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (controllers < 1) {
+            throw new BadInputException("--controllers must be at least 1");
+        }
         Topology topology = SettingsFile.read(topologyFile, Topology.class).value();
         Map<Role, Integer> counts = Map.of(
                 Role.CONTROLLER, controllers,
@@ -52,7 +55,7 @@ final class CertsCommand implements Callable<Integer> {
                 }
             }
         } catch (IOException e) {
-            throw new BadInputException("cannot write certificates to " + directory + ": " + e, e);
+            throw BadInputException.ofFile("cannot write certificates to " + directory, e);
         }
         System.out.println(
                 "Certificates are in " + directory + ". Give each node authority.pem and its own .pem and .key.");

@@ -20,10 +20,10 @@ public final class ReportFiles {
         try {
             Files.createDirectories(directory);
         } catch (IOException e) {
-            throw new BadInputException("--out: cannot make the directory " + directory + ": " + e, e);
+            throw BadInputException.ofFile("cannot make the directory " + directory, e);
         }
         if (!Files.isWritable(directory)) {
-            throw new BadInputException("--out: " + directory + " is not writable");
+            throw new BadInputException("the directory " + directory + " is not writable");
         }
         return directory;
     }

@@ -40,7 +40,8 @@ public final class SettingChanges {
         try {
             return SettingsFile.parse(SettingsWriter.toYaml(keys), type);
         } catch (BadInputException e) {
-            throw new BadInputException(String.valueOf(e.getMessage()).replaceFirst("^settings:\\d+", option), e);
+            String cause = String.valueOf(e.getMessage()).replace(" in the file", "");
+            throw new BadInputException(cause.replaceFirst("^settings:\\d+", option), e);
         }
     }
 }

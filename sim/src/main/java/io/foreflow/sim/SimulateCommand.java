@@ -152,7 +152,7 @@ public final class SimulateCommand implements Callable<Integer> {
             run.simulation().writeTimelineTo(out);
             return run.simulation().run(threadsEach);
         } catch (IOException e) {
-            throw new BadInputException(csv + ": cannot be written: " + e, e);
+            throw BadInputException.ofFile(csv + ": cannot be written", e);
         }
     }
 }

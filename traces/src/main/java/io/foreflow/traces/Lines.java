@@ -35,7 +35,7 @@ final class Lines implements AutoCloseable {
         } catch (NoSuchFileException e) {
             throw new BadInputException(file + ": no such file", e);
         } catch (IOException e) {
-            throw new BadInputException(file + ": cannot be read: " + e, e);
+            throw BadInputException.ofFile(file + ": cannot be read", e);
         }
     }
 

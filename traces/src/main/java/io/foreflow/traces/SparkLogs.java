@@ -84,7 +84,7 @@ final class SparkLogs {
                     ? entries.stream().flatMap(entry -> logsIn(entry).stream()).toList()
                     : List.of(rolled);
         } catch (IOException e) {
-            throw new BadInputException(source + ": cannot be read: " + e, e);
+            throw BadInputException.ofFile(source + ": cannot be read", e);
         }
     }
 

@@ -159,7 +159,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
             }
             return file;
         } catch (IOException e) {
-            throw new BadInputException(path + " cannot be opened: " + e, e);
+            throw BadInputException.ofFile(path + " cannot be opened", e);
         }
     }
 

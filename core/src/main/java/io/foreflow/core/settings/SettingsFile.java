@@ -4,10 +4,8 @@ import io.foreflow.core.BadInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Optional;
@@ -44,10 +42,8 @@ public final class SettingsFile<T extends Record> {
     public static <T extends Record> SettingsFile<T> read(Path file, Class<T> type) {
         try (InputStream in = Files.newInputStream(file)) {
             return read(file, in, type);
-        } catch (NoSuchFileException e) {
-            throw new BadInputException(file + ": no such file", e);
         } catch (IOException e) {
-            throw new BadInputException(file + ": cannot be read: " + e, e);
+            throw BadInputException.ofFile(file.toString(), e);
         }
     }
 
@@ -78,9 +74,9 @@ public final class SettingsFile<T extends Record> {
             int line = e.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1);
             throw new BadInputException(file + ":" + line + ": not valid YAML: " + e.getProblem(), e);
         } catch (YamlEngineException e) {
-            boolean undecodable = e.getCause() instanceof CharacterCodingException;
-            throw new BadInputException(
-                    file + ": " + (undecodable ? "not UTF-8 text; save it as UTF-8" : e.getMessage()), e);
+            throw e.getCause() instanceof IOException unreadable
+                    ? BadInputException.ofFile(file.toString(), unreadable)
+                    : new BadInputException(file + ": " + e.getMessage(), e);
         }
     }
 

@@ -17,7 +17,7 @@ final class AdminToken {
                 DurableFile.write(file, UUID.randomUUID() + "\n");
             }
         } catch (IOException e) {
-            throw new BadInputException("cannot write the admin token: " + e, e);
+            throw BadInputException.ofFile("cannot write the admin token", e);
         }
         return read(file);
     }
@@ -30,7 +30,7 @@ final class AdminToken {
             }
             return token;
         } catch (IOException e) {
-            throw new BadInputException("cannot read the admin token: " + e, e);
+            throw BadInputException.ofFile("cannot read the admin token", e);
         }
     }
 }

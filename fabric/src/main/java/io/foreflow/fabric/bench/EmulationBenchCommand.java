@@ -38,6 +38,9 @@ public final class EmulationBenchCommand implements Callable<Integer> {
         if (scale < 1 || scale > SCALE_MAX) {
             throw new BadInputException("--scale must be from 1 to " + SCALE_MAX);
         }
+        if (each.toMillis() < 1) {
+            throw new BadInputException("--each must be at least 1ms");
+        }
         if (out != null) {
             ReportFiles.prepare(out);
         }

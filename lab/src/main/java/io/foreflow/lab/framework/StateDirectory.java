@@ -59,7 +59,7 @@ public final class StateDirectory {
         try {
             return Files.createDirectories(path());
         } catch (IOException e) {
-            throw new BadInputException("--state: cannot make the directory " + path() + ": " + e, e);
+            throw BadInputException.ofFile("--state: cannot make the directory " + path(), e);
         }
     }
 
@@ -68,6 +68,9 @@ public final class StateDirectory {
     }
 
     Optional<ProcessHandle> keeper() throws IOException {
+        if (Files.isRegularFile(path())) {
+            throw new BadInputException("--state: " + path() + " is not a directory");
+        }
         Path file = path().resolve("keeper");
         if (!Files.exists(file)) {
             return Optional.empty();

@@ -44,7 +44,7 @@ public final class Sandbox implements AutoCloseable {
         try {
             return new Sandbox(bulkBytes);
         } catch (IOException e) {
-            throw new BadInputException("cannot set up scratch space for the lab: " + e, e);
+            throw BadInputException.ofFile("cannot set up scratch space for the lab", e);
         }
     }
 

@@ -1,0 +1,44 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BadInputTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            simulate DIR/missing                          | missing: no such file
+            simulate DIR/file/below                       | below:
+            agent --config DIR                            | DIR:
+            check DIR/missing                             | no such file
+            certs DIR/file --out DIR/file                 | a file of that name is in the way
+            certs DIR/file --out DIR/new --controllers 0  | --controllers must be at least 1
+            bench emulation --each 0s                     | --each must be at least 1ms
+            down --state DIR/file                         | is not a directory
+            """)
+    void endsWithOneLineThatNamesTheCause(String line, String cause, @TempDir Path directory) throws IOException {
+        Files.writeString(
+                directory.resolve("file"),
+                "{spines: 1, nic: 1Gbit/s, uplink: 1Gbit/s, hosts: [{name: a, address: 127.0.0.1, rack: 0}]}");
+        String[] args = Arrays.stream(line.split(" "))
+                .map(word -> word.replace("DIR", directory.toString()))
+                .toArray(String[]::new);
+        StringWriter errors = new StringWriter();
+
+        int status = Main.commandLine(args).setErr(new PrintWriter(errors)).execute(args);
+
+        assertThat(status).isEqualTo(2);
+        assertThat(errors.toString())
+                .hasLineCount(1)
+                .contains(cause.replace("DIR", directory.toString()))
+                .doesNotContain("Exception");
+    }
+}
