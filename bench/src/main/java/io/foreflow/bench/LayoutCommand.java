@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "layout", description = "Writes the settings and certificates for storms across separate machines.")
+@Command(name = "layout", description = "Write the settings and certificates for storms across separate machines.")
 public final class LayoutCommand implements Callable<Integer> {
     private static final int LOAD_THREADS = 4;
 

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "load", description = "Plays some racks' agents and switches, for 'bench storm'.")
+@Command(name = "load", description = "Play some racks' agents and switches, for 'bench storm'.")
 public final class LoadCommand implements Callable<Integer> {
     private static final int REHEARSED_STORMS = 12;
     private static final int REHEARSED_FETCHES_PER_HOST = 160;

@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "storm", description = "Times storms against three controller processes.", sortOptions = false)
+@Command(name = "storm", description = "Time storms against three controller processes.", sortOptions = false)
 public final class StormCommand implements Callable<Integer> {
     /** What a controller takes by default. */
     private static final int LIVE_MAX = 12_000_000;

@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "bench",
-        description = "Runs a benchmark.",
+        description = "Run a benchmark.",
         subcommands = {
             DatapathCommand.class,
             StormCommand.class,

@@ -43,31 +43,34 @@ public final class Main {
     private static final int BAD_INPUT = 2;
 
     private static final List<Class<?>> COMMANDS = List.of(
-            // One command to a line.
+            // Try it on real jobs.
             DemoCommand.class,
             UpCommand.class,
             StatusCommand.class,
             DownCommand.class,
+            // Compare policies on a scenario.
+            SimulateCommand.class,
             RunCommand.class,
             ScatterCommand.class,
+            ImportCommand.class,
+            CheckCommand.class,
+            BenchCommand.class,
+            // Operate a cluster.
+            SettingsCommand.class,
+            CertsCommand.class,
+            DoctorCommand.class,
             ControllerCommand.class,
             AgentCommand.class,
             SupervisorCommand.class,
-            DoctorCommand.class,
             ModeCommand.class,
             DrainCommand.class,
-            ForwarderCommand.class,
-            SimulateCommand.class,
-            ImportCommand.class,
-            CertsCommand.class,
             ReplicaCommand.class,
+            ExplainCommand.class,
+            // The lab's own nodes.
             SwitchCommand.class,
-            BenchCommand.class,
+            ForwarderCommand.class,
             DisksCommand.class,
             HederaCommand.class,
-            CheckCommand.class,
-            ExplainCommand.class,
-            SettingsCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

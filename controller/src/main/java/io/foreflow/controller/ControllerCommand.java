@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "controller", description = "Runs one replica of the controller.")
+@Command(name = "controller", description = "Run one replica of the controller.")
 public final class ControllerCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The controller's settings.")
     private Path file;

@@ -22,7 +22,7 @@ public final class RunOptions {
     @Option(names = "--out", paramLabel = "DIR", description = "Where to write report.json and report.html.")
     private @Nullable Path out;
 
-    @Option(names = "--seed", paramLabel = "N", description = "Replaces the workload's seed.")
+    @Option(names = "--seed", paramLabel = "N", description = "Replace the workload's seed.")
     private @Nullable Long seed;
 
     /** In the order given, each once. */

@@ -14,14 +14,14 @@ public final class SettingChanges {
             names = "--planner",
             split = ",",
             paramLabel = "KEY=VALUE",
-            description = "Changes a planner setting, such as paths=false, order=false or rate_caps=false.")
+            description = "Change a planner setting, such as paths=false, order=false or rate_caps=false.")
     private Map<String, String> planner = new LinkedHashMap<>();
 
     @Option(
             names = "--scheduler",
             split = ",",
             paramLabel = "KEY=VALUE",
-            description = "Changes a setting of the agents' scheduler, such as announce=arrivals for no prediction.")
+            description = "Change a setting of the agents' scheduler, such as announce=arrivals for no prediction.")
     private Map<String, String> scheduler = new LinkedHashMap<>();
 
     public <T extends Record> T planner(Class<T> type) {

@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foreflow simulate}. Policies run side by side, and share nothing. */
-@Command(name = "simulate", description = "Runs a scenario in the flow-level simulator and compares policies.")
+@Command(name = "simulate", description = "Run a scenario in the flow-level simulator and compare policies.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final long PROGRESS_SECONDS = 5;
     /** About a day's work for one core. */
@@ -71,7 +71,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--timeline",
             paramLabel = "DIR",
-            description = "Writes DIR/POLICY.csv, with moves and each fabric link's load over time.")
+            description = "Write DIR/POLICY.csv, with moves and each fabric link's load over time.")
     private @Nullable Path timeline;
 
     private record Run(Policy policy, Simulation simulation) {

@@ -18,13 +18,13 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "emulation",
-        description = "Measures the emulated links and disks against their configured rates.",
+        description = "Measure the emulated links and disks against their configured rates.",
         footer = "Exits with 1 if any is off by more than 5%%.")
 public final class EmulationBenchCommand implements Callable<Integer> {
     private static final double ERROR_MAX = 0.05;
     private static final int SCALE_MAX = 1024;
 
-    @Option(names = "--scale", defaultValue = "64", description = "Divides every size and rate (default: 64).")
+    @Option(names = "--scale", defaultValue = "64", description = "Divide every size and rate (default: 64).")
     private int scale;
 
     @Option(names = "--each", defaultValue = "3s", paramLabel = "TIME", description = "Time for a case (default: 3s).")

@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "disks", hidden = true, description = "Runs one lab host's emulated disks.")
+@Command(name = "disks", hidden = true, description = "Run one lab host's emulated disks.")
 public final class DisksCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The disks' settings.")
     private Path file;

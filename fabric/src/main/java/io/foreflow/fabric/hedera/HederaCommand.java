@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "hedera", hidden = true, description = "Runs the Hedera baseline's scheduler in a lab.")
+@Command(name = "hedera", hidden = true, description = "Run the Hedera baseline's scheduler in a lab.")
 public final class HederaCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The scheduler's settings.")
     private Path file;

@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "switch", description = "Runs one emulated leaf or spine switch.")
+@Command(name = "switch", description = "Run one emulated leaf or spine switch.")
 public final class SwitchCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The switch's settings.")
     private Path file;

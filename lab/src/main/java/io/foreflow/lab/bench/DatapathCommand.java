@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 /** {@code foreflow bench datapath}. */
 @Command(
         name = "datapath",
-        description = "Measures an agent in front of Spark's shuffle server, against a direct connection.",
+        description = "Measure an agent in front of Spark's shuffle server, against a direct connection.",
         footer = "The agent is kept to one core with taskset, or to two for the small load.")
 public final class DatapathCommand implements Callable<Integer> {
 

@@ -26,7 +26,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** Runs the same real jobs under each policy, on one installation of the framework. */
-@Command(name = "demo", description = "Compares policies on real jobs of an unmodified framework, in a lab cluster.")
+@Command(name = "demo", description = "Compare policies on real jobs of an unmodified framework, in a lab cluster.")
 public final class DemoCommand implements Callable<Integer> {
     @Mixin
     private FrameworkOptions options;

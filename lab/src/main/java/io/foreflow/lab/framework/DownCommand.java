@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** Ends the keeper, whose sandbox then removes every process and file. */
-@Command(name = "down", description = "Stops the cluster that 'foreflow up' started, and deletes its files.")
+@Command(name = "down", description = "Stop the cluster that 'foreflow up' started, and delete its files.")
 public final class DownCommand implements Callable<Integer> {
     @Mixin
     private StateDirectory state;

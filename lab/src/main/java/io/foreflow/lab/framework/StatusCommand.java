@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** Asks each node of the kept cluster how it is. Exits with 1 if there is no cluster, or a node does not answer. */
-@Command(name = "status", description = "Shows the cluster that 'foreflow up' started.")
+@Command(name = "status", description = "Show the cluster that 'foreflow up' started.")
 public final class StatusCommand implements Callable<Integer> {
     @Mixin
     private StateDirectory state;

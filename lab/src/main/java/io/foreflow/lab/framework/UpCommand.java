@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Starts a lab cluster that outlives the command, by running itself again in the background. */
-@Command(name = "up", description = "Keeps a lab cluster running for your own jobs, until 'foreflow down'.")
+@Command(name = "up", description = "Keep a lab cluster running for your own jobs, until 'foreflow down'.")
 public final class UpCommand implements Callable<Integer> {
     private static final long POLL_MILLIS = 100;
 
@@ -44,7 +44,7 @@ public final class UpCommand implements Callable<Integer> {
             description = "stock, local, local-adaptive or foreflow (the default).")
     private String policyName;
 
-    @Option(names = "--foreground", description = "Stays until it is interrupted, instead of returning.")
+    @Option(names = "--foreground", description = "Stay until it is interrupted, instead of returning.")
     private boolean foreground;
 
     @Spec

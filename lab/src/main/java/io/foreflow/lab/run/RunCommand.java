@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foreflow run}. */
-@Command(name = "run", description = "Replays a scenario on real processes, once for each policy.")
+@Command(name = "run", description = "Replay a scenario on real processes, once for each policy.")
 public final class RunCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The scenario.")
     private Path file;
@@ -36,7 +36,7 @@ public final class RunCommand implements Callable<Integer> {
     @Mixin
     private SettingChanges changes;
 
-    @Option(names = "--faults", paramLabel = "N", description = "Adds N random faults, drawn from the seed.")
+    @Option(names = "--faults", paramLabel = "N", description = "Add N random faults, drawn from the seed.")
     private int faults;
 
     @Override

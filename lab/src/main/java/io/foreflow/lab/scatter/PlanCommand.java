@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "plan",
         description = {
-            "Writes a folder for each machine, with its nodes' configuration files and certificates.",
+            "Write a folder for each machine, with its nodes' configuration files and certificates.",
             "Nodes are dealt out to each list in turn, and a machine may be in several lists."
         })
 final class PlanCommand implements Callable<Integer> {

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foreflow scatter report}. */
-@Command(name = "report", description = "Merges the machines' results, checks the history and writes the report.")
+@Command(name = "report", description = "Merge the machines' results, check the history and write the report.")
 final class ReportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "RESULTS", arity = "1..*", description = "A copy of each machine's 'results' directory.")
     private List<Path> results;

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code foreflow scatter}. */
 @Command(
         name = "scatter",
-        description = "Replays a scenario across separate machines.",
+        description = "Replay a scenario across separate machines.",
         synopsisSubcommandLabel = "STEP",
         subcommands = {PlanCommand.class, StartCommand.class, ReportCommand.class})
 public final class ScatterCommand {}

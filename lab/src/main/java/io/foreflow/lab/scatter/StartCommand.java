@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "start",
         description = {
-            "Runs one machine's nodes from its folder until it is stopped. After a crash, run it again.",
+            "Run one machine's nodes from its folder until it is stopped. After a crash, run it again.",
             "On the driver's machine it waits for all the others, runs the night, and ends."
         })
 final class StartCommand implements Callable<Integer> {
