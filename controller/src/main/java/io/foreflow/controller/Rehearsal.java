@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * needs it. Followers need this most: they run none of that code until the moment that they take over.
  */
 final class Rehearsal {
-    /** A smaller cluster has no storm that cold code could not answer in time. */
-    private static final int HOSTS_MIN = 200;
+    /** A smaller cluster has no storms. It rehearses only enough that a failover loads no classes. */
+    private static final int LARGE_HOSTS = 200;
 
     private static final int AGENTS_MAX = 400;
 
@@ -34,6 +34,7 @@ final class Rehearsal {
     private static final int ACTS = 3;
 
     private static final int STORMS_PER_ACT = 24;
+    private static final int STORMS_MIN = 4;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private final Topology topology;
@@ -49,16 +50,15 @@ final class Rehearsal {
         this.deadlineNanos = deadlineNanos;
     }
 
-    /** Takes a few seconds, and on a slow machine gives up after fifteen. */
+    /** Takes up to a few seconds, and on a slow machine gives up after fifteen. */
     static void run(Topology topology, PlannerSettings settings) throws InterruptedException {
-        if (topology.hosts().size() < HOSTS_MIN) {
-            return;
-        }
+        boolean large = topology.hosts().size() >= LARGE_HOSTS;
         long startedNanos = System.nanoTime();
-        for (int act = 0; act < ACTS && System.nanoTime() - startedNanos < PATIENCE_NANOS; act++) {
+        for (int act = 0; act < (large ? ACTS : 1) && System.nanoTime() - startedNanos < PATIENCE_NANOS; act++) {
             EventLoopGroup loops = Network.eventLoops("rehearsal", 2);
             try (Stage stage = new Stage(topology, settings)) {
-                new Rehearsal(topology, stage.address(), startedNanos + PATIENCE_NANOS).act(stage, loops);
+                new Rehearsal(topology, stage.address(), startedNanos + PATIENCE_NANOS)
+                        .act(stage, loops, large ? STORMS_PER_ACT : STORMS_MIN);
             } finally {
                 Network.stop(loops);
             }
@@ -67,15 +67,15 @@ final class Rehearsal {
                 .info("Rehearsed for {} ms", (System.nanoTime() - startedNanos) / 1_000_000);
     }
 
-    private void act(Stage stage, EventLoopGroup loops) throws InterruptedException {
+    private void act(Stage stage, EventLoopGroup loops, int storms) throws InterruptedException {
         int hosts = topology.hosts().size();
         int agents = Math.min(hosts, AGENTS_MAX);
         for (int i = 0; i < agents; i++) {
             castAgent(i * hosts / agents, loops.next());
         }
         castLeaf(loops.next());
-        for (int storm = 0; storm < STORMS_PER_ACT; storm++) {
-            if (storm == STORMS_PER_ACT / 4) {
+        for (int storm = 0; storm < storms; storm++) {
+            if (storm == storms / 4) {
                 stage.failOver();
             }
             cues.forEach(Runnable::run);
