@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HadoopConversation implements Conversation {
     private static final Pattern CONTENT_LENGTH = Pattern.compile("(?im)^content-length: *(\\d{1,18}) *$");
+    private static final Pattern TRANSFER_ENCODING = Pattern.compile("(?im)^transfer-encoding:");
     private static final Pattern SUCCESS = Pattern.compile("HTTP/1\\.[01] 200 ");
 
     /** What the conversation needs of its adapter. */
@@ -125,11 +126,15 @@ final class HadoopConversation implements Conversation {
             return;
         }
         Matcher length = CONTENT_LENGTH.matcher(head);
-        if (!length.find()) {
+        if (length.find()) {
+            missingBodyBytes = Long.parseLong(length.group(1));
+        } else if (TRANSFER_ENCODING.matcher(head).find()) {
             becomeOpaque();
             return;
+        } else {
+            // Without keep-alive, older releases give no length, and the body lasts until the connection closes.
+            missingBodyBytes = Long.MAX_VALUE;
         }
-        missingBodyBytes = Long.parseLong(length.group(1));
         if (request != null && SUCCESS.matcher(head).lookingAt()) {
             awaiting = Awaiting.SEGMENT_HEADER;
         } else {

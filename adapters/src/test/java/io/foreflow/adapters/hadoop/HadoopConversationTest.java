@@ -47,6 +47,19 @@ class HadoopConversationTest implements HadoopConversation.Host {
                         "answered 1 with 400");
     }
 
+    @Property(seed = "1", tries = 100)
+    void labelsAReplyThatGivesNoLength(@ForAll Random random) {
+        talk(random, REQUEST, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + BODY);
+        assertThat(transcript.events)
+                .containsExactly("asked 0-1 of 100", "started 0", "started 0", "answered 0 with 400");
+    }
+
+    @Example
+    void aChunkedReplyEndsTheLabelling() {
+        talk(new Random(1), REQUEST, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n");
+        assertThat(transcript.events).containsExactly("asked 0-1 of 100", "opaque");
+    }
+
     @Example
     void anErrorRefusesTheRequestAndLeavesTheConnectionReadable() {
         talk(new Random(1), REQUEST, reply("401 Unauthorized", "no"), "GET /other HTTP/1.1\r\n\r\n", REPLY, REQUEST);
