@@ -2,6 +2,8 @@ package io.foreflow.core.model;
 
 import io.foreflow.core.settings.Rate;
 import io.foreflow.core.settings.Setting;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,14 +33,30 @@ public record Topology(
             String address,
 
             @Setting(value = "Its rack, numbered from 0.", max = 65535)
-            int rack) {}
+            int rack) {
+
+        /** Spells the address as a socket does, because agents know a client's host by comparing the two. */
+        public Host {
+            InetAddress parsed = NetUtil.createInetAddressFromIpAddressString(address);
+            if (parsed == null) {
+                throw new IllegalArgumentException(
+                        "address: '" + address + "' is not an IP address such as 192.0.2.10");
+            }
+            address = parsed.getHostAddress();
+        }
+    }
 
     /** Equal racks of hosts named {@code h0, h1, ...}, each with a loopback address of its own. */
     public static Topology uniform(int racks, int hostsPerRack, int spines, Rate nic, Rate uplink, int ruleCapacity) {
         List<Host> hosts = IntStream.range(0, racks * hostsPerRack)
-                .mapToObj(i -> new Host("h" + i, "127.0." + (1 + i / 250) + "." + (1 + i % 250), i / hostsPerRack))
+                .mapToObj(i -> new Host("h" + i, loopbackAddress(i), i / hostsPerRack))
                 .toList();
         return new Topology(spines, nic, uplink, ruleCapacity, hosts);
+    }
+
+    private static String loopbackAddress(int host) {
+        int subnet = 1 + host / 250;
+        return "127." + subnet / 256 + "." + subnet % 256 + "." + (1 + host % 250);
     }
 
     /** Takes a pass over the hosts, so keep the result. */
