@@ -57,7 +57,7 @@ public record AgentConfig(
 
     /** May read the framework's files. */
     public FrameworkSettings findFramework() {
-        return framework.orElseGet(
-                () -> FrameworkConf.read(frameworkConf.orElseThrow()).toSettings());
+        return framework.orElseGet(() -> FrameworkConf.read(frameworkConf.orElseThrow(), Optional.empty())
+                .toSettings());
     }
 }

@@ -26,17 +26,23 @@ public record FrameworkConf(Path directory, Framework framework, Map<String, Str
     private static final Pattern ASSIGNMENT =
             Pattern.compile("\\s*(?:export\\s+)?(\\w+)=(?:\"([^\"]*)\"|'([^']*)'|(\\S*)).*");
 
-    /** Reads Hadoop's {@code yarn-site.xml} and {@code mapred-site.xml}, or Spark's defaults and {@code spark-env.sh}. */
-    public static FrameworkConf read(Path directory) {
+    /**
+     * Reads Hadoop's {@code yarn-site.xml} and {@code mapred-site.xml}, or Spark's defaults and {@code spark-env.sh}.
+     * Spark's directory often has copies of Hadoop's files, and then only {@code named} can say which is meant.
+     */
+    public static FrameworkConf read(Path directory, Optional<Framework> named) {
         Map<String, String> values = new HashMap<>();
         try {
             boolean yarn = readSite(directory.resolve("yarn-site.xml"), values);
-            if (readSite(directory.resolve("mapred-site.xml"), values) || yarn) {
-                return new FrameworkConf(directory, Framework.HADOOP, values);
-            }
+            boolean hadoop = readSite(directory.resolve("mapred-site.xml"), values) || yarn;
             boolean defaults = readDefaults(directory.resolve("spark-defaults.conf"), values);
-            if (readScript(directory.resolve("spark-env.sh"), values) || defaults) {
-                return new FrameworkConf(directory, Framework.SPARK, values);
+            boolean spark = readScript(directory.resolve("spark-env.sh"), values) || defaults;
+            if (hadoop && spark) {
+                Framework meant = named.orElseThrow(() -> new BadInputException("framework_conf: " + directory
+                        + " has both Spark's and Hadoop's files; give the name and disks under 'framework'"));
+                return new FrameworkConf(directory, meant, values);
+            } else if (hadoop || spark) {
+                return new FrameworkConf(directory, spark ? Framework.SPARK : Framework.HADOOP, values);
             }
         } catch (IOException | SAXException | ParserConfigurationException | IllegalArgumentException e) {
             throw new BadInputException("framework_conf: cannot read the files in " + directory + ": " + e, e);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +24,7 @@ class FrameworkConfTest {
         Files.writeString(
                 conf.resolve("spark-env.sh"),
                 "# SPARK_LOCAL_DIRS=/old\r\nexport SPARK_LOCAL_DIRS=\"/d 0, /d1\" # two\r\n");
-        assertThat(FrameworkConf.read(conf).toSettings())
+        assertThat(FrameworkConf.read(conf, Optional.empty()).toSettings())
                 .isEqualTo(new FrameworkSettings(
                         Framework.SPARK,
                         List.of(Path.of("/d 0"), Path.of("/d1")),
@@ -39,7 +40,7 @@ class FrameworkConfTest {
                   <property><name>yarn.nodemanager.log-dirs</name><value>/logs</value></property>
                 </configuration>
                 """);
-        assertThat(FrameworkConf.read(conf).toSettings())
+        assertThat(FrameworkConf.read(conf, Optional.empty()).toSettings())
                 .isEqualTo(new FrameworkSettings(
                         Framework.HADOOP, List.of(Path.of("/d0"), Path.of("/d1")), List.of(Path.of("/logs"))));
     }
@@ -53,10 +54,14 @@ class FrameworkConfTest {
         assertRefused("depends on a variable");
         Files.writeString(conf.resolve("yarn-site.xml"), "<configuration>");
         assertRefused("cannot read");
+        Files.writeString(conf.resolve("yarn-site.xml"), "<configuration/>");
+        assertRefused("both Spark's and Hadoop's");
+        assertThat(FrameworkConf.read(conf, Optional.of(Framework.SPARK)).framework())
+                .isEqualTo(Framework.SPARK);
     }
 
     private void assertRefused(String cause) {
-        assertThatThrownBy(() -> FrameworkConf.read(conf).toSettings())
+        assertThatThrownBy(() -> FrameworkConf.read(conf, Optional.empty()).toSettings())
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(cause);
     }

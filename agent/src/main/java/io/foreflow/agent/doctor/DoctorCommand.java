@@ -1,5 +1,6 @@
 package io.foreflow.agent.doctor;
 
+import io.foreflow.adapters.FrameworkSettings;
 import io.foreflow.agent.AgentConfig;
 import io.foreflow.agent.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
@@ -41,7 +42,8 @@ public final class DoctorCommand implements Callable<Integer> {
                 .ifPresent(files ->
                         CertificateChecks.run(files, new NodeId(NodeId.Role.AGENT, config.host()), now, findings));
         config.frameworkConf()
-                .map(FrameworkConf::read)
+                .map(directory ->
+                        FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name)))
                 .ifPresentOrElse(
                         conf -> new FrameworkChecks(conf, config.gateway(), findings).run(),
                         () -> findings.add(
