@@ -23,8 +23,11 @@ final class DiskGate {
     /** Well inside frameworks' timeouts, with time left for the streams in the way to finish. */
     private static final long WAIT_MAX_NANOS = 46_000_000_000L;
 
-    /** The streams in the way may never finish in time. A collapsed disk is slow, but a timeout fails the fetch. */
-    static final long HOLD_MAX_NANOS = 100_000_000_000L;
+    /**
+     * Hadoop fails a fetch after 180 s without a byte, so even a collapsed disk is better then. It would not help Spark,
+     * which needs a whole chunk within 120 s.
+     */
+    static final long HOLD_MAX_NANOS = 160_000_000_000L;
 
     /** A braked read is held this long, unless so much waits at its disk that holding it would risk the limit above. */
     private static final long BRAKE_MAX_NANOS = 32_000_000_000L;

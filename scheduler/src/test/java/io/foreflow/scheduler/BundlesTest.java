@@ -123,7 +123,7 @@ class BundlesTest implements HostScheduler.Actions {
                 .toList();
         finishReads();
         assertThat(released).doesNotContain(firsts.get(9));
-        for (int second = 0; second < 102; second++) {
+        for (int second = 0; second < 162; second++) {
             nowNanos += SECOND;
             scheduler.advance(nowNanos);
         }

@@ -145,10 +145,10 @@ class DiskGateTest {
     }
 
     @Test
-    void aQueueTooLongForItsDiskIsLetGoBeforeAFrameworkTimesOut() {
+    void aQueueTooLongForItsDiskIsLetGoBeforeHadoopTimesOut() {
         host.diskRate = streams -> 0.1 * TestHost.disk(4, 40).applyAsDouble(streams);
         List<Pull> pulls = backlog(host, host.write(0, 1000 * MB), 20);
-        host.run(99);
+        host.run(159);
         assertThat(host.running).hasSizeLessThanOrEqualTo(4);
 
         host.run(3);

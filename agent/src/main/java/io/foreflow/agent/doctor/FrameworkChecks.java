@@ -12,7 +12,7 @@ import java.util.function.Function;
 final class FrameworkChecks {
     /** A hung agent is noticed and replaced well within this. */
     private static final long RETRIES_MIN_MILLIS = 10_000;
-    /** The gate's longest hold, with room to spare. */
+    /** Twice the longest hold at a disk that keeps up with its queue. */
     private static final long TIMEOUT_MIN_MILLIS = 120_000;
 
     private final FrameworkConf conf;
@@ -101,7 +101,7 @@ final class FrameworkChecks {
         if (millisOf.apply(key) < TIMEOUT_MIN_MILLIS) {
             findings.add(Level.WARN, key + " is close to the longest that a request may be held", "set it to " + safe);
         } else {
-            findings.ok(key + " outlasts any hold");
+            findings.ok(key + " outlasts the usual holds");
         }
     }
 
