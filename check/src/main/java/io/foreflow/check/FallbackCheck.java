@@ -49,13 +49,14 @@ final class FallbackCheck {
     private void checkFault(Fault fault) {
         findings.fellBackAfter(0);
         boolean everyone = fault.strikesControllers();
+        long endUs = healedUs(fault);
         for (String agent : everyone ? recording.nodesWith("steered") : fault.nodes()) {
             long leaderTerm = everyone ? fault.began().term() : Long.MAX_VALUE;
             for (Event steered : recording.between(agent, "steered", fault.earliestUs(), Long.MAX_VALUE)) {
-                if (steered.term() > leaderTerm || steered.number("first_us") >= fault.endUs() - skewUs) {
+                if (steered.term() > leaderTerm || steered.number("first_us") >= endUs - skewUs) {
                     break;
                 }
-                long lastUs = Math.min(steered.number("last_us"), fault.endUs());
+                long lastUs = Math.min(steered.number("last_us"), endUs);
                 findings.fellBackAfter(awakeUs(agent, fault.earliestUs(), lastUs));
                 if (isLate(
                         steered,
@@ -66,6 +67,19 @@ final class FallbackCheck {
                 }
             }
         }
+    }
+
+    /** A fault that spares the leader takes its quorum only together with others, so the first to heal returns it. */
+    private long healedUs(Fault fault) {
+        if (!fault.strikesControllers() || fault.nodes().contains(fault.began().text("leader"))) {
+            return fault.endUs();
+        }
+        return faults.stream()
+                .filter(other -> other.strikesControllers()
+                        && other.earliestUs() <= fault.latestUs()
+                        && other.endUs() > fault.latestUs())
+                .mapToLong(Fault::endUs)
+                .reduce(fault.endUs(), Math::min);
     }
 
     /** Holds whatever the cause, so it covers a leader that is merely slow. */

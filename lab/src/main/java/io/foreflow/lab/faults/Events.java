@@ -120,7 +120,10 @@ public final class Events implements AutoCloseable {
         }
         nodes.forEach(cluster.agentCounts()::remember);
         struck.take(nodes);
-        List<NodeId> quiet = GRADUAL.contains(fault.kind()) ? List.of() : nodes;
+        boolean sudden = !GRADUAL.contains(fault.kind());
+        // Controllers that are cut off together still reach each other, and keep their quorum.
+        boolean together = CUTS.contains(fault.kind()) && nodes.size() > 1;
+        List<NodeId> quiet = sudden && !together ? nodes : List.of();
         silenced.take(quiet);
         Strike strike = prepare(number, fault, lasts, nodes);
         Instant began = Instant.now();
@@ -142,7 +145,7 @@ public final class Events implements AutoCloseable {
                 "term",
                 leader.map(Leader::term).orElse(0L),
                 "removes_controller",
-                !quiet.isEmpty() && removesController(fault, nodes, leader));
+                sudden && removesController(fault, nodes, leader));
         narrator.accept(elapsed(), fault.kind() + " " + fault.target() + " " + nodes);
         return () -> {
             silenced.release(quiet);

@@ -21,7 +21,7 @@ public final class CoreWait {
         nanosAtStart = children.stream().map(Child::process).collect(Collectors.toMap(each -> each, CoreWait::nanos));
     }
 
-    /** The share of the time since the start, averaged over the processes that have lived throughout. */
+    /** The share of the time since the start, averaged over the processes that have lived throughout; 0 if none has. */
     public double share() {
         double elapsedNanos = (double) (System.nanoTime() - startedNanos);
         return nanosAtStart.entrySet().stream()
