@@ -48,7 +48,11 @@ final class Gates implements DiskGate.Valve {
         }
     }
 
-    void ended(Read read) {
+    void ended(Read read, long nowNanos) {
+        // The longest holds are those that the client gave up on.
+        if (read.stage == Read.Stage.WAITING) {
+            holdMaxNanos = Math.max(holdMaxNanos, nowNanos - read.activeNanos);
+        }
         changing(read).remove(read);
         cached.remove(read);
     }

@@ -232,7 +232,7 @@ public final class PredictiveScheduler implements HostScheduler {
         }
         fetch.read = null;
         reads--;
-        gates.ended(read);
+        gates.ended(read, nowNanos);
         stager.fetchEnded(read);
         bundles.fetchEnded(read, nowNanos);
         walks.fetchEnded(read);

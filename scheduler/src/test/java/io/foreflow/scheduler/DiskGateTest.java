@@ -156,6 +156,15 @@ class DiskGateTest {
     }
 
     @Test
+    void aFetchThatIsAbandonedWhileHeldCountsAsAHold() {
+        List<Pull> pulls = backlog(host, host.write(0, 100_000 * MB), 8);
+        host.run(30);
+        host.scheduler.ended(pulls.get(7), false, host.nowNanos);
+
+        assertThat(host.scheduler.counts().holdMaxNanos()).isEqualTo(host.nowNanos);
+    }
+
+    @Test
     void noFetchWaitsAMinuteBehindMoreUrgentOnes() {
         Output bulk = host.write(0, 150 * MB);
         Output urgent = host.write(1, 150 * MB);
