@@ -34,6 +34,10 @@ The last change undid part of the Facebook one (10.2 s). A stream cannot be clos
 in tens of seconds, and a starved spinning disk looks exactly like an unlimited one until the network lets go. We chose
 to be safe on spinning disks. An operator who knows better sets `streams_per_disk`.
 
+Over the trace's whole hour the mean was then 72 s, worse than the 58 s of no gate. Limits had stuck at about 56, because
+streams to one busy receiver fill any limit without showing that it is harmless. A disk that has taken more than 16
+streams at speed, and has never set the pace, now needs no further proof: 38 s.
+
 ## Rate caps: a wrong guess
 
 We expected preemption to be the main tool: hold every stream but the most urgent to a trickle, and the hot reducer gets

@@ -25,8 +25,8 @@ flees further. So counters carry their age, and the planner keeps 13 s of its le
 
 The rival in `experiments/reactive-paths` weights links by their last queues. On `lab-degraded` it ends the night about
 30% later and moves 50 to 140 times as many running transfers ([the table](../docs/performance/makespan.md#old-counters)).
-We expected it to be fine with fresh counters and to worsen with age. It is about as bad at 0.1 s as at 5 s: a move takes
-effect on transfers that start over the next several seconds, so that lag, not the counters', sets the swing.
+We expected it to be fine with fresh counters and to worsen with age. It is about as bad at 0.1 s as at 5 s. Age sets only how fast
+the load swings, and the swing is as deep, because the policy treats its own last move as news.
 
 A host that rehashes its own slow fetches is a much better rival than we thought. `local-adaptive` gets within 7% of the
 planner's makespan on `lab-degraded`, with no controller, at 18 times the moves.

@@ -196,7 +196,7 @@ final class DiskProfile {
         }
         starvedNanos += waitedNanos;
         boolean retry = limit + 1 >= collapsedAt;
-        if (starvedNanos >= (retry ? retryNanos : patienceNanos()) && limit <= Math.max(harmless, FIRST_LIMIT)) {
+        if (starvedNanos >= (retry ? retryNanos : patienceNanos()) && hasEarnedMore()) {
             starvedNanos = 0;
             collapsedAt = retry ? UNSEEN : collapsedAt;
             limit = Math.min(Math.min(LIMIT_MAX, collapsedAt - 1), mayDouble() ? 2 * limit : limit + 1);
@@ -211,6 +211,11 @@ final class DiskProfile {
             smallReads = 0;
             smallNanos = 0;
         }
+    }
+
+    /** Streams to one busy receiver can fill any limit and show nothing, so a disk that is plainly fast needs no more proof. */
+    private boolean hasEarnedMore() {
+        return limit <= Math.max(harmless, FIRST_LIMIT) || (samples == 0 && harmless > ROOMY_STREAMS && isFast());
     }
 
     private long patienceNanos() {

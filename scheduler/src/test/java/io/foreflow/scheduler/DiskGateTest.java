@@ -91,6 +91,17 @@ class DiskGateTest {
     }
 
     @Test
+    void aPlainlyFastDiskIsNotBlockedByStreamsToABusyReceiver() {
+        host.diskRate = streams -> 1e6 * MB;
+        backlog(host, host.write(0, 2000 * MB), 30).forEach(pull -> pull.networkRate = 200 * MB);
+        host.run(20);
+        backlog(host, host.write(1, 40 * MB), 300).forEach(pull -> pull.networkRate = 1000);
+        host.run(5);
+
+        assertThat(host.running).hasSize(300);
+    }
+
+    @Test
     void aDiskThatSlowsDownIsNoticedAndKeepsItsLimit() {
         backlog(host, host.write(0, 45 * MB), 100);
         host.run(5);
