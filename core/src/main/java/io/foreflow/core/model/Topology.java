@@ -4,7 +4,9 @@ import io.foreflow.core.settings.Rate;
 import io.foreflow.core.settings.Setting;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The operator's description of the cluster. Rates are nominal: the product measures what is really there. */
@@ -23,6 +25,15 @@ public record Topology(
 
         @Setting(value = "The hosts, numbered from 0 in this order.", min = 1, max = 65535)
         List<Host> hosts) {
+
+    public Topology {
+        Set<String> names = new HashSet<>();
+        for (Host host : hosts) {
+            if (!names.add(host.name())) {
+                throw new IllegalArgumentException("two hosts are named '" + host.name() + "'");
+            }
+        }
+    }
 
     /** One machine with an agent. */
     public record Host(

@@ -23,6 +23,14 @@ class TopologyTest {
                 .hasMessageContaining("'" + address + "' is not an IP address");
     }
 
+    @Test
+    void aNameIsUsedOnce() {
+        String host = "{name: a, rack: 0, address: 192.0.2.10}";
+        assertThatThrownBy(() ->
+                        SettingsFile.parse("{uplink: 1GB/s, hosts: [" + host + ", " + host + "]}", Topology.class))
+                .hasMessageContaining("two hosts are named 'a'");
+    }
+
     private static Topology.Host hostAt(String address) {
         return SettingsFile.parse("{name: a, rack: 0, address: '" + address + "'}", Topology.Host.class);
     }
