@@ -83,7 +83,7 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     /** Offers what has been announced, if the leader is free to take it. */
     public void flush(long nowNanos) {
-        if (announcedSinceFlush && queuedNanos.isEmpty() && status().leased()) {
+        if (announcedSinceFlush && queuedNanos.orElse(nowNanos) - nowNanos >= 0 && status().leased()) {
             queuedNanos = OptionalLong.of(nowNanos);
         }
         announcedSinceFlush = false;
@@ -177,8 +177,9 @@ public final class AgentReceiver extends Receiver implements Reports {
             flush(nowNanos);
         } else {
             refusals++;
-            queuedNanos = OptionalLong.empty();
             retryNanos = nowNanos + RETRY_NANOS;
+            // The next offer may have to wait behind a report of endings, and that wait counts too.
+            queuedNanos = backlog.transfers().size() > 0 ? OptionalLong.of(retryNanos) : OptionalLong.empty();
             history.record("report_refused", "term", heldTerm());
         }
     }
