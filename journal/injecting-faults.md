@@ -26,3 +26,18 @@ log's end. It now asks the storage code where the last record ends. The same see
 
 That rerun had no violation, but it proved little: on a machine with a load average of 130, leases hardly held and 1% of
 the bytes were placed. A soak counts only with `chunks_steered` and `transfers_across_failovers` beside it.
+
+On a quiet machine the same seed reported eight agents steering up to 987 ms after a follower was killed. The lab had
+marked that kill as taking the quorum, because it came while all three controllers were muted. But controllers cut off
+together still reach each other, and when the cut healed the same leader rightly went on. The mark was wrong, and the
+checker had a gap beside it: a quorum lost to two faults returns when either heals. With both put right the same history
+passes at 157 ms. The rule that no chunk outlives its lease, which needs no marks, had held throughout.
+
+## What only a power loss found
+
+`kill -9` keeps the page cache. On separate machines whose unsynced writes could be dropped, the controllers came through
+every power loss, but a host did not: its agent had written its admin token without a sync, found the file empty, and
+refused to start. After 120 s, 22 of 34 jobs failed. The token and the mode are now written to a draft, synced and renamed.
+The same faults then failed no job.
+
+That host also lost its unsynced shuffle files, so 25 maps ran again, as they would under Spark.

@@ -40,6 +40,7 @@ public final class Events implements AutoCloseable {
     private static final Duration SLOW_RUNNING = Duration.ofMillis(25);
 
     private final Cluster cluster;
+    private final int firstDrawn;
     private final List<Child> hosts;
     private final List<Child> everyone;
     private final History history;
@@ -52,15 +53,17 @@ public final class Events implements AutoCloseable {
     private final ControllerDisks disks;
     private final Timeline timeline = new Timeline();
 
-    /** {@code hosts} are the workload's processes, one for each machine. */
+    /** {@code hosts} are the workload's processes, one for each machine. The last {@code drawn} events are {@link RandomFaults}. */
     public Events(
             Scenario scenario,
+            int drawn,
             Cluster cluster,
             List<Child> hosts,
             Relays relays,
             History history,
             BiConsumer<Duration, String> narrator) {
         this.cluster = cluster;
+        this.firstDrawn = scenario.events().size() - drawn;
         this.hosts = hosts;
         this.everyone = Stream.concat(cluster.nodes().stream().map(node -> cluster.child(node.name())), hosts.stream())
                 .toList();
@@ -109,7 +112,14 @@ public final class Events implements AutoCloseable {
         timeline.add(
                 event.at(),
                 event.lasting(),
-                () -> begin(number, fault, event.lasting().isPresent()));
+                () -> begin(number, withinLimits(number, fault), event.lasting().isPresent()));
+    }
+
+    /** On a slow machine a replica can take minutes to recover, and no promise covers the loss of a majority's disks. */
+    private Fault withinLimits(int number, Fault fault) {
+        boolean tooSoon =
+                number >= firstDrawn && RandomFaults.DAMAGE.contains(fault.kind()) && !victims.areAllCaughtUp();
+        return tooSoon ? new Fault(Fault.Kind.KILL, fault.target()) : fault;
     }
 
     private Runnable begin(int number, Fault fault, boolean lasts) {

@@ -33,7 +33,7 @@ public final class RandomFaults {
 
     private static final List<Fault.Kind> ANY_NODE =
             List.of(Fault.Kind.KILL, Fault.Kind.PAUSE, Fault.Kind.ISOLATE, Fault.Kind.MUTE, Fault.Kind.DEAFEN);
-    private static final List<Fault.Kind> DAMAGE = List.of(Fault.Kind.WIPE, Fault.Kind.REWIND, Fault.Kind.TEAR);
+    static final List<Fault.Kind> DAMAGE = List.of(Fault.Kind.WIPE, Fault.Kind.REWIND, Fault.Kind.TEAR);
 
     private final Cluster hardware;
     private final Draws draws;

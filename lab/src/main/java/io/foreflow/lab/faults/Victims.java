@@ -10,6 +10,7 @@ import io.foreflow.scenario.Target;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -79,12 +80,35 @@ final class Victims {
         return leader;
     }
 
-    private Optional<Leader> leader() {
-        List<CompletableFuture<JsonNode>> answers = cluster.controllers().stream()
+    /** Whether there is a leader, and every replica has caught up with it. Only then may one of them lose its disk. */
+    boolean areAllCaughtUp() {
+        OptionalLong committed = statuses().stream()
+                .map(CompletableFuture::join)
+                .filter(Cluster::leads)
+                .mapToLong(Victims::appliedIndex)
+                .max();
+        if (committed.isEmpty()) {
+            return false;
+        }
+        LockSupport.parkNanos(2 * RETRY_NANOS);
+        return controllers.stream().noneMatch(isStruck)
+                && statuses().stream().allMatch(status -> appliedIndex(status.join()) >= committed.getAsLong());
+    }
+
+    private static long appliedIndex(JsonNode status) {
+        return status.path("applied_index").asLong(-1);
+    }
+
+    private List<CompletableFuture<JsonNode>> statuses() {
+        return cluster.controllers().stream()
                 .map(node -> cluster.statuses()
                         .of(node)
                         .completeOnTimeout(MissingNode.getInstance(), ANSWER_MILLIS, TimeUnit.MILLISECONDS))
                 .toList();
+    }
+
+    private Optional<Leader> leader() {
+        List<CompletableFuture<JsonNode>> answers = statuses();
         return controllers.stream()
                 .filter(node -> Cluster.leads(answers.get(node.index()).join()))
                 .map(node -> new Leader(

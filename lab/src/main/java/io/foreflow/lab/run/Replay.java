@@ -25,7 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** Replays a scenario's jobs on this machine, in a fresh sandbox for each policy. */
-record Replay(Scenario scenario, Capacity capacity, SettingChanges changes, Optional<Path> out) {
+record Replay(Scenario scenario, int drawnFaults, Capacity capacity, SettingChanges changes, Optional<Path> out) {
     private static final Duration POLL = Duration.ofMillis(100);
 
     RunReport run(Policy policy, Progress progress) throws IOException {
@@ -40,7 +40,7 @@ record Replay(Scenario scenario, Capacity capacity, SettingChanges changes, Opti
                         sandbox, layout, address, trial.cluster().files().history());
                 trial.cluster().awaitReady();
                 warmUp(driver, hosts);
-                trial.begin(hosts);
+                trial.begin(hosts, drawnFaults);
                 driver.startNight();
                 Outcome outcome = awaitEnd(driver, trial, progress);
                 return trial.finish(

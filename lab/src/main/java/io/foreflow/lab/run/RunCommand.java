@@ -48,7 +48,7 @@ public final class RunCommand implements Callable<Integer> {
         changes.scheduler(SchedulerSettings.class, scenario.cluster().agentMemory());
         Capacity capacity = new Capacity(scenario, file.toString());
         capacity.require(Machine.availableMemoryBytes(), Sandbox.bulkSpaceBytes());
-        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), capacity, changes, options.out());
+        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), faults, capacity, changes, options.out());
         options.out().ifPresent(ReportFiles::prepare);
         List<RunReport> runs = new ArrayList<>();
         boolean whole = true;

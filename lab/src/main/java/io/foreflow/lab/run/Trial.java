@@ -71,12 +71,17 @@ public final class Trial implements AutoCloseable {
      * @param hosts the workload's own process on each machine, which a fault of the whole machine strikes too
      */
     public Instant begin(List<Child> hosts) {
+        return begin(hosts, 0);
+    }
+
+    /** The scenario's last {@code drawnFaults} events are random ones. */
+    Instant begin(List<Child> hosts, int drawnFaults) {
         switchesWait = new CoreWait(cluster.nodes().stream()
                 .filter(node -> node.kind() == Node.Kind.SWITCH)
                 .map(node -> cluster.child(node.name()))
                 .toList());
         history.record("night_began", "policy", policy.toString());
-        events = new Events(layout.scenario(), cluster, hosts, relays, history, progress::say);
+        events = new Events(layout.scenario(), drawnFaults, cluster, hosts, relays, history, progress::say);
         return cluster.begin();
     }
 
