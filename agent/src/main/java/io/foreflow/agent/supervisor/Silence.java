@@ -8,6 +8,9 @@ final class Silence {
     static final long HUNG_MILLIS = 1000;
     static final long STARVED_MILLIS = 5000;
 
+    /** A replacement would have to start from the same busy disks, which has taken 12 s. */
+    static final long ON_DISK_MILLIS = 15_000;
+
     /** More than an idle JVM's other threads use. */
     private static final double STUCK_SHARE = 0.02;
 
@@ -22,10 +25,10 @@ final class Silence {
 
     private Silence() {}
 
-    /** Takes how long it has been silent, and how much processor time it has used meanwhile. */
-    static Verdict judge(long silentMillis, long usedMillis) {
+    /** Takes how long it has been silent, how much processor time it has used meanwhile, and whether it has waited for a disk. */
+    static Verdict judge(long silentMillis, long usedMillis, boolean onDisk) {
         boolean starved = usedMillis > STUCK_SHARE * silentMillis && usedMillis < SPINNING_SHARE * silentMillis;
-        long limitMillis = starved ? STARVED_MILLIS : HUNG_MILLIS;
+        long limitMillis = onDisk ? ON_DISK_MILLIS : starved ? STARVED_MILLIS : HUNG_MILLIS;
         if (silentMillis >= limitMillis) {
             return Verdict.HUNG;
         }

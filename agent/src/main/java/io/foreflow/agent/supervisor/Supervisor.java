@@ -4,6 +4,8 @@ import io.foreflow.core.history.History;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +27,8 @@ final class Supervisor {
     private static final long POLL_MILLIS = 50;
     private static final long OVERDUE_MILLIS = Worker.BEAT_MILLIS + POLL_MILLIS;
     private static final long START_LIMIT_MILLIS = 60_000;
+
+    private static final Pattern LOOP_ON_DISK = Pattern.compile("\\d+ \\((agent|forwarder)-[\\d-]+\\) D ");
 
     private enum Ending {
         DRAINED,
@@ -96,6 +101,7 @@ final class Supervisor {
         boolean serving = false;
         long silentMillis = 0;
         long usedBeforeMillis = 0;
+        boolean onDisk = false;
         while (!worker.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
             if (hasBeaten(worker.getInputStream())) {
                 if (!serving) {
@@ -114,9 +120,11 @@ final class Supervisor {
                 }
             } else if (silentMillis == OVERDUE_MILLIS) {
                 usedBeforeMillis = usedMillis(worker);
+                onDisk = false;
             } else if (silentMillis > OVERDUE_MILLIS) {
+                onDisk = onDisk || isLoopOnDisk(Path.of("/proc/" + worker.pid() + "/task"));
                 Silence.Verdict verdict =
-                        Silence.judge(silentMillis - OVERDUE_MILLIS, usedMillis(worker) - usedBeforeMillis);
+                        Silence.judge(silentMillis - OVERDUE_MILLIS, usedMillis(worker) - usedBeforeMillis, onDisk);
                 if (verdict == Silence.Verdict.HUNG) {
                     return Ending.HUNG;
                 } else if (verdict == Silence.Verdict.SUSPECT && understudy == null) {
@@ -136,6 +144,22 @@ final class Supervisor {
             understudy.destroyForcibly();
             understudy = null;
         }
+    }
+
+    /** Whether an event loop among these threads is in Linux's uninterruptible sleep. */
+    static boolean isLoopOnDisk(Path threads) {
+        try (DirectoryStream<Path> all = Files.newDirectoryStream(threads)) {
+            for (Path thread : all) {
+                if (LOOP_ON_DISK
+                        .matcher(Files.readString(thread.resolve("stat")))
+                        .lookingAt()) {
+                    return true;
+                }
+            }
+        } catch (IOException | DirectoryIteratorException e) {
+            LOG.debug("Cannot tell what the worker waits for: {}", e.toString());
+        }
+        return false;
     }
 
     private static long usedMillis(Process worker) {
