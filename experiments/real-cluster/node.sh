@@ -94,7 +94,7 @@ measure() {
     "$foreflow" mode "$2" --all --config "$dir/agent.yaml" --certs "$kit/certs" > /dev/null
     # shellcheck disable=SC2086  # SHUFFLES holds several.
     spark org.apache.spark.deploy.SparkSubmit --conf "spark.shuffle.service.port=$3" --class ColdShuffle "$kit/job.jar" \
-        "${#workers[@]}" "$1" ${SHUFFLES:-48:48:6000 120:240:1500} 2>> "$dir/logs/driver.log"
+        "${#workers[@]}" "$1" ${SHUFFLES:-24:48:2400 72:240:900} 2>> "$dir/logs/driver.log"
 }
 
 case $action in
