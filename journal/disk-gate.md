@@ -36,7 +36,8 @@ to be safe on spinning disks. An operator who knows better sets `streams_per_dis
 
 Over the trace's whole hour the mean was then 72 s, worse than the 58 s of no gate. Limits had stuck at about 56, because
 streams to one busy receiver fill any limit without showing that it is harmless. A disk that has taken more than 16
-streams at speed, and has never set the pace, now needs no further proof: 38 s.
+streams at speed, and has never set the pace, now needs no further proof: 42 s. Some fetch there still
+waits the full 160 s, and we have not found out why.
 
 ## Rate caps: a wrong guess
 
