@@ -16,9 +16,10 @@ after a restart. Every pair of faults was another case. In the design that was b
 session, and a new session always starts from nothing. The code for a failover is then the code for every start.
 
 It has a price. A lapse of one agent replays all that agent's live transfers, so a leader that is slow enough to cause
-lapses gets more work. On a starved machine, with 2,400 agents, replay took 64% of the planning thread, and a run of 20
-storms saw 109,150 lapses. It always recovered, because replay yields to everything else and a joining agent announces
-nothing. The cure was to make the leader fast ([storm.md](storm.md)), not to add a second way to recover.
+lapses gets more work. On a starved machine, with 2,400 agents, replay took up to 64% of the planning thread, and a run of 20
+storms saw 109,150 lapses. Replay yields to everything else and a joining agent announces nothing, so that run
+recovered after each storm. Another, starved and with 10,000,000 live transfers, twice failed to settle within a minute. The
+answers were a faster leader ([storm.md](storm.md)) and a backoff between failing sessions, not a second way to recover.
 
 ## Finding the leader
 
@@ -37,7 +38,7 @@ second for any number of agents, and adds up to 10 ms to a renewal.
 Assignments wait for no round. They echo the last confirmed nonce, and so are good for as long as the lease that it gave.
 
 Renewals still cost a read and a write for each agent every 50 ms: about half a core on the leader at 2,400 agents, nearly
-all of it in the kernel. Relaying them through followers or racks was not built.
+all of it in the kernel. Relaying them through followers or racks was not built, and [storm.md](storm.md) shows where that hurts.
 
 The lease is 160 ms. Agents check it before each steered chunk, so the other 40 ms are needed only for switches' timers.
 
