@@ -33,6 +33,15 @@ together still reach each other, and when the cut healed the same leader rightly
 checker had a gap beside it: a quorum lost to two faults returns when either heals. With both put right the same history
 passes at 157 ms. The rule that no chunk outlives its lease, which needs no marks, had held throughout.
 
+A fourth run, on cores with a load average over 150, reported acknowledged transfers lost. Controllers there took over
+100 s to start, while the soak allowed 4 s between damaged disks. So it wiped one holder of some entries and rewound the
+other before either had caught up, which is past what any replication can survive, and the checker was right to notice.
+A time allowance was the wrong tool: the lab now asks the replicas, and damages no disk until all have caught up.
+
+The same run found a real gap. After an overloaded leader refused a report, the agent's next offer could wait behind a
+slow report of endings, and that wait was not timed. Agents steered up to 232 ms after the offer was due. The clock now
+starts when the retry is due (`RefusalTest`). Starving the machine was useful: no quiet run had shown it.
+
 ## What only a power loss found
 
 `kill -9` keeps the page cache. On separate machines whose unsynced writes could be dropped, the controllers came through
