@@ -160,8 +160,8 @@ final class FallbackCheck {
         for (String agent : recording.nodesWith("announced")) {
             recording.between(agent, "lease_ended", fault.earliestUs(), fault.latestUs() + LIMIT_US + skewUs).stream()
                     .flatMap(lapse -> recording.between(agent, "lease_began", lapse.atUs(), Long.MAX_VALUE).stream())
+                    .filter(lease -> lease.term() > fault.began().term() || lease.atUs() > fault.latestUs())
                     .mapToLong(Event::atUs)
-                    .filter(leasedUs -> leasedUs > fault.latestUs())
                     .findFirst()
                     .stream()
                     .filter(leasedUs -> faults.stream()

@@ -114,6 +114,12 @@ class CheckerTest {
     }
 
     @Test
+    void aFailoverMayBeOverBeforeItsFaultIsRecorded() throws IOException {
+        String late = CLEAN.replace("1000 lab fault_began", "1550 lab fault_began");
+        assertThat(judge(late).evidence()).containsEntry("placement_gap_max_ms", 511.0);
+    }
+
+    @Test
     void silenceJustifiesACancellationOnlyAfterTwoMinutes() throws IOException {
         String silence = """
                 %1$d controller1 agent_silent 'term':2,'host':0,'incarnation':6
