@@ -3,6 +3,7 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.cli.FrameworkLab.Ended;
+import io.foreflow.lab.launch.Child;
 import io.foreflow.lab.launch.Jvm;
 import io.foreflow.lab.launch.Sandbox;
 import java.io.IOException;
@@ -46,13 +47,14 @@ class ScatterIT {
             assertThat(nearFolder.resolve("certs").toFile().list((parent, name) -> name.endsWith(".key")))
                     .containsExactlyInAnyOrderElementsOf(List.of("agent0.key", "operator0.key"));
 
-            sandbox.start(
+            Child farMachine = sandbox.start(
                     "far",
                     Jvm.module("cli", Main.class.getName())
                             .options("-Dforeflow.home=" + Jvm.home())
                             .arguments("scatter", "start", farFolder));
             succeeds(lab.foreflow("scatter", "start", nearFolder));
-            sandbox.killAll();
+            farMachine.process().destroy();
+            farMachine.process().onExit().join();
 
             succeeds(lab.foreflow(
                     "scatter",
