@@ -67,3 +67,8 @@ The first real run of lab-small-blocks took 66 s on 18 shared cores, and 34.5 s 
 The disks were not the limit. Each of the 372,000 fetches is two round trips through seven or eight JVMs, none of them
 warm, and costs over 2 ms of CPU in all, so the machine sets the pace and squeezes the baseline and the product together.
 Profiles of the replay, the agent and the disk proxy were flat.
+
+Huge pages, and Netty's pooled allocator without its checks, each saved about 5% of the CPU in one side-by-side run, and
+more inlining cost a third more. None was adopted, since a fifth was needed. Delayed acknowledgements in the tunnel gave
+nothing. Slowing the night to half speed should have taken the machine out of the picture, but the best run was still 58 s
+against 46 s simulated, with 14% of the time spent waiting for a core. I did not find the rest of that gap.

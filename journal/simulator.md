@@ -58,7 +58,7 @@ the load may move in. Reducers and shared links run serially between windows of 
   helpers idle for four fifths of the time. The planner now runs beside both.
 - A loop to prefetch each mailbox showed no gain, and was removed.
 - On the busy machine both versions made 6% of the night in 45 s, and I could not tell them apart. On a quiet one the
-  second makes 9% to 10% in 30 s. Threads that meet 200 times a simulated second need cores of their own.
+  second makes 9% to 10% in 30 s, and the whole night took 383 s on lightly shared cores. Threads that meet 200 times a simulated second need cores of their own.
 
 The Facebook trace was slow for another reason. Its disks never limit anything and have hundreds of streams each, and
 every review of a link went over all the streams of all the disks that it touched. A nearly idle disk now changes the one
