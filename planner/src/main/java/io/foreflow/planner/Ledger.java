@@ -57,6 +57,7 @@ final class Ledger {
         reducer.activeNanos = nowNanos;
         reducers.set(reducer.index, reducer);
         shuffle.reducers.put(id, reducer);
+        shuffle.reducersAnnounced++;
         return reducer;
     }
 

@@ -74,7 +74,10 @@ final class Ordering {
             bytesAhead += (double) shuffle.remainingBytes;
             Supply supply = Supply.of(shuffle, backlog, disks);
             shuffle.supply = brakes ? supply : supply.withoutBrakes();
-            shuffle.slackSeconds = (supply.feeder() ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
+            // Small blocks keep their place before the feeders: their many reducers hold slots, and none can be
+            // hurried.
+            boolean hurried = supply.feeder() || shuffle.isMostlySmallBlocks();
+            shuffle.slackSeconds = (hurried ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
             shuffle.rule.deadline().ifPresent(deadline -> meet(shuffle, deadline, backlog, nowNanos));
             for (ReducerState reducer : shuffle.reducers.values()) {
                 hurry(reducer, backlog);

@@ -26,6 +26,8 @@ final class ShuffleState {
 
     /** Those that have live transfers, by {@link ReducerState#idOf}. */
     final Long2ObjectOpenHashMap<ReducerState> reducers = new Long2ObjectOpenHashMap<>();
+    /** How many have ever been among those. */
+    int reducersAnnounced;
     /** Every reducer that an agent has reported, by first partition. */
     final Int2ObjectLinkedOpenHashMap<Reducer> hints = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -47,5 +49,10 @@ final class ShuffleState {
     ShuffleState(long key, int serial) {
         this.key = key;
         this.serial = serial;
+    }
+
+    /** It is being fetched, and most of its reducers read only blocks too small to be announced. */
+    boolean isMostlySmallBlocks() {
+        return remainingBytes < totalBytes && 2 * reducersAnnounced < hints.size();
     }
 }

@@ -66,6 +66,21 @@ class OrderTest {
     }
 
     @Test
+    void aShuffleOfSmallBlocksStaysAheadOfOneThatFeedsACriticalDisk() {
+        cluster.demand(0, 1, 4000 * MB);
+        cluster.place(0, 1, 0, 7, 1, 10 * MB);
+        cluster.demand(1, 2, 2100 * MB);
+        cluster.demand(1, 2, 2000 * MB);
+        cluster.run(1);
+        assertThat(rank(1, 1)).isLessThan(rank(2, 3));
+
+        cluster.observe(
+                5, Observation.newBuilder().addReducers(REDUCER.toBuilder().setShuffle(2)));
+        cluster.run(1);
+        assertThat(rank(2, 3)).isLessThan(rank(1, 1));
+    }
+
+    @Test
     void anAgentThatJoinsAgainStartsFromNothing() {
         cluster.demand(0, 1, 100 * MB);
         cluster.place(0, 1, 3, 5, 4, 10 * MB);
