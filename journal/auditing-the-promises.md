@@ -74,6 +74,16 @@ counted only holds that ended in a release. It now counts abandoned ones too.
 The first of these then found a bug in a crowded soak: a refused offer could wait behind a slow report of endings, untimed,
 and agents steered up to 232 ms after it was due. The agent now times it from when its retry is due.
 
+## A block that came twice
+
+The check was repeated after the last change to the planner, with
+`run scenarios/mixed-night.yaml --policy foreflow --faults 30 --seed 31`. Both checkers found that one reducer, among
+20,792 blocks, had got one block twice and another never, and had still ended well. The fault was in the replay's client.
+Spark's `TransportClient` reports a request twice when its connection resets during the send, once for the reset and once
+for the failed write, and the client retried on each. The reducer counted answers and not maps. Each attempt now settles
+once, and a reducer fails its job on a repeated block. The reducer's own byte check had passed this; only the history
+caught it.
+
 ## Fault tests that were changed after failing
 
 | Change | Verdict |

@@ -55,6 +55,28 @@ cost job time, and on `few-slots` some makespan too; we kept them because hot di
 main number. The two lifts for long reducers cover for each other on these files, so neither shows alone. With nothing
 else, the night's lift is the step from the first row of the rivals to the fourth.
 
+## Feeders against small blocks
+
+A new night with both large and small blocks (`mixed-night`) was first run to compare with `v0.1.0`. The makespan was 3%
+better, and the mean job had gone from 10.4 s to 17.5 s. I blamed the lift for reducers that end the night late, since on
+a short night every large reducer looks late. Turning it off changed nothing. Simulated, at the file's seed:
+
+| | Makespan | Mean job |
+|---|---|---|
+| As it was | 38.1 | 17.0 |
+| No lift for the night, or for the job | 38.1, 38.2 | 17.0, 16.4 |
+| No freeing of slots | 38.2 | 14.7 |
+| No feeders | 38.1 | 9.9 |
+| `varys` | 38.8 | 10.1 |
+
+A shuffle of small blocks announces few transfers, so no rule could hurry it. Feeders overtook it, and it ended at 25 s
+where `varys` ended it at 12. The small jobs ended just as late, as they would if waiting for its 90 reducers' slots.
+
+Dropping feeders costs `lab-degraded` 11% of its median makespan (70 to 78 s). Giving their discount to shuffles with no
+transfer at all did nothing, because a few hot partitions were large. Giving it to a running shuffle most of whose reducers
+have announced nothing brought seeds 1 to 3 from 15.9, 11.1 and 17.5 s to 9.4, 9.5 and 9.4 s. Six nights of large blocks
+gave the same figures as before on all three seeds; Harrow's was not run again. `mixed-night` is no longer held out.
+
 ## Tried without gain
 
 | Idea | Result |

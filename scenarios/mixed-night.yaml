@@ -1,4 +1,4 @@
-# Skewed jobs with large and small blocks, a weak uplink and unseen traffic. No default was tuned on it.
+# Skewed jobs with large and small blocks, a weak uplink and unseen traffic.
 name: mixed-night
 seed: 7
 scale: 64

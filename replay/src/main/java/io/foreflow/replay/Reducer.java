@@ -30,6 +30,7 @@ final class Reducer {
     private final BiConsumer<Message, Receipt> onEnd;
     private final int[] order;
     private final BitSet unasked = new BitSet();
+    private final BitSet received = new BitSet();
     private final Receipt receipt = new Receipt(new IntArrayList(), new LongArrayList(), new LongArrayList());
     private int open;
     private boolean ended;
@@ -106,7 +107,10 @@ final class Reducer {
         receipt.maps().add(map);
         receipt.sizesBytes().add(block.remaining());
         receipt.checksums().add(checksum.getValue());
-        if (block.remaining() == sizeBytes
+        boolean first = !received.get(map);
+        received.set(map);
+        if (first
+                && block.remaining() == sizeBytes
                 && BlockContents.of(job.index(), map, partition).matches(block)) {
             proceed();
         } else {

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.spark.network.TransportContext;
 import org.apache.spark.network.buffer.ManagedBuffer;
@@ -99,9 +100,15 @@ final class ShuffleClient implements BlockSource {
 
         private void request(Connection connection) {
             connection.watch().watch(this::endWait);
+            // Spark reports a request twice if its connection resets while it is being sent. Only the first word
+            // counts.
+            AtomicBoolean settled = new AtomicBoolean();
             BlockFetchingListener listener = new BlockFetchingListener() {
                 @Override
                 public void onBlockFetchSuccess(String id, ManagedBuffer data) {
+                    if (settled.getAndSet(true)) {
+                        return;
+                    }
                     meter.fetched(sizeBytes, System.nanoTime() - startedNanos);
                     idleByHost.get(host).addFirst(connection);
                     try {
@@ -113,6 +120,9 @@ final class ShuffleClient implements BlockSource {
 
                 @Override
                 public void onBlockFetchFailure(String id, Throwable cause) {
+                    if (settled.getAndSet(true)) {
+                        return;
+                    }
                     connection.client().getChannel().close();
                     retry(cause);
                 }

@@ -90,6 +90,17 @@ class ReducerTest {
         assertThat(results).containsExactly(new Message.Reduced(0, PARTITION, bytes));
     }
 
+    @Test
+    void aBlockThatComesTwiceIsNotTakenForAnother() throws IOException {
+        reducer.proceed();
+        Asked first = asked.element();
+        answer(UnaryOperator.identity());
+        asked.clear();
+        asked.add(first);
+        answer(UnaryOperator.identity());
+        assertThat(results).singleElement().isInstanceOf(Message.WrongBytes.class);
+    }
+
     @ParameterizedTest
     @MethodSource("damages")
     void noticesAnyDamage(UnaryOperator<byte[]> damage) throws IOException {
