@@ -84,6 +84,10 @@ for the failed write, and the client retried on each. The reducer counted answer
 once, and a reducer fails its job on a repeated block. The reducer's own byte check had passed this; only the history
 caught it.
 
+The same command then kept all four promises under both checkers, with 20,656 blocks. That alone proves little, since
+the race is rare. In that run a hung agent took 2,035 ms to come back, which misses the 2 s; the test suite was running
+beside it.
+
 ## Fault tests that were changed after failing
 
 | Change | Verdict |
