@@ -15,6 +15,9 @@ public interface Conversation extends AutoCloseable {
 
         void requested(Request request);
 
+        /** The client's next bytes must not overtake the held requests, so those must be sent now. */
+        void releaseHeld();
+
         /** Server bytes that are not payload: headers, and control replies. */
         void toClient(ByteBuf bytes);
 

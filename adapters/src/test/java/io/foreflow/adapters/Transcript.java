@@ -29,6 +29,11 @@ public final class Transcript implements Conversation.Listener {
     }
 
     @Override
+    public void releaseHeld() {
+        events.add("released");
+    }
+
+    @Override
     public void toClient(ByteBuf bytes) {
         take(bytes, toClient);
     }

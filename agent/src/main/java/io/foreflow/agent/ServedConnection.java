@@ -69,6 +69,13 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     }
 
     @Override
+    public void releaseHeld() {
+        while (tickets.next() != null) {
+            send();
+        }
+    }
+
+    @Override
     public void toClient(ByteBuf bytes) {
         if (opaque != null && dispatcher.isActive()) {
             opaque.read(bytes.readableBytes(), dispatcher.nowNanos());
@@ -303,9 +310,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     }
 
     private void passOnAndForget() {
-        while (tickets.next() != null) {
-            send();
-        }
+        releaseHeld();
         tickets.giveUpSent().forEach(ticket -> ticket.fetches().forEach(fetch -> end(fetch, false)));
     }
 }

@@ -20,12 +20,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows one connection to a block server. A reducer opens a stream with a call that lists its blocks, and then asks
  * for each by number. Only the second step reads the disk, so only it becomes a {@link Request}.
+ *
+ * <p>Blocks that are too large for memory are downloaded to files instead. Spark's client gives each download's reply
+ * to its oldest open download without looking at the reply's name, so no download may overtake another, of whatever
+ * stream: their tasks would silently get each other's blocks.
  */
 final class SparkConversation implements Conversation {
     /** Blocks that one connection may have open. Streams beyond it pass unlabelled. */
     private static final int OPEN_BLOCKS_MAX = 256 * 1024;
 
     private static final int OPEN_CALLS_MAX = 4096;
+
+    /** The {@link Request#stream} of every download. The server's own numbers are not negative. */
+    private static final long DOWNLOADS = -1;
 
     /** What the host has. It is told only what the server has accepted, and so has authenticated. */
     interface Blocks {
@@ -180,7 +187,7 @@ final class SparkConversation implements Conversation {
     private void ask(long streamId, int chunk, ByteBuf frame) {
         OpenStream stream = streams.get(streamId);
         if (stream == null) {
-            toServer(frame);
+            passUnlabelled(frame);
         } else if (chunk != stream.nextChunk || chunk == stream.blocks.size()) {
             // Spark's client never does this, and only the server can say what it means.
             becomeOpaque();
@@ -188,10 +195,28 @@ final class SparkConversation implements Conversation {
         } else {
             // Copied, so that a held request does not pin the large buffer that it was read into.
             ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame));
-            Request request = new Request(copy, streamId, List.of(stream.blocks.get(stream.nextChunk++)));
+            Request request = new Request(
+                    copy, isDownload(frame) ? DOWNLOADS : streamId, List.of(stream.blocks.get(stream.nextChunk++)));
             stream.asked.add(new Asked(chunk, request));
             listener.requested(request);
         }
+    }
+
+    private void passUnlabelled(ByteBuf frame) {
+        if (isDownload(frame) && awaitsDownload()) {
+            listener.releaseHeld();
+        }
+        toServer(frame);
+    }
+
+    private static boolean isDownload(ByteBuf frame) {
+        return Frame.type(frame) == Frame.STREAM_REQUEST;
+    }
+
+    private boolean awaitsDownload() {
+        return streams.values().stream()
+                .flatMap(stream -> stream.asked.stream())
+                .anyMatch(asked -> asked.request().stream() == DOWNLOADS);
     }
 
     private @Nullable Request takeAsked(long streamId, int chunk) {
@@ -225,8 +250,7 @@ final class SparkConversation implements Conversation {
         @Override
         public void head(ByteBuf frame, long bodyBytes) {
             int type = Frame.type(frame);
-            Messages.ChunkName name =
-                    type == Frame.STREAM_REQUEST ? Messages.chunkName(Frame.from(frame, Frame.FIELDS)) : null;
+            Messages.ChunkName name = isDownload(frame) ? Messages.chunkName(Frame.from(frame, Frame.FIELDS)) : null;
             if (type == Frame.CHUNK_REQUEST) {
                 ask(Frame.id(frame), Frame.chunk(frame), frame);
             } else if (name != null) {
@@ -235,7 +259,7 @@ final class SparkConversation implements Conversation {
                 if (type == Frame.RPC_REQUEST) {
                     called(Frame.id(frame), Messages.call(Frame.from(frame, Frame.BODY)));
                 }
-                toServer(frame);
+                passUnlabelled(frame);
             }
         }
 

@@ -141,6 +141,19 @@ class SparkConversationTest {
     }
 
     @Test
+    void noDownloadMayOvertakeAnother() {
+        Transcript transcript = play(
+                List.of(
+                        join(call(1, fetch(WRITER, 0, 7, false, 1)), call(2, fetch(WRITER, 0, 7, false, 2))),
+                        join(handle(1, 50, 1), handle(2, 51, 1)),
+                        join(Wire.askStreamed("50_0"), Wire.askStreamed("51_0"), Wire.askStreamed("99_0"))),
+                new Random(1));
+
+        assertThat(transcript.requests.get(0).stream()).isEqualTo(transcript.requests.get(1).stream());
+        assertThat(transcript.events).containsExactly("asked 1-2 of 100", "asked 2-3 of 200", "released");
+    }
+
+    @Test
     void becomesOpaqueOnceWhenEncryptionBegins() {
         Transcript transcript =
                 play(List.of(TURNS.get(0), TURNS.get(1), Wire.filler(3), Wire.filler(700)), new Random(1));

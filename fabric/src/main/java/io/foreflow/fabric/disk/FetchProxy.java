@@ -65,6 +65,9 @@ final class FetchProxy implements Conversation.Listener {
     }
 
     @Override
+    public void releaseHeld() {}
+
+    @Override
     public void toClient(ByteBuf bytes) {
         responses.addFree(bytes);
     }

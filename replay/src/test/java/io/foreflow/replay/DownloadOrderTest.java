@@ -1,0 +1,134 @@
+package io.foreflow.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.Agent;
+import io.foreflow.agent.AgentConfig;
+import io.foreflow.core.model.Topology;
+import io.foreflow.core.settings.Address;
+import io.foreflow.core.settings.Rate;
+import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.core.settings.SettingsWriter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.network.TransportContext;
+import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.client.TransportClient;
+import org.apache.spark.network.client.TransportClientFactory;
+import org.apache.spark.network.server.NoOpRpcHandler;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
+import org.apache.spark.network.shuffle.DownloadFile;
+import org.apache.spark.network.shuffle.DownloadFileManager;
+import org.apache.spark.network.shuffle.OneForOneBlockFetcher;
+import org.apache.spark.network.shuffle.SimpleDownloadFile;
+import org.apache.spark.network.util.MapConfigProvider;
+import org.apache.spark.network.util.TransportConf;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Spark's own client and service, with an agent between them, and tasks that fetch to disk over one connection. */
+class DownloadOrderTest {
+    private static final long BLOCK_BYTES = 8 << 20;
+
+    private final TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(Map.of()));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aDownloadThatTheAgentCannotLabelDoesNotTakeTheBlockOfOneThatItHolds() throws Exception {
+        int servicePort = freePort();
+        ShuffleService service = new ShuffleService(conf);
+        service.register(writeOutput(0, directory.resolve("managed")));
+        service.register(writeOutput(1, directory.resolve("unmanaged")));
+        service.listen(Address.loopback(servicePort));
+        int agentPort = startAgent(servicePort);
+
+        try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler(), true, true);
+                TransportClientFactory factory = context.createClientFactory()) {
+            TransportClient client = factory.createClient("127.0.0.1", agentPort);
+            for (int round = 0; round < 3; round++) {
+                List<Download> downloads = List.of(
+                        new Download(client, 0, 0),
+                        new Download(client, 0, 1),
+                        new Download(client, 0, 2),
+                        new Download(client, 1, 0));
+                for (Download download : downloads) {
+                    assertThat(download.isRight.get(60, TimeUnit.SECONDS)).isTrue();
+                }
+            }
+        }
+    }
+
+    private static ExecutorFiles writeOutput(int executor, Path disk) throws IOException {
+        ExecutorFiles files = new ExecutorFiles("app", executor, List.of(disk));
+        MapOutputFiles output = new MapOutputFiles(files, executor, new long[] {BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES});
+        output.writeData(partition -> BlockContents.of(0, executor, partition));
+        output.commit();
+        return files;
+    }
+
+    private int startAgent(int servicePort) throws IOException {
+        int port = freePort();
+        SettingsWriter.write(
+                directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
+        Path config = Files.writeString(directory.resolve("agent.yaml"), """
+                host: 0
+                topology: topology.yaml
+                framework: {name: spark, disks: [managed]}
+                gateway: {services: [{port: %d, listen: %d, server: %d}]}
+                """.formatted(port, port, servicePort));
+        new Agent(SettingsFile.read(config, AgentConfig.class).value()).start();
+        return port;
+    }
+
+    private static int freePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+
+    private final class Download implements BlockFetchingListener, DownloadFileManager {
+        final CompletableFuture<Boolean> isRight = new CompletableFuture<>();
+        private final BlockContents expected;
+
+        Download(TransportClient client, int executor, int partition) {
+            expected = BlockContents.of(0, executor, partition);
+            String[] blockIds = {ExecutorFiles.blockId(executor, partition)};
+            new OneForOneBlockFetcher(client, "app", Integer.toString(executor), blockIds, this, conf, this).start();
+        }
+
+        @Override
+        public void onBlockFetchSuccess(String blockId, ManagedBuffer data) {
+            try {
+                isRight.complete(data.size() == BLOCK_BYTES && expected.matches(data.nioByteBuffer()));
+            } catch (IOException e) {
+                isRight.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void onBlockFetchFailure(String blockId, Throwable cause) {
+            isRight.completeExceptionally(cause);
+        }
+
+        @Override
+        public DownloadFile createTempFile(TransportConf transportConf) {
+            return new SimpleDownloadFile(
+                    directory.resolve(UUID.randomUUID().toString()).toFile(), transportConf);
+        }
+
+        @Override
+        public boolean registerTempFileToClean(DownloadFile file) {
+            return false;
+        }
+    }
+}
