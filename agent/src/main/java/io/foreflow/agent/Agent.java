@@ -81,7 +81,8 @@ public final class Agent {
                         framework.disks().size()
                                 * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK)),
                 cache,
-                actions -> new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control),
+                actions ->
+                        new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control, history),
                 observer -> Adapters.open(framework, timers::afterIo, observer));
     }
 

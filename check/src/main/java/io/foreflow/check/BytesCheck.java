@@ -51,7 +51,7 @@ final class BytesCheck {
             }
         }
         findings.counted("blocks_checked", maps.size());
-        if (reducer.field("whole").asBoolean()) {
+        if (reducer.flag("whole")) {
             delivered.add(new Partition(reducer.number("shuffle"), partition));
             outputs.forEach((map, output) -> {
                 if (!got.get(map) && output.field("sizes").path(partition).asLong() > 0) {

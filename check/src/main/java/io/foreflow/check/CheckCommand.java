@@ -41,7 +41,7 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     private static void print(String key, Number value) {
-        System.out.printf("  %-28s %s%n", key, value);
+        System.out.printf("  %-38s %s%n", key, value);
     }
 
     private List<Path> histories() {

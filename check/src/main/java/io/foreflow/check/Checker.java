@@ -22,6 +22,7 @@ public final class Checker {
         new EpochCheck(recording, skewUs, findings).run();
         new BytesCheck(recording, findings).run();
         new FallbackCheck(recording, transfers, skewUs, findings).run();
+        new PredictionCheck(recording, transfers, findings).run();
         return findings.verdict();
     }
 }

@@ -31,6 +31,10 @@ record Event(Path file, int line, JsonNode fields) {
         return field(key).asText();
     }
 
+    boolean flag(String key) {
+        return field(key).asBoolean();
+    }
+
     JsonNode field(String key) {
         JsonNode value = fields.get(key);
         if (value == null) {

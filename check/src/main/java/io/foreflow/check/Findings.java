@@ -26,6 +26,13 @@ final class Findings {
         evidence.merge(key, count, (a, b) -> a.longValue() + b.longValue());
     }
 
+    /** A share of nothing is left out. */
+    void share(String key, long part, long whole) {
+        if (whole > 0) {
+            evidence.put(key, (double) part / (double) whole);
+        }
+    }
+
     void longest(String key, long micros) {
         evidence.merge(key, (double) micros / 1000, (a, b) -> Math.max(a.doubleValue(), b.doubleValue()));
     }

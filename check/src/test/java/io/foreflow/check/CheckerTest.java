@@ -131,6 +131,26 @@ class CheckerTest {
     }
 
     @Test
+    void predictionsAreMeasuredBeyondEachTasksFirstRequests() throws IOException {
+        String fetches = """
+                3000 agent1 announced 'incarnation':9,'sequences':[[0,8]]
+                3100 agent1 served 'destination':2,'first_partition':0,'end_partition':3,'predicted':false,'lasted_us':90000,%1$s10
+                3200 agent1 served 'destination':2,'first_partition':0,'end_partition':3,'predicted':true,'lasted_us':190000,%1$s10
+                3300 agent1 served 'destination':2,'first_partition':1,'end_partition':2,'predicted':true,'lasted_us':90000,%1$s10
+                3400 agent1 served 'destination':2,'first_partition':2,'end_partition':3,'predicted':false,'lasted_us':90000,%1$s10
+                3500 agent1 served 'destination':2,'first_partition':3,'end_partition':4,'predicted':true,'lasted_us':90000,%1$s11
+                3600 agent1 ended 'incarnation':9,'sequences':[[0,7]]
+                """.formatted("'shuffle':'s','complete':true,'size_bytes':10,'sent_bytes':");
+        assertThat(judge(fetches).evidence())
+                .containsEntry("beyond_first_requests_share", 0.4)
+                .containsEntry("predicted_share_beyond_first_requests", 0.5)
+                .containsEntry("predicted_sizes_checked", 3L)
+                .containsEntry("predicted_sizes_wrong", 1L)
+                .containsEntry("predictions_cancelled", 2L)
+                .containsEntry("predictions_pending", 1L);
+    }
+
+    @Test
     void anEventWithoutItsFieldsIsBadInput() {
         assertThatThrownBy(() -> judge(CLEAN.replace("'last_us'", "'end_us'")))
                 .isInstanceOf(BadInputException.class)

@@ -52,6 +52,8 @@ class PagesIT {
                 .contains(
                         "<h3>local</h3><canvas",
                         "<h3>foreflow</h3><canvas",
+                        "<h2>Lead time</h2>",
+                        "<td>10 to 100 ms</td>",
                         "<td>bytes_verified</td><td>1 GB</td>",
                         NAME_AS_TEXT)
                 .doesNotContain("<img", "NaN", "undefined");

@@ -14,9 +14,9 @@ public final class Comparison {
 
     private Comparison() {}
 
-    /** Returns the exit status: 0 if every run succeeded, and otherwise 1. */
+    /** A policy may have several runs. Returns the exit status: 0 if every run succeeded, and otherwise 1. */
     public static int publish(String title, List<RunReport> runs, Optional<Path> directory, PrintStream out) {
-        out.print(text(title, runs));
+        out.print(text(title, new Rounds(runs).typical()));
         directory.ifPresent(present -> {
             ReportFiles.writeRuns(present, title, runs);
             out.println("Report: " + present.resolve("report.html"));
@@ -54,6 +54,15 @@ public final class Comparison {
                     100 * run.prediction().predictedShare(),
                     100 * run.prediction().predictedPrecision(),
                     100 * run.placement().placedShare()));
+        }
+        Number beyondFirst = run.counts().get("predicted_share_beyond_first_requests");
+        if (beyondFirst != null) {
+            remarks.add(String.format(
+                    Locale.ROOT,
+                    "predicted %.0f%% of the bytes beyond each task's first requests; %s of %s sizes were wrong",
+                    100 * beyondFirst.doubleValue(),
+                    run.counts().get("predicted_sizes_wrong"),
+                    run.counts().get("predicted_sizes_checked")));
         }
         if (run.placement().fallbackMaxMs() != null) {
             remarks.add(String.format(

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -30,9 +31,18 @@ public final class ReportFiles {
 
     /** The policies of one workload, side by side. */
     public static void writeRuns(Path directory, String title, List<RunReport> runs) {
-        List<ObjectNode> figures = runs.stream().map(ReportFiles::figures).toList();
-        List<RunReport.Loads> loads = runs.stream().map(RunReport::loads).toList();
-        write(directory, Map.of("runs", figures), Map.of("title", title, "runs", figures, "loads", loads));
+        Rounds rounds = new Rounds(runs);
+        List<RunReport> typical = rounds.typical();
+        Map<String, Object> json = new LinkedHashMap<>();
+        json.put("runs", typical.stream().map(ReportFiles::figures).toList());
+        if (rounds.isRepeated()) {
+            json.put("job_times", rounds.jobTimes());
+            json.put("all_runs", runs.stream().map(ReportFiles::figures).toList());
+        }
+        Map<String, Object> page = new LinkedHashMap<>(json);
+        page.put("title", title);
+        page.put("loads", typical.stream().map(RunReport::loads).toList());
+        write(directory, json, page);
     }
 
     /** A benchmark's figures: any record or map that Jackson can write. */

@@ -44,7 +44,37 @@ function heatMap(loads, stepS, spanS) {
     (row, step) => `${loads[row].name} at ${seconds(step * stepS)}: ${percent(share(row, step) ?? 0)}`);
 }
 
-function comparison({ runs, loads }) {
+const PREDICTION_FIGURES = [
+  ['predicted_share', 'Bytes of large fetches that were announced before their request', percent],
+  ['predicted_share_beyond_first_requests', "The same, beyond each task's first requests", percent],
+  ['predicted_precision', 'Announced bytes that were fetched as announced', percent],
+  ['predicted_sizes_checked', 'Predicted sizes compared with the bytes sent', count],
+  ['predicted_sizes_wrong', 'Of those, not exact', count],
+  ['predictions_cancelled', 'Predictions that never happened, and were cancelled', count],
+  ['predictions_pending', 'Predictions still open when the run ended', count],
+];
+const LEADS = [['under_1ms', 'Under 1 ms'], ['1ms_to_10ms', '1 to 10 ms'], ['10ms_to_100ms', '10 to 100 ms'],
+  ['100ms_to_1s', '0.1 to 1 s'], ['1s_to_10s', '1 to 10 s'], ['over_10s', 'Over 10 s']];
+
+function prediction(run) {
+  const leads = LEADS.map(([key, label]) => [label, run[`prediction_lead_${key}`] ?? 0]);
+  return el('div', 'columns',
+    section('Prediction', `Under ${run.policy}.`, table(['', 'Value'],
+      PREDICTION_FIGURES.filter(([key]) => key in run).map(([key, label, format]) => [label, format(run[key])]))),
+    section('Lead time', 'From announcement to request, for the fetches that were predicted.',
+      table(['', 'Fetches', ''], leads.map(([label, share]) => [label, percent(share), bar(share, true)]))));
+}
+
+function repeatedJobs(runs, jobTimes, rounds) {
+  const cell = ({ median_s, times_s, of_stock }) =>
+    `${median_s.toFixed(2)} s (${Math.min(...times_s).toFixed(2)}–${Math.max(...times_s).toFixed(2)})${of_stock ? `, ${percent(of_stock)}` : ''}`;
+  const names = [...new Set(jobTimes.map(times => times.job))];
+  return section(`Each job over ${rounds} rounds`,
+    "The median, the range, and the median's share of stock's. The rest of the page shows each policy's run of median makespan.",
+    table(['Job', ...runs.map(run => run.policy)], names.map(name => [name, ...jobTimes.filter(times => times.job === name).map(cell)])));
+}
+
+function comparison({ runs, loads, job_times: jobTimes, all_runs: allRuns }) {
   const spanS = Math.max(...runs.map(run => run.makespan_s));
   const order = [...runs[0].jobs].sort((a, b) => a.start_s - b.start_s).map(job => job.name);
   const sideBySide = draw => el('div', 'columns', ...runs.map((run, i) =>
@@ -63,6 +93,8 @@ function comparison({ runs, loads }) {
       section('Makespan', runs[0].bound_s ? `No schedule can end before the mark, at ${seconds(runs[0].bound_s)}.` : 'Until the last job ends.',
         bars(runs, 'makespan_s', true)),
       section('Mean job time', 'From when a job may start until it ends.', bars(runs, 'job_mean_s', false))),
+    ...jobTimes ? [repeatedJobs(runs, jobTimes, allRuns.length / runs.length)] : [],
+    ...runs.filter(run => run.predicted_share > 0).map(prediction),
     section('Jobs', 'One row for each job. Point at a row for its name.', sideBySide(run => timeline(run, order, spanS))),
     section('Links', 'Darker is nearer the nominal rate.', sideBySide((run, load) => heatMap(load.links, load.step_s, spanS))),
     section('Disks', 'Darker is nearer the nominal rate. A collapsed disk is busy but pale.',

@@ -73,6 +73,31 @@ class ComparisonTest {
     }
 
     @Test
+    void repeatedRunsGiveMediansAndKeepEveryRun() throws IOException {
+        publish(
+                run("stock", "a", 12, 100),
+                run("foreflow", "a", 9, 100),
+                run("foreflow", "a", 5, 100),
+                run("stock", "a", 32, 100),
+                run("stock", "a", 10, 100),
+                run("foreflow", "a", 7, 100));
+
+        JsonNode report = Json.MAPPER.readTree(directory.resolve("report.json").toFile());
+        assertThat(report.get("runs").findValuesAsText("makespan_s")).containsExactly("12.0", "7.0");
+        assertThat(report.get("all_runs")).hasSize(6);
+        assertThat(report.at("/job_times/3/times_s")).hasToString("[7.0,3.0,5.0]");
+        assertThat(report.at("/job_times/3/of_stock").asDouble()).isEqualTo(0.5);
+        assertThat(Rounds.order(List.of("a", "b", "c"), 4)).containsExactly("b", "c", "a");
+    }
+
+    @Test
+    void oneFailedRoundIsNotHiddenByTheMedian() {
+        assertThat(publish(run("local", "a", 12, 100), run("local", "a", 3, 99), run("local", "a", 13, 100)))
+                .isOne();
+        assertThat(printed.toString(UTF_8)).contains("local: FAILED");
+    }
+
+    @Test
     void aJobNameCannotEndThePagesScript() throws IOException {
         publish(run("local", "</script><b>", 12, 100));
         assertThat(Files.readString(directory.resolve("report.html")))

@@ -1,5 +1,6 @@
 package io.foreflow.scheduler;
 
+import io.foreflow.core.history.History;
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
@@ -46,13 +47,24 @@ public final class PredictiveScheduler implements HostScheduler {
 
     public PredictiveScheduler(
             SchedulerSettings settings, Topology topology, int host, Actions actions, Reports reports) {
+        this(settings, topology, host, actions, reports, History.NONE);
+    }
+
+    /** The history hears of each large fetch, so that the predictions can be judged. */
+    public PredictiveScheduler(
+            SchedulerSettings settings,
+            Topology topology,
+            int host,
+            Actions actions,
+            Reports reports,
+            History history) {
         this.settings = settings;
         this.host = host;
         this.hosts = topology.hosts().size();
         this.actions = actions;
         inventory = new Inventory(settings.announce() == Announce.PREDICTIONS);
         announcements = new Announcements(reports);
-        predictor = new Predictor(settings, host, announcements);
+        predictor = new Predictor(settings, host, announcements, history);
         guide = new Guide(announcements, topology, host);
         gates = new Gates(settings, (double) topology.nic().bytesPerSecond(), guide, actions);
         observations = new Observations(reports, inventory, predictor, gates.all);
@@ -212,6 +224,7 @@ public final class PredictiveScheduler implements HostScheduler {
     public void progressed(Fetch fetch, long bytes, long nowNanos) {
         Read read = fetch.read;
         if (read != null) {
+            read.sentBytes += bytes;
             gates.progressed(read, bytes, nowNanos);
         }
     }
@@ -239,7 +252,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (read.sizeBytes < readAhead.blockBytesMax()) {
             readAhead.fetchEnded(fetch, complete);
         }
-        predictor.ended(read, complete);
+        predictor.ended(read, complete, nowNanos);
         if (complete) {
             inventory.served(read.output, read.sizeBytes);
             if (rehashes() && read.large && guide.crossesRacks(read)) {

@@ -1,5 +1,6 @@
 package io.foreflow.scheduler;
 
+import io.foreflow.core.history.History;
 import io.foreflow.core.model.Block;
 import io.foreflow.scheduler.SchedulerSettings.Announce;
 import io.foreflow.wire.Accuracy;
@@ -13,6 +14,7 @@ import java.util.Arrays;
  */
 final class Predictor {
     private final Announcements announcements;
+    private final History history;
     private final Announce announce;
     private final long largeBytes;
     private final int host;
@@ -28,7 +30,8 @@ final class Predictor {
     private final long[] fetchesByLead = new long[LeadTimes.BUCKETS];
     private double leadNanos;
 
-    Predictor(SchedulerSettings settings, int host, Announcements announcements) {
+    Predictor(SchedulerSettings settings, int host, Announcements announcements, History history) {
+        this.history = history;
         this.announcements = announcements;
         this.announce = settings.announce();
         this.largeBytes = settings.largeFetch().bytes();
@@ -86,6 +89,7 @@ final class Predictor {
             return;
         }
         if (read.large) {
+            read.requestedNanos = nowNanos;
             read.sequence = claim(read, nowNanos);
             newestArrival = Math.max(newestArrival, read.sequence);
             fetchedBytes += read.sizeBytes;
@@ -96,9 +100,32 @@ final class Predictor {
         reducerKnown(read.output.shuffle, block.firstPartition(), block.endPartition(), destination, nowNanos);
     }
 
-    void ended(Read read, boolean complete) {
-        if (read.sequence != Read.UNANNOUNCED) {
-            announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
+    void ended(Read read, boolean complete, long nowNanos) {
+        if (read.sequence == Read.UNANNOUNCED) {
+            return;
+        }
+        announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
+        if (history.isKept()) {
+            history.record(
+                    "served",
+                    "shuffle",
+                    read.output.shuffle.id.name(),
+                    "first_partition",
+                    read.block().firstPartition(),
+                    "end_partition",
+                    read.block().endPartition(),
+                    "destination",
+                    read.fetch.destination(),
+                    "size_bytes",
+                    read.sizeBytes,
+                    "sent_bytes",
+                    read.sentBytes,
+                    "complete",
+                    complete,
+                    "predicted",
+                    read.predicted,
+                    "lasted_us",
+                    (nowNanos - read.requestedNanos) / 1000);
         }
     }
 
@@ -140,6 +167,7 @@ final class Predictor {
         }
         read.output.stopAwaiting(first);
         if (announcements.isSent(sequence)) {
+            read.predicted = true;
             predictedBytes += read.sizeBytes;
             long lead = nowNanos - announcements.announcedNanos(sequence);
             fetchesByLead[LeadTimes.bucketOf(lead)]++;

@@ -23,6 +23,11 @@ final class Read {
     final long sizeBytes;
     final boolean large;
     long sequence = UNANNOUNCED;
+    /** It had been announced when it was requested. */
+    boolean predicted;
+
+    long requestedNanos;
+    long sentBytes;
     /** The request for several blocks that it is being read into the cache for. */
     Bundles.@Nullable Bundle bundle;
     /** Its request is one of the {@link Walks}. */

@@ -1,5 +1,6 @@
 package io.foreflow.lab.framework;
 
+import io.foreflow.core.BadInputException;
 import io.foreflow.lab.cluster.Blueprint;
 import io.foreflow.lab.cluster.Cluster;
 import io.foreflow.lab.cluster.Figures;
@@ -11,6 +12,7 @@ import io.foreflow.lab.run.Progress;
 import io.foreflow.lab.run.Trial;
 import io.foreflow.report.Comparison;
 import io.foreflow.report.ReportFiles;
+import io.foreflow.report.Rounds;
 import io.foreflow.report.RunReport;
 import io.foreflow.scenario.Policy;
 import io.foreflow.scenario.RunOptions;
@@ -20,10 +22,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Runs the same real jobs under each policy, on one installation of the framework. */
 @Command(name = "demo", description = "Compare policies on real jobs of an unmodified framework, in a lab cluster.")
@@ -34,8 +37,18 @@ public final class DemoCommand implements Callable<Integer> {
     @Mixin
     private RunOptions run;
 
+    @Option(
+            names = "--repeat",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "Run N rounds, each starting one policy later, and report medians. Default: 1.")
+    private int rounds;
+
     @Override
     public Integer call() throws IOException {
+        if (rounds < 1) {
+            throw new BadInputException("--repeat: must be at least 1");
+        }
         Scenario scenario = run.read(options.file());
         run.policies().forEach(Blueprint::requireRunnable);
         run.out().ifPresent(ReportFiles::prepare);
@@ -54,7 +67,7 @@ public final class DemoCommand implements Callable<Integer> {
             System.err.println("foreflow: the demo broke off: " + e.getMessage());
             return 1;
         }
-        System.out.print(jobTable(reports));
+        System.out.print(new Rounds(reports).jobTable());
         return Comparison.publish(scenario.name() + " on " + options.framework(), reports, run.out(), System.out);
     }
 
@@ -67,11 +80,15 @@ public final class DemoCommand implements Callable<Integer> {
             installation.warmUp(workload);
         }
         List<RunReport> reports = new ArrayList<>();
-        for (Policy policy : run.policies()) {
-            Progress progress = new Progress(policy, System.err);
-            progress.say("starting its nodes");
-            try (Trial trial = new Trial(sandbox, layout, policy, run.out(), progress)) {
-                reports.add(measure(trial, installation, workload, progress));
+        for (int round = 0; round < rounds; round++) {
+            String name = "round" + (round + 1);
+            Optional<Path> out = run.out().map(directory -> rounds == 1 ? directory : directory.resolve(name));
+            for (Policy policy : Rounds.order(run.policies(), round)) {
+                Progress progress = new Progress(policy, System.err);
+                progress.say("starting its nodes" + (rounds == 1 ? "" : " for round " + (round + 1)));
+                try (Trial trial = new Trial(sandbox, layout, policy, out, progress)) {
+                    reports.add(measure(trial, installation, workload, progress));
+                }
             }
         }
         return reports;
@@ -99,18 +116,5 @@ public final class DemoCommand implements Callable<Integer> {
         progress.say(outcomes.summary());
         return trial.finish(
                 outcomes.spans(), outcomes.delivery(), null, new Figures.Findings(null, List.of(), outcomes.counts()));
-    }
-
-    private static String jobTable(List<RunReport> reports) {
-        StringBuilder table = new StringBuilder("%n%-16s".formatted("job"));
-        reports.forEach(report -> table.append("%16s".formatted(report.policy())));
-        for (int job = 0; job < reports.get(0).jobs().size(); job++) {
-            table.append("%n%-16s".formatted(reports.get(0).jobs().get(job).name()));
-            for (RunReport report : reports) {
-                RunReport.JobSpan span = report.jobs().get(job);
-                table.append(String.format(Locale.ROOT, "%14.1f s", span.endS() - span.startS()));
-            }
-        }
-        return table.append('\n').toString();
     }
 }
