@@ -37,8 +37,8 @@ final class Connections implements Wire {
     private final Network network;
     private final List<Address> addresses;
     private final @Nullable Channel[] channels;
+    private final @Nullable FrameWriter[] writers;
     private final long[] retryMillis;
-    private final boolean[] unflushed;
     private final Runnable flush = this::flush;
     private Runnable beforeFlush = () -> {};
     private boolean flushScheduled;
@@ -50,8 +50,8 @@ final class Connections implements Wire {
         this.network = network;
         this.addresses = List.copyOf(addresses);
         this.channels = new Channel[addresses.size()];
+        this.writers = new FrameWriter[addresses.size()];
         this.retryMillis = new long[addresses.size()];
-        this.unflushed = new boolean[addresses.size()];
     }
 
     Surroundings surroundings(History history) {
@@ -97,10 +97,9 @@ final class Connections implements Wire {
 
     @Override
     public void send(int controller, ToController message) {
-        Channel channel = channels[controller];
-        if (channel != null) {
-            FrameCodec.write(channel, message);
-            unflushed[controller] = true;
+        FrameWriter writer = writers[controller];
+        if (writer != null) {
+            writer.add(message);
             flushSoon();
         }
     }
@@ -132,12 +131,10 @@ final class Connections implements Wire {
         } finally {
             flushScheduled = false;
         }
-        for (int controller = 0; controller < channels.length; controller++) {
-            Channel channel = channels[controller];
-            if (unflushed[controller] && channel != null) {
-                channel.flush();
+        for (FrameWriter writer : writers) {
+            if (writer != null) {
+                writer.flush();
             }
-            unflushed[controller] = false;
         }
     }
 
@@ -159,7 +156,7 @@ final class Connections implements Wire {
         }
         Channel channel = network.connect(loop, addresses.get(controller), made -> made.pipeline()
                         .addLast(
-                                new FrameCodec(FromController.parser(), Protocol.FROM_CONTROLLER_MAX_BYTES),
+                                new FrameReader(FromController.parser(), Protocol.FROM_CONTROLLER_MAX_BYTES),
                                 new Inbound(controller, receiver),
                                 CloseOnError.INSTANCE))
                 .channel();
@@ -186,6 +183,7 @@ final class Connections implements Wire {
         @Override
         public void channelActive(ChannelHandlerContext context) {
             channels[controller] = context.channel();
+            writers[controller] = new FrameWriter(context.channel());
             if (context.pipeline().get(SslHandler.class) == null) {
                 greet(context);
             }
@@ -218,6 +216,7 @@ final class Connections implements Wire {
         @Override
         public void channelInactive(ChannelHandlerContext context) {
             channels[controller] = null;
+            writers[controller] = null;
             receiver.disconnected(controller, System.nanoTime());
         }
 

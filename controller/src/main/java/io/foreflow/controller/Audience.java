@@ -1,5 +1,6 @@
 package io.foreflow.controller;
 
+import io.foreflow.planner.AdvicePacer;
 import io.foreflow.planner.Planner;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
@@ -42,7 +43,6 @@ final class Audience implements Planner.Output {
     void remove(Session session) {
         sessions[session.slot] = null;
         countOf(session).decrementAndGet();
-        pacer.forget(session);
         outbox.close(session);
     }
 
@@ -56,10 +56,7 @@ final class Audience implements Planner.Output {
 
     @Override
     public void advise(int host, Advice advice) {
-        Session session = sessions[host];
-        if (session != null) {
-            pacer.add(session, advice);
-        }
+        pacer.add(host, advice);
     }
 
     int adviceBacklog() {
@@ -69,8 +66,7 @@ final class Audience implements Planner.Output {
     void releaseAdvice(long nowNanos) {
         pacer.release(
                 nowNanos,
-                (session, advice) ->
-                        outbox.send(session, FromController.newBuilder().setAdvice(advice)));
+                (host, advice) -> guide(host, FromController.newBuilder().setAdvice(advice)));
     }
 
     @Override

@@ -19,9 +19,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's logic, with no socket, thread or clock of its own. Four kinds of thread drive it: the log's, through
- * {@link StateMachine}; one for each {@link Lane}; the office's, through {@link #runOffice}; and the planning thread,
- * through {@link #runPlanner}. A simulation may play them all on one.
+ * One replica's logic, with no socket, thread or clock of its own. Five kinds of thread drive it: the log's, through
+ * {@link StateMachine}; one for each {@link Lane}; the office's, through {@link #runOffice}; the ledger's, through
+ * {@link #runLedger}; and the planning thread, through {@link #runPlanner}. A simulation may play them all on one.
  */
 public final class Controller implements StateMachine {
     /** The longest that the office and the planning thread may idle. */
@@ -31,9 +31,6 @@ public final class Controller implements StateMachine {
 
     /** Past this, what is admitted might not be answered within a lease. */
     private static final long LATE_NANOS = Protocol.LEASE_NANOS * 3 / 8;
-
-    /** Placements follow the last plan, so they go on while the planner thinks, but not for ever. */
-    private static final long PLANNER_STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /**
      * What a controller is made from.
@@ -119,12 +116,8 @@ public final class Controller implements StateMachine {
             return;
         }
         held.office().runCycle(nowNanos);
-        long delayNanos = held.office().delayNanos(nowNanos);
-        held.term().admission.setLate(delayNanos > LATE_NANOS);
-        // Rounds start here and nowhere else, so a stuck office, disk or planner renews nobody's lease.
-        boolean sound =
-                delayNanos < Protocol.LEASE_NANOS && nowNanos - held.feed().ranNanos() < PLANNER_STUCK_NANOS;
-        if (sound && nowNanos - roundNanos >= ROUND_NANOS) {
+        held.term().admission.setLate(held.office().delayNanos(nowNanos) > LATE_NANOS);
+        if (held.office().maySteer(nowNanos) && nowNanos - roundNanos >= ROUND_NANOS) {
             roundNanos = nowNanos;
             startRound(held.term(), log);
         }
@@ -133,12 +126,16 @@ public final class Controller implements StateMachine {
                 held.term().number, held.office().isInOffice(), leased.agents.get(), leased.switches.get());
     }
 
+    /** Enters what has been committed. Call it every {@link #ROUND_NANOS}. */
+    public void runLedger() {
+        ledger.catchUp();
+    }
+
     /**
-     * Brings the ledger up to date, and does a piece of the planner's work. Returns true if more is ready; otherwise the caller may wait for a wake, or
-     * for {@link #ROUND_NANOS}.
+     * Does a piece of the planner's work. Returns true if more is ready; otherwise the caller may wait for a wake, or for
+     * {@link #ROUND_NANOS}.
      */
     public boolean runPlanner() {
-        ledger.catchUp();
         Tenure held = tenure;
         return held != null && held.feed().runSlice(parts.clockNanos().getAsLong());
     }

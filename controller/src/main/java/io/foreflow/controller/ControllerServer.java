@@ -29,6 +29,7 @@ public final class ControllerServer implements AutoCloseable {
     private final EventLoopGroup loops;
     private final Controller controller;
     private final Worker office = new Worker();
+    private final Worker ledger = new Worker();
     private final Worker planning = new Worker();
 
     public ControllerServer(
@@ -53,13 +54,10 @@ public final class ControllerServer implements AutoCloseable {
         return controller;
     }
 
-    /** Starts the office and the planning thread, over the log whose state machine is {@link #controller}. */
+    /** Starts the office, the ledger and the planning thread, over the log whose state machine is {@link #controller}. */
     public void start(ReplicatedLog log, Consumer<Throwable> onFailure) {
-        BooleanSupplier officeStep = () -> {
-            controller.runOffice(log);
-            return false;
-        };
-        office.start("office", officeStep, onFailure);
+        office.start("office", thenRest(() -> controller.runOffice(log)), onFailure);
+        ledger.start("ledger", thenRest(controller::runLedger), onFailure);
         planning.start("planning", this::plan, onFailure);
     }
 
@@ -80,8 +78,16 @@ public final class ControllerServer implements AutoCloseable {
     @Override
     public void close() {
         office.close();
+        ledger.close();
         planning.close();
         Network.stop(loops);
+    }
+
+    private static BooleanSupplier thenRest(Runnable step) {
+        return () -> {
+            step.run();
+            return false;
+        };
     }
 
     private boolean plan() {

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
  * lanes, so no single thread handles a whole storm.
  */
 public final class Lane {
+    /** A packet costs far more than what is in it, so only this many a round are spent on guidance alone. */
+    private static final int SPARE_PACKETS_PER_ROUND = 10;
+
+    private static final int SPARE_PACKETS_MIN = 100;
+
     /** A message from another thread, still to be stamped. */
     record Outgoing(Session session, FromController.Builder message) {}
 
@@ -29,6 +34,7 @@ public final class Lane {
     private final Queue<Ask> asks = new ArrayDeque<>();
     private final List<Peer> unflushed = new ArrayList<>();
     private @Nullable Term term;
+    private int sparePackets = SPARE_PACKETS_MIN;
 
     Lane(Executor thread, Roster roster, Meters meters, Runnable wakeOffice) {
         this.thread = thread;
@@ -57,6 +63,8 @@ public final class Lane {
     /** Answers the nonces that had arrived when the round began. */
     void confirm(Term confirmed, long round) {
         run(() -> {
+            // They add up to enough for one piece of news to everyone.
+            sparePackets = Math.min(SPARE_PACKETS_MIN + peers.size(), sparePackets + SPARE_PACKETS_PER_ROUND);
             while (term == confirmed && !asks.isEmpty() && asks.element().round() <= round) {
                 Ask ask = asks.remove();
                 ask.session().peer.confirmed(ask.session(), ask.nonce());
@@ -90,6 +98,13 @@ public final class Lane {
 
     void remove(Peer peer) {
         peers.remove(peer);
+    }
+
+    /** Whether guidance may leave now, and not wait for the answer or the renewal that is coming anyway. */
+    boolean spendSparePacket() {
+        boolean spare = sparePackets > 0 && term != null && !term.admission.isBusy();
+        sparePackets -= spare ? 1 : 0;
+        return spare;
     }
 
     void needsFlush(Peer peer) {

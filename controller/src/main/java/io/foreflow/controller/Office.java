@@ -22,6 +22,9 @@ final class Office {
     /** A lease, and a hundredth more for clocks that run at different rates. */
     private static final long HANDOVER_NANOS = Protocol.LEASE_NANOS * 101 / 100;
 
+    /** Placements follow the last plan, so they go on while the planner thinks, but not for ever. */
+    private static final long PLANNER_STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Owed(Request.Reported report, long takenNanos) {}
 
     private final Term term;
@@ -78,6 +81,11 @@ final class Office {
         return inOffice;
     }
 
+    /** Whether leases may be renewed. Only this thread renews them, so a stuck office, disk or planner renews none. */
+    boolean maySteer(long nowNanos) {
+        return delayNanos(nowNanos) < Protocol.LEASE_NANOS && nowNanos - feed.ranNanos() < PLANNER_STUCK_NANOS;
+    }
+
     /** How long the oldest unanswered report has waited. */
     long delayNanos(long nowNanos) {
         return owed.isEmpty() ? 0 : nowNanos - owed.element().takenNanos();
@@ -90,7 +98,10 @@ final class Office {
         } else if (!(request instanceof Request.Admitted admitted)) {
             unseat(session);
         } else if (!seats.isSeated(session)) {
-            term.admission.release(admitted.bytes());
+            if (admitted instanceof Request.Reported) {
+                term.admission.answered(admitted.bytes());
+            }
+            term.admission.planned(admitted.bytes());
         } else if (admitted instanceof Request.Reported report) {
             owed.add(new Owed(report, nowNanos));
             proposals.add(changeOf(session).setReport(report.encoded()), this::acknowledgeOldest, nowNanos);
@@ -144,10 +155,18 @@ final class Office {
         }
     }
 
-    /** Reports commit in the order that they were taken. */
+    /**
+     * Reports commit in the order that they were taken. The quorum that stored one was asked after the nonces before it
+     * had arrived, so the answer is their renewal too.
+     */
     private void acknowledgeOldest(long nowNanos) {
         Owed paid = owed.remove();
-        outbox.send(paid.report().session(), FromController.newBuilder().setAnswer(Answer.ACKNOWLEDGED));
+        outbox.send(
+                paid.report().session(),
+                FromController.newBuilder()
+                        .setAnswer(Answer.ACKNOWLEDGED)
+                        .setNonce(maySteer(nowNanos) ? paid.report().nonce() : 0));
+        term.admission.answered(paid.report().bytes());
         forPlanner.add(paid.report());
         meters.answer.record(nowNanos - paid.takenNanos(), TimeUnit.NANOSECONDS);
         for (Transfers batch : paid.report().batches()) {

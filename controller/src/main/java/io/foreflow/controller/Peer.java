@@ -24,6 +24,7 @@ public final class Peer {
     final Lane lane;
 
     private final Connection connection;
+    private final List<FromController> unsent = new ArrayList<>();
     private @Nullable NodeId node;
     private @Nullable Session session;
     private long lastSessionId = Long.MIN_VALUE;
@@ -67,11 +68,15 @@ public final class Peer {
 
     void confirmed(Session asker, long nonce) {
         asker.unconfirmedNonces--;
-        asker.confirmedNonce = nonce;
-        send(asker, FromController.newBuilder());
+        if (nonce > asker.confirmedNonce) {
+            send(asker, FromController.newBuilder().setNonce(nonce));
+        }
     }
 
-    /** Stamps a message with a new epoch and the latest confirmed nonce, unless its session is over. */
+    /**
+     * Stamps a message with a new epoch and the latest confirmed nonce, unless its session is over. A nonce that the
+     * message already has is one that its sender has had confirmed.
+     */
     void send(Session to, FromController.Builder message) {
         if (to != session) {
             return;
@@ -79,6 +84,7 @@ public final class Peer {
             close(to.id);
             return;
         }
+        to.confirmedNonce = Math.max(to.confirmedNonce, message.getNonce());
         to.resumed |= message.hasResume();
         write(message.setSession(to.id)
                 .setIndex(to.sent++)
@@ -98,6 +104,10 @@ public final class Peer {
 
     void flush() {
         unflushed = false;
+        for (FromController message : unsent) {
+            connection.send(message);
+        }
+        unsent.clear();
         connection.flush();
     }
 
@@ -143,6 +153,7 @@ public final class Peer {
         int bytes = message.hasObservation() || message.hasCounters() ? message.getSerializedSize() : 0;
         switch (message.getBodyCase()) {
             case NONCE -> {
+                current.lastNonce = message.getNonce();
                 current.lastNonceNanos = nowNanos;
                 if (current.unconfirmedNonces < UNCONFIRMED_NONCES_MAX) {
                     current.unconfirmedNonces++;
@@ -189,9 +200,10 @@ public final class Peer {
                 current.nextSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
             }
             lane.submit(new Request.Reported(
-                    current, report.toByteString(), batches, assignments, report.getEndingsList()));
+                    current, current.lastNonce, report.toByteString(), batches, assignments, report.getEndingsList()));
         } catch (BadMessageException | RuntimeException e) {
-            admission.release(bytes);
+            admission.answered(bytes);
+            admission.planned(bytes);
             throw e;
         }
     }
@@ -233,8 +245,9 @@ public final class Peer {
     }
 
     private void write(FromController.Builder message) {
-        connection.send(message.build());
-        if (!unflushed) {
+        unsent.add(message.build());
+        boolean canWait = message.hasAssignments() || message.hasAdvice();
+        if (!unflushed && (!canWait || lane.spendSparePacket())) {
             unflushed = true;
             lane.needsFlush(this);
         }

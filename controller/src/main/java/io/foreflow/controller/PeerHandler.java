@@ -1,6 +1,7 @@
 package io.foreflow.controller;
 
-import io.foreflow.control.FrameCodec;
+import io.foreflow.control.FrameReader;
+import io.foreflow.control.FrameWriter;
 import io.foreflow.control.Protocol;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.net.CloseOnError;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
     private static final Logger LOG = LoggerFactory.getLogger(PeerHandler.class);
 
-    private record Socket(Channel channel) implements Connection {
+    private record Socket(Channel channel, FrameWriter writer) implements Connection {
         @Override
         public boolean isFrom(NodeId node) {
             return Network.isFrom(channel, node);
@@ -25,12 +26,12 @@ final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
 
         @Override
         public void send(FromController message) {
-            FrameCodec.write(channel, message);
+            writer.add(message);
         }
 
         @Override
         public void flush() {
-            channel.flush();
+            writer.flush();
         }
 
         @Override
@@ -50,8 +51,8 @@ final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
     static void attach(Channel channel, Lane lane) {
         channel.pipeline()
                 .addLast(
-                        new FrameCodec(ToController.parser(), Protocol.TO_CONTROLLER_MAX_BYTES),
-                        new PeerHandler(lane.accept(new Socket(channel), System.nanoTime())),
+                        new FrameReader(ToController.parser(), Protocol.TO_CONTROLLER_MAX_BYTES),
+                        new PeerHandler(lane.accept(new Socket(channel, new FrameWriter(channel)), System.nanoTime())),
                         CloseOnError.INSTANCE);
     }
 

@@ -92,7 +92,7 @@ final class PlannerFeed {
     private int take(Request request, long nowNanos) {
         Session session = request.session();
         if (request instanceof Request.Admitted admitted) {
-            term.admission.release(admitted.bytes());
+            term.admission.planned(admitted.bytes());
             return audience.contains(session) ? tell(admitted, nowNanos) : 0;
         } else if (request instanceof Request.Joined) {
             joiners.add(session);

@@ -22,9 +22,14 @@ sealed interface Request {
 
     record Left(Session session) implements Request {}
 
-    /** Its assignments, one for each batch, have been sent. */
+    /**
+     * Its assignments, one for each batch, are on their way.
+     *
+     * @param nonce the session's latest when the report arrived
+     */
     record Reported(
             Session session,
+            long nonce,
             ByteString encoded,
             List<Transfers> batches,
             List<Assignments> assignments,

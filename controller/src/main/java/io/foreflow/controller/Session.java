@@ -15,6 +15,7 @@ final class Session {
 
     long sent;
     long received;
+    long lastNonce;
     long confirmedNonce;
     int unconfirmedNonces;
     long lastNonceNanos;

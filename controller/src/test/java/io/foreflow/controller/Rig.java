@@ -119,6 +119,7 @@ final class Rig implements ReplicatedLog {
             if (officeRunning) {
                 controller.runOffice(this);
             }
+            controller.runLedger();
             if (planning) {
                 controller.runPlanner();
             }

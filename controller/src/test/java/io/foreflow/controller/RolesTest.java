@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.control.AgentClient;
-import io.foreflow.control.FrameCodec;
+import io.foreflow.control.FrameWriter;
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.net.Authority;
@@ -84,8 +84,9 @@ class RolesTest {
                 .channel();
         Hello.Builder hello = Hello.newBuilder().setNode(claimed).setVersion(version);
         loops.execute(() -> {
-            FrameCodec.write(channel, ToController.newBuilder().setHello(hello).build());
-            channel.flush();
+            FrameWriter writer = new FrameWriter(channel);
+            writer.add(ToController.newBuilder().setHello(hello).build());
+            writer.flush();
         });
 
         // Well before the controller would close it as idle.

@@ -80,6 +80,7 @@ final class ControllerMachine extends Node {
         replica.start();
         office.every(Controller.ROUND_NANOS, () -> controller.runOffice(log));
         planning.every(Controller.ROUND_NANOS, this::plan);
+        life.newStrand().every(Controller.ROUND_NANOS, controller::runLedger);
     }
 
     @Override

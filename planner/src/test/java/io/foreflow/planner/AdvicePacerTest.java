@@ -1,8 +1,7 @@
-package io.foreflow.controller;
+package io.foreflow.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.core.model.NodeId;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.StandingPlan;
@@ -18,9 +17,7 @@ class AdvicePacerTest {
 
     private final AdvicePacer pacer = new AdvicePacer(0);
     private final List<Advice> sent = new ArrayList<>();
-    private final List<Session> hosts = IntStream.range(0, 100)
-            .mapToObj(host -> new Session(host, new NodeId(NodeId.Role.AGENT, host), host, null, null))
-            .toList();
+    private final List<Integer> hosts = IntStream.range(0, 100).boxed().toList();
 
     @Test
     void aLargePlanIsSpreadOutAndOvertakenByNewsAndByItsSuccessor() {
@@ -50,7 +47,7 @@ class AdvicePacerTest {
     }
 
     private void release(int atMillis) {
-        pacer.release(atMillis * 1_000_000L, (session, advice) -> sent.add(advice));
+        pacer.release(atMillis * 1_000_000L, (host, advice) -> sent.add(advice));
     }
 
     private static Advice planOf80kB(long key) {

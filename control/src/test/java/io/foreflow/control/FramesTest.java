@@ -13,9 +13,9 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
-class FrameCodecTest {
+class FramesTest {
     private static EmbeddedChannel channel() {
-        return new EmbeddedChannel(new FrameCodec(ToController.parser(), 1000), CloseOnError.INSTANCE);
+        return new EmbeddedChannel(new FrameReader(ToController.parser(), 1000), CloseOnError.INSTANCE);
     }
 
     @Property(tries = 100, seed = "1")
@@ -24,8 +24,9 @@ class FrameCodecTest {
                 .map(nonce -> ToController.newBuilder().setNonce(nonce).build())
                 .toList();
         EmbeddedChannel channel = channel();
-        messages.forEach(message -> FrameCodec.write(channel, message));
-        channel.flush();
+        FrameWriter writer = new FrameWriter(channel);
+        messages.forEach(writer::add);
+        writer.flush();
         ByteBuf stream = Unpooled.buffer();
         for (ByteBuf frame = channel.readOutbound(); frame != null; frame = channel.readOutbound()) {
             stream.writeBytes(frame);

@@ -1,76 +1,70 @@
-package io.foreflow.controller;
+package io.foreflow.planner;
 
 import com.google.protobuf.CodedOutputStream;
 import io.foreflow.wire.Advice;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Queue;
-import java.util.function.BiConsumer;
 
 /**
  * Spreads advice out in time. One round of planning can mean hundreds of megabytes, which would hold up every renewal and
  * placement behind it. News of reducers goes before plans, and a plan that is still waiting gives way to a newer one.
  */
-final class AdvicePacer {
+public final class AdvicePacer {
     private static final double BYTES_PER_NANO = 64e6 / 1e9;
-
     /** One reducer's news to every host of a large cluster leaves at once. */
     private static final double BURST_BYTES = 1e6;
-
     /** What a message costs apart from its bytes. */
     private static final int OVERHEAD_BYTES = 400;
 
-    private record Notice(Session session, Advice advice) {}
+    /** Where advice goes when its time has come. */
+    public interface Sink {
+        void send(int host, Advice advice);
+    }
+
+    private record Notice(int host, Advice advice) {}
 
     private final Queue<Notice> notices = new ArrayDeque<>();
-    private final Map<Session, Advice> plans = new LinkedHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<Advice> plans = new Int2ObjectLinkedOpenHashMap<>();
     private double creditBytes = BURST_BYTES;
     private long creditedNanos;
 
-    AdvicePacer(long nowNanos) {
+    public AdvicePacer(long nowNanos) {
         creditedNanos = nowNanos;
     }
 
-    void add(Session session, Advice advice) {
-        int planBytes = CodedOutputStream.computeMessageSize(Advice.PLAN_FIELD_NUMBER, advice.getPlan());
-        if (advice.hasPlan() && advice.getSerializedSize() == planBytes) {
-            plans.put(session, advice);
+    public void add(int host, Advice advice) {
+        if (advice.hasPlan()
+                && advice.getSerializedSize()
+                        == CodedOutputStream.computeMessageSize(Advice.PLAN_FIELD_NUMBER, advice.getPlan())) {
+            plans.put(host, advice);
         } else {
-            notices.add(new Notice(session, advice));
+            notices.add(new Notice(host, advice));
         }
     }
 
-    void forget(Session session) {
-        plans.remove(session);
-    }
-
     /** How many messages wait that nothing can replace. The caller stops asking for more when they are many. */
-    int backlog() {
+    public int backlog() {
         return notices.size();
     }
 
-    void release(long nowNanos, BiConsumer<Session, Advice> send) {
+    /** Call it every 10 ms or so, or some of the rate goes unused. */
+    public void release(long nowNanos, Sink sink) {
         creditBytes = Math.min(BURST_BYTES, creditBytes + (double) (nowNanos - creditedNanos) * BYTES_PER_NANO);
         creditedNanos = nowNanos;
         // Plans keep a quarter, so that steady news cannot starve them.
         double reservedBytes = plans.isEmpty() ? 0 : Math.max(0, creditBytes / 4);
         while (creditBytes > reservedBytes && !notices.isEmpty()) {
             Notice notice = notices.remove();
-            pay(notice.advice());
-            send.accept(notice.session(), notice.advice());
+            send(notice.host(), notice.advice(), sink);
         }
-        for (Iterator<Map.Entry<Session, Advice>> waiting = plans.entrySet().iterator();
-                creditBytes > 0 && waiting.hasNext(); ) {
-            Map.Entry<Session, Advice> plan = waiting.next();
-            pay(plan.getValue());
-            send.accept(plan.getKey(), plan.getValue());
-            waiting.remove();
+        while (creditBytes > 0 && !plans.isEmpty()) {
+            send(plans.firstIntKey(), plans.removeFirst(), sink);
         }
     }
 
-    private void pay(Advice advice) {
+    private void send(int host, Advice advice, Sink sink) {
         creditBytes -= advice.getSerializedSize() + OVERHEAD_BYTES;
+        sink.send(host, advice);
     }
 }
