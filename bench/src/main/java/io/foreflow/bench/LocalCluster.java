@@ -20,7 +20,6 @@ final class LocalCluster {
     private static final int CONTROLLERS = 3;
     private static final int HOSTS_PER_LOAD = 2500;
     private static final int SPARE_FILES = 1000;
-    private static final String OPTIONS_FILE = "controller/jvm.options";
 
     private final Path directory;
     private final List<Child> controllers = new ArrayList<>();
@@ -43,12 +42,12 @@ final class LocalCluster {
         layout.write(directory);
         for (int id = 0; id < CONTROLLERS; id++) {
             Jvm jvm = Jvm.foreflow("controller", "--config", directory.resolve(Layout.controllerFile(id)));
-            controllers.add(sandbox.start("controller" + id, forLatency(jvm, cores)));
+            controllers.add(sandbox.start("controller" + id, forLatency(jvm, "controller", cores)));
         }
         children.addAll(controllers);
         for (int index = 0; index < loads; index++) {
             Jvm jvm = Jvm.foreflow("bench", "load", "--config", directory.resolve(Layout.loadFile(index)));
-            children.add(sandbox.start("load" + index, forLatency(jvm, cores)));
+            children.add(sandbox.start("load" + index, forLatency(jvm, "bench", cores)));
         }
     }
 
@@ -74,14 +73,14 @@ final class LocalCluster {
         }
     }
 
-    /** As {@code ./foreflow controller} runs, in place of the lab's lean defaults. */
-    private static Jvm forLatency(Jvm jvm, int cores) {
+    /** As {@code ./foreflow} would run it, in place of the lab's lean defaults. */
+    private static Jvm forLatency(Jvm jvm, String module, int cores) {
         String more = System.getenv().getOrDefault("FOREFLOW_JAVA_OPTS", "");
         return jvm.optimising()
                 .options(
                         "-XX:-UseSerialGC",
                         "-XX:ActiveProcessorCount=" + cores,
-                        "@" + Jvm.home().resolve(OPTIONS_FILE))
+                        "@" + Jvm.home().resolve(module).resolve("jvm.options"))
                 .options(Pattern.compile("\\S+")
                         .matcher(more)
                         .results()
