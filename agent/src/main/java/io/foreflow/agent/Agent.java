@@ -17,17 +17,20 @@ import io.foreflow.scheduler.PredictiveScheduler;
 import io.foreflow.tunnel.Duplex;
 import io.foreflow.tunnel.Gateway;
 import io.foreflow.tunnel.Relay;
+import io.foreflow.tunnel.Transit;
 import io.foreflow.tunnel.Tunnel;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -48,6 +51,7 @@ public final class Agent {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Timers timers = Timers.of(loop, stopped::completeExceptionally);
     private final StatusServer statusServer = new StatusServer();
+    private final Transit transit = new Transit(this::transitLimitBytes);
     private final AgentConfig config;
     private final Optional<StateDirectory> state;
     private final FrameworkSettings framework;
@@ -67,7 +71,8 @@ public final class Agent {
         this.framework = config.findFramework();
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
-        this.history = History.open(config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
+        this.history =
+                History.openWithoutWaiting(config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         Cache cache = config.cache()
                 .<Cache>map(address -> new RemoteCache(loop, address))
                 .orElseGet(PageCache::new);
@@ -79,7 +84,9 @@ public final class Agent {
                         config.gateway().chunk().bytes(),
                         config.scheduler().largeFetch().bytes(),
                         framework.disks().size()
-                                * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK)),
+                                * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK),
+                        config.scheduler().memory().bytes()),
+                transit,
                 cache,
                 actions ->
                         new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control, history),
@@ -94,7 +101,10 @@ public final class Agent {
         statusServer
                 .health(loop, gateway::isLinked)
                 .json("/api/status", loop, this::status)
-                .action("/api/mode", loop, query -> setMode(parameter(query, "mode", Mode.class)))
+                .action(
+                        "/api/mode",
+                        Executors.newSingleThreadExecutor(new DefaultThreadFactory("state", true)),
+                        query -> setMode(parameter(query, "mode", Mode.class)))
                 .action("/api/drain", loop, query -> drain(parameter(query, "limit", Duration.class)))
                 .listen(config.status(), network, state.map(StateDirectory::adminToken));
         LOG.info(
@@ -127,9 +137,10 @@ public final class Agent {
         }
     }
 
+    /** Not on the loop, because saving waits for a disk. */
     private Reply setMode(Mode mode) {
         LOG.info("An operator has set the mode to {}", Scalars.format(mode));
-        dispatcher.setMode(mode);
+        loop.submit(() -> dispatcher.setMode(mode)).syncUninterruptibly();
         state.ifPresent(directory -> directory.saveMode(mode));
         return Reply.text(Reply.OK, Scalars.format(mode));
     }
@@ -148,6 +159,14 @@ public final class Agent {
         }
     }
 
+    /** Reading ahead and bytes on their way share one memory. However small it is set, one connection gets its window. */
+    private long transitLimitBytes() {
+        return Math.max(
+                        config.scheduler().memory().bytes(),
+                        2 * config.gateway().window().bytes())
+                - dispatcher.scheduler().cachedBytes();
+    }
+
     private AgentStatus status() {
         FetchCounts fetches = dispatcher.counts();
         return new AgentStatus(
@@ -161,6 +180,8 @@ public final class Agent {
                 fetches.completed,
                 fetches.abandoned,
                 fetches.readAheadBytes,
+                dispatcher.scheduler().cachedBytes(),
+                transit.heldBytes(),
                 dispatcher.scheduler().disks(),
                 dispatcher.scheduler().counts(),
                 dispatcher.adapter().sight(),
@@ -187,6 +208,11 @@ public final class Agent {
     }
 
     private final class Interception implements Gateway.Interceptor {
+        @Override
+        public Transit transit() {
+            return transit;
+        }
+
         @Override
         public Consumer<ByteBuf> departing() {
             return dispatcher.mode() == Mode.PASS_THROUGH

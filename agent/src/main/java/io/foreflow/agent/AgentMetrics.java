@@ -26,6 +26,8 @@ final class AgentMetrics {
                 .moves());
         counter("opaque_connections", "Connections that could not be parsed.", status -> status.sight()
                 .opaqueConnections());
+        gauge("cached_bytes", "Memory taken by what was read ahead.", AgentStatus::cachedBytes);
+        gauge("in_transit_bytes", "Memory taken by bytes that are not yet delivered.", AgentStatus::inTransitBytes);
         gauge("held_requests", "Requests that wait for a disk.", AgentStatus::heldRequests);
         gauge(
                 "hold_max_seconds",

@@ -22,6 +22,8 @@ record AgentStatus(
         long fetchesCompleted,
         long fetchesAbandoned,
         long readAheadBytes,
+        long cachedBytes,
+        long inTransitBytes,
         List<DiskStatus> disks,
         SchedulerCounts counts,
         Adapter.Sight sight,

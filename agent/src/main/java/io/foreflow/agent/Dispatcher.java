@@ -13,6 +13,7 @@ import io.foreflow.scheduler.HostScheduler;
 import io.foreflow.tunnel.Deferred;
 import io.foreflow.tunnel.Duplex;
 import io.foreflow.tunnel.Relay;
+import io.foreflow.tunnel.Transit;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
@@ -25,6 +26,9 @@ import java.util.function.Function;
  */
 final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     private static final long SAMPLE_NANOS = 30_000_000;
+    /** This part of the memory is never read ahead into, since the cache is emptied only by sending. */
+    private static final int TRANSIT_RESERVE_DIVISOR = 20;
+
     private static final long NO_ALARM = Long.MIN_VALUE;
 
     /** So that a scheduler which asks again at once does not spin. */
@@ -35,12 +39,14 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
      *
      * @param pipelineBytes what a server may still owe on a connection when its next request is offered
      * @param opaqueStreams how many connections that cannot be parsed may stream at once
+     * @param memoryBytes what reading ahead and bytes in transit may take together
      */
-    record Limits(long pipelineBytes, long largeBytes, int opaqueStreams) {}
+    record Limits(long pipelineBytes, long largeBytes, int opaqueStreams, long memoryBytes) {}
 
     private final Timers timers;
     private final Limits limits;
     private final OpaqueTurns opaqueTurns;
+    private final Transit transit;
     private final Cache cache;
     private final Deferred settle;
     private final FetchCounts counts = new FetchCounts();
@@ -56,12 +62,14 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     Dispatcher(
             Timers timers,
             Limits limits,
+            Transit transit,
             Cache cache,
             Function<HostScheduler.Actions, HostScheduler> newScheduler,
             Function<Observer, Adapter> newAdapter) {
         this.timers = timers;
         this.limits = limits;
         this.opaqueTurns = new OpaqueTurns(limits.opaqueStreams, limits.pipelineBytes);
+        this.transit = transit;
         this.cache = cache;
         this.settle = new Deferred(timers, this::settle);
         this.scheduler = newScheduler.apply(this);
@@ -132,6 +140,11 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     }
 
     @Override
+    public long transitBytes() {
+        return Math.max(transit.heldBytes(), limits.memoryBytes / TRANSIT_RESERVE_DIVISOR);
+    }
+
+    @Override
     public void outputWritten(MapOutput output, long nowNanos) {
         scheduler.outputWritten(output, heard(nowNanos));
     }
@@ -195,6 +208,10 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     boolean isActive() {
         return mode == Mode.ACTIVE;
+    }
+
+    boolean hasFreeMemory() {
+        return transit.freeBytes() > 0;
     }
 
     long pipelineBytes() {

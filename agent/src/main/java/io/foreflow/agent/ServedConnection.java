@@ -259,7 +259,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     /** These few bytes are read even if the client has stalled, which would otherwise keep a slot for each fetch. */
     private boolean isFinishingPipelined() {
-        return tickets.countSent() > 1 && tickets.owedBeforeLastBytes() <= dispatcher.pipelineBytes();
+        return tickets.countSent() > 1
+                && tickets.owedBeforeLastBytes() <= dispatcher.pipelineBytes()
+                && dispatcher.hasFreeMemory();
     }
 
     private void resume() {

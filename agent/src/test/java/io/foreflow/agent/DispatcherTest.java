@@ -13,6 +13,7 @@ import io.foreflow.scheduler.Fetch;
 import io.foreflow.scheduler.HostScheduler;
 import io.foreflow.scheduler.PredictiveScheduler;
 import io.foreflow.scheduler.SchedulerSettings;
+import io.foreflow.tunnel.Transit;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -29,7 +30,12 @@ class DispatcherTest {
     private final List<Fetch> fetches = new ArrayList<>();
     private final List<Boolean> heldBack = new ArrayList<>();
     private final Dispatcher dispatcher = new Dispatcher(
-            timers, new Dispatcher.Limits(PIPELINE_BYTES, 1000, 1), new PageCache(), this::overheard, ToyAdapter::new);
+            timers,
+            new Dispatcher.Limits(PIPELINE_BYTES, 1000, 1, 0),
+            Transit.unlimited(),
+            new PageCache(),
+            this::overheard,
+            ToyAdapter::new);
 
     DispatcherTest() {
         dispatcher.start();

@@ -16,6 +16,7 @@ import io.foreflow.scheduler.HostScheduler;
 import io.foreflow.scheduler.PredictiveScheduler;
 import io.foreflow.scheduler.SchedulerSettings;
 import io.foreflow.tunnel.Deferred;
+import io.foreflow.tunnel.Transit;
 import io.foreflow.tunnel.Tunnel;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
@@ -53,6 +54,7 @@ final class AgentMachine extends ReceiverNode implements Guidance, HostScheduler
                 id.index(),
                 CHUNK_BYTES,
                 8 * CHUNK_BYTES,
+                Transit.unlimited(),
                 new Random(time.random.nextLong()),
                 session::isLeased,
                 this,

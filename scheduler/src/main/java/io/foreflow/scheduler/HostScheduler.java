@@ -29,6 +29,11 @@ public interface HostScheduler extends Observer, Guidance {
 
         /** Gives up whatever the cache still holds of a range that was read ahead. */
         void drop(Block range);
+
+        /** How much of the memory the caller needs now for bytes on their way. The cache gets only the rest. */
+        default long transitBytes() {
+            return 0;
+        }
     }
 
     /** The request has arrived, though others may be ahead of it on its connection. */
@@ -68,6 +73,9 @@ public interface HostScheduler extends Observer, Guidance {
      * number of nanoseconds, which is {@link Long#MAX_VALUE} when only an event can change anything.
      */
     long advance(long nowNanos);
+
+    /** The memory that reading ahead has taken. */
+    long cachedBytes();
 
     SchedulerCounts counts();
 

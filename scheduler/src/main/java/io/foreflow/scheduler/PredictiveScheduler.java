@@ -35,6 +35,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Guide guide;
     private final Rehasher rehasher = new Rehasher();
     private final Valves valves = new Valves();
+    private final Memory memory;
     private final Stager stager;
     private final Bundles bundles;
     private final Walks walks;
@@ -69,7 +70,7 @@ public final class PredictiveScheduler implements HostScheduler {
         gates = new Gates(settings, (double) topology.nic().bytesPerSecond(), guide, actions);
         observations = new Observations(reports, inventory, predictor, gates.all);
         walks = new Walks(disk -> gates.all.get(disk).profile.limit(true), this::admit);
-        Memory memory = new Memory(settings.memory().bytes());
+        memory = new Memory(settings.memory().bytes(), actions::transitBytes);
         stager = new Stager(memory, valves);
         smallReads = new SmallReads(settings, memory, inventory, gates.all, valves);
         readAhead = smallReads.readAhead;
@@ -284,6 +285,11 @@ public final class PredictiveScheduler implements HostScheduler {
         announcements.flush();
         long dueNanos = Math.min(readAheadNanos, observations.flush(nowNanos));
         return ticking ? Math.min(dueNanos, tickNanos - (nowNanos - tickedNanos)) : dueNanos;
+    }
+
+    @Override
+    public long cachedBytes() {
+        return memory.usedBytes();
     }
 
     @Override

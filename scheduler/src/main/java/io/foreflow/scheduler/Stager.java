@@ -154,7 +154,8 @@ final class Stager {
         wanted.forEach(staging -> host.guide(staging.own));
         wanted.sort(Comparator.comparingLong(staging -> staging.own.rank));
         for (Staging staging : List.copyOf(wanted)) {
-            if (memory.usedBytes() + staging.own.sizeBytes <= memoryBytes) {
+            if (memory.usedBytes() + staging.own.sizeBytes <= memoryBytes
+                    && staging.own.sizeBytes <= memory.freeBytes()) {
                 memory.take(staging.own.sizeBytes);
                 wanted.remove(staging);
                 begun.add(staging);

@@ -57,6 +57,12 @@ class BundlesTest implements HostScheduler.Actions {
     private final List<Fetch> released = new ArrayList<>();
     private HostScheduler scheduler = schedulerWith(SchedulerSettings.foreflow(TestHost.MEMORY));
     private long nowNanos;
+    private long transitBytes;
+
+    @Override
+    public long transitBytes() {
+        return transitBytes;
+    }
 
     @Test
     void holdsARequestUntilEachBlockHasPassedItsOwnGate() {
@@ -100,6 +106,14 @@ class BundlesTest implements HostScheduler.Actions {
         List<Fetch> request = request(0, outputs);
         assertThat(released).contains(request.get(0));
         assertThat(reading).isEmpty();
+    }
+
+    @Test
+    void bytesInTransitLeaveLessToReadInto() {
+        transitBytes = 400 * MB;
+        IntStream.range(0, 3).forEach(reducer -> request(reducer, outputs));
+        assertThat(finishReads()).isEqualTo(6);
+        assertThat(scheduler.cachedBytes()).isEqualTo(600 * MB);
     }
 
     @Test

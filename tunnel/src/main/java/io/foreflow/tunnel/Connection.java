@@ -25,7 +25,7 @@ final class Connection implements Duplex, Outbox.Sender {
     private final Tunnel tunnel;
     private final int port;
     private final Outbox outbox;
-    private final Inbox inbox = new Inbox();
+    private final Inbox inbox;
 
     private @Nullable Listener listener;
     private Steering steering = Steering.DEFAULT;
@@ -42,12 +42,21 @@ final class Connection implements Duplex, Outbox.Sender {
     private long heardNanos;
     private long askAtNanos;
 
-    Connection(Tunnel tunnel, long end, int remoteHost, long remoteEnd, int port, Outbox outbox, long nowNanos) {
+    Connection(
+            Tunnel tunnel,
+            long end,
+            int remoteHost,
+            long remoteEnd,
+            int port,
+            Inbox inbox,
+            Outbox outbox,
+            long nowNanos) {
         this.tunnel = tunnel;
         this.end = end;
         this.remoteHost = remoteHost;
         this.remoteEnd = remoteEnd;
         this.port = port;
+        this.inbox = inbox;
         this.outbox = outbox;
         this.flow = tunnel.newFlow();
         this.heardNanos = nowNanos;
@@ -73,7 +82,9 @@ final class Connection implements Duplex, Outbox.Sender {
 
     @Override
     public boolean isWritable() {
-        return outbox.hasRoom();
+        boolean room = outbox.hasRoom();
+        wasFull |= !room;
+        return room;
     }
 
     @Override
@@ -132,7 +143,11 @@ final class Connection implements Duplex, Outbox.Sender {
 
     void receive(Frame frame, long route, long nowNanos) {
         heardNanos = nowNanos;
-        if (frame instanceof Frame.Chunk chunk) {
+        if (frame instanceof Frame.Chunk && !reading && !inbox.hasRoom()) {
+            // The sender keeps it. It is not told now, or it would send it again at once: its next probe finds the
+            // loss.
+            tunnel.counts().droppedChunks++;
+        } else if (frame instanceof Frame.Chunk chunk) {
             if (!inbox.offer(chunk.sequence(), chunk.bytes())) {
                 tunnel.counts().droppedChunks++;
             }
@@ -209,7 +224,7 @@ final class Connection implements Duplex, Outbox.Sender {
 
     private void queue(ByteBuf bytes, boolean payload) {
         outbox.add(bytes, payload);
-        wasFull |= !outbox.hasRoom();
+
         tunnel.wake(this);
     }
 

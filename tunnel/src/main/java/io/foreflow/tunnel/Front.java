@@ -32,8 +32,8 @@ public final class Front implements AutoCloseable {
     public Front(GatewayConfig config, Address listen, Address proxy, Duration patience) {
         this.proxy = proxy.resolve();
         retriesMax = patience.toMillis() / RETRY_MILLIS;
-        sockets = new Sockets(config, loop);
-        sockets.listen(listen, channel -> new Relay(SocketDuplex.on(channel), new Upstream()).start(() -> {}));
+        sockets = new Sockets(config, Transit.unlimited(), loop);
+        sockets.listen(listen, channel -> new Relay(sockets.on(channel), new Upstream()).start(() -> {}));
     }
 
     @Override
@@ -140,7 +140,7 @@ public final class Front implements AutoCloseable {
                 if (listener == null) {
                     connecting.channel().close();
                 } else if (done.isSuccess()) {
-                    Duplex opened = SocketDuplex.on(connecting.channel());
+                    Duplex opened = sockets.on(connecting.channel());
                     socket = opened;
                     opened.write(Unpooled.wrappedBuffer(unanswered.toByteArray()));
                     opened.start(this);

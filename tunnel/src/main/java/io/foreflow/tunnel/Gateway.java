@@ -44,6 +44,11 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     public interface Interceptor {
         Interceptor NONE = new Interceptor() {};
 
+        /** Asked once, for the memory that the gateway's connections share. */
+        default Transit transit() {
+            return Transit.unlimited();
+        }
+
         /** Returns what overhears a new connection from a client on this host. */
         default Consumer<ByteBuf> departing() {
             return bytes -> {};
@@ -72,6 +77,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
     private final Map<String, Integer> hostsByName = new HashMap<>();
     private final List<Topology.Host> hosts;
+    private final @Nullable InetSocketAddress source;
     private final List<Channel> listeners = new ArrayList<>();
     private final Set<Relay> relays = new HashSet<>();
 
@@ -87,13 +93,18 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         this.host = host;
         this.loop = loop;
         this.interceptor = interceptor;
-        this.sockets = new Sockets(config, loop);
+        Transit transit = interceptor.transit();
+        this.sockets = new Sockets(config, transit, loop);
         int chunkBytes = (int) config.chunk().bytes();
         int windowBytes = (int) config.window().bytes();
         for (Service service : config.services()) {
             serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
         }
         this.hosts = topology.hosts();
+        this.source = config.proxy()
+                .flatMap(Proxy::agentPort)
+                .map(port -> new InetSocketAddress(hosts.get(host).address(), 0))
+                .orElse(null);
         for (int i = 0; i < hosts.size(); i++) {
             hostsByAddress.put(hosts.get(i).address(), i);
             hostsByName.put(hosts.get(i).name().toLowerCase(Locale.ROOT), i);
@@ -110,6 +121,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
                                 host,
                                 chunkBytes,
                                 windowBytes,
+                                transit,
                                 new SplittableRandom(),
                                 interceptor::isLeased,
                                 wire,
@@ -189,11 +201,11 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private void arrive(Channel channel, int port) {
         String address =
                 ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress();
-        serve(SocketDuplex.on(channel), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
+        serve(sockets.on(channel), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
     }
 
     private Duplex departing(Channel channel) {
-        return SocketDuplex.on(channel, interceptor.departing());
+        return sockets.on(channel, interceptor.departing());
     }
 
     private void depart(Duplex client, int serverHost, int port) {
@@ -215,14 +227,14 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         } else {
             // The other agent knows this host by the address that the connection comes from.
             ChannelFuture connecting = sockets.connector()
-                    .connect(addressOf(serverHost, proxy.agentPort().get()), addressOf(host, 0));
+                    .connect(
+                            InetSocketAddress.createUnresolved(
+                                    hosts.get(serverHost).address(),
+                                    proxy.agentPort().get()),
+                            source);
             join(client, connecting, server -> new Relay(client, server));
         }
         return true;
-    }
-
-    private InetSocketAddress addressOf(int number, int port) {
-        return new InetSocketAddress(hosts.get(number).address(), port);
     }
 
     private void serve(Duplex client, int clientHost, int port) {
@@ -242,7 +254,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private void join(Duplex client, ChannelFuture connecting, Function<Duplex, Relay> relayTo) {
         connecting.addListener(done -> {
             if (done.isSuccess()) {
-                run(relayTo.apply(SocketDuplex.on(connecting.channel())));
+                run(relayTo.apply(sockets.on(connecting.channel())));
             } else {
                 LOG.warn(
                         "A client is refused, because its server is down: {}",

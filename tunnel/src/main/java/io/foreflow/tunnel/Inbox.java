@@ -9,8 +9,18 @@ final class Inbox {
     static final int CHUNKS_MAX = Long.SIZE;
 
     private final @Nullable ByteBuf[] ring = new ByteBuf[CHUNKS_MAX];
+    private final Transit transit;
     private long consumed;
     private long held;
+    private long heldBytes;
+
+    Inbox(Transit transit) {
+        this.transit = transit;
+    }
+
+    boolean hasRoom() {
+        return transit.admits(heldBytes);
+    }
 
     /** Retains the bytes and returns true, unless they are a repeat or beyond the window. */
     boolean offer(long sequence, ByteBuf bytes) {
@@ -20,6 +30,8 @@ final class Inbox {
         }
         held |= 1L << ahead;
         ring[slot(sequence)] = bytes.retain();
+        heldBytes += bytes.readableBytes();
+        transit.add(bytes.readableBytes());
         return true;
     }
 
@@ -32,6 +44,8 @@ final class Inbox {
             ring[slot] = null;
             consumed++;
             held >>>= 1;
+            heldBytes -= bytes.readableBytes();
+            transit.remove(bytes.readableBytes());
         }
         return bytes;
     }
@@ -41,6 +55,8 @@ final class Inbox {
     }
 
     void release() {
+        transit.remove(heldBytes);
+        heldBytes = 0;
         for (int i = 0; i < ring.length; i++) {
             ByteBuf bytes = ring[i];
             ring[i] = null;

@@ -44,6 +44,7 @@ final class Outbox {
 
     private final int chunkBytes;
     private final int windowBytes;
+    private final Transit transit;
     private final TunnelCounts counts;
     private final ArrayDeque<ByteBuf> queue = new ArrayDeque<>(4);
     private final ArrayDeque<Unconsumed> window = new ArrayDeque<>(4);
@@ -61,9 +62,10 @@ final class Outbox {
     private long quietSinceNanos;
     private long patienceNanos = PATIENCE_MIN_NANOS;
 
-    Outbox(int chunkBytes, int windowBytes, TunnelCounts counts) {
+    Outbox(int chunkBytes, int windowBytes, Transit transit, TunnelCounts counts) {
         this.chunkBytes = chunkBytes;
         this.windowBytes = windowBytes;
+        this.transit = transit;
         this.counts = counts;
     }
 
@@ -73,6 +75,7 @@ final class Outbox {
             return;
         }
         written += bytes.readableBytes();
+        transit.add(bytes.readableBytes());
         payloadWritten = payload ? written : payloadWritten;
         queue.add(bytes);
     }
@@ -82,7 +85,7 @@ final class Outbox {
     }
 
     boolean hasRoom() {
-        return written - consumed < windowBytes;
+        return written - consumed < windowBytes && transit.admits(written - consumed);
     }
 
     /** Whether the other end has consumed everything, the end included. */
@@ -111,6 +114,7 @@ final class Outbox {
         while (!window.isEmpty() && window.getFirst().sequence < ack.consumed()) {
             ByteBuf bytes = window.removeFirst().bytes;
             consumed += bytes.readableBytes();
+            transit.remove(bytes.readableBytes());
             bytes.release();
             progressed(nowNanos);
         }
@@ -167,6 +171,8 @@ final class Outbox {
         queue.clear();
         window.forEach(chunk -> chunk.bytes.release());
         window.clear();
+        transit.remove(written - consumed);
+        consumed = written;
         ending = true;
     }
 

@@ -1,9 +1,8 @@
 package io.foreflow.tunnel;
 
-import io.foreflow.core.net.CloseOnError;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -18,6 +17,7 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
 
     private final SocketChannel channel;
     private final Consumer<ByteBuf> overhear;
+    private final Transit transit;
     private final Deferred flush;
 
     private @Nullable Listener listener;
@@ -25,23 +25,15 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     private boolean outputEnded;
     private boolean closed;
     private boolean wasFull;
+    private long heldBytes;
     private long unflushedBytes;
+    private @Nullable ChannelFuture lastUnflushed;
 
-    private SocketDuplex(SocketChannel channel, Consumer<ByteBuf> overhear) {
+    SocketDuplex(SocketChannel channel, Transit transit, Consumer<ByteBuf> overhear) {
         this.channel = channel;
+        this.transit = transit;
         this.overhear = overhear;
         this.flush = new Deferred(channel.eventLoop(), this::flush);
-    }
-
-    static SocketDuplex on(Channel channel) {
-        return on(channel, bytes -> {});
-    }
-
-    /** {@code overhear} sees everything that is read, before the listener does. */
-    static SocketDuplex on(Channel channel, Consumer<ByteBuf> overhear) {
-        SocketDuplex duplex = new SocketDuplex((SocketChannel) channel, overhear);
-        channel.pipeline().addLast(duplex, CloseOnError.INSTANCE);
-        return duplex;
     }
 
     @Override
@@ -62,7 +54,9 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
 
     @Override
     public boolean isWritable() {
-        return channel.isWritable();
+        boolean room = hasRoom();
+        wasFull |= !room;
+        return room;
     }
 
     @Override
@@ -71,13 +65,14 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
             bytes.release();
             return;
         }
-        unflushedBytes += bytes.readableBytes();
-        channel.write(bytes, channel.voidPromise());
+        int size = bytes.readableBytes();
+        unflushedBytes += size;
+        heldBytes += size;
+        transit.add(size);
+        lastUnflushed = channel.write(bytes);
         if (unflushedBytes >= BATCH_MAX_BYTES) {
-            unflushedBytes = 0;
-            channel.flush();
+            sendBatch();
         }
-        wasFull |= !channel.isWritable();
         flush.request();
     }
 
@@ -138,10 +133,38 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
         }
     }
 
-    private void flush() {
+    private boolean hasRoom() {
+        return channel.isWritable() && transit.admits(heldBytes);
+    }
+
+    private void sendBatch() {
+        ChannelFuture last = lastUnflushed;
+        if (last == null) {
+            return;
+        }
+        long batchBytes = unflushedBytes;
+        lastUnflushed = null;
         unflushedBytes = 0;
         channel.flush();
-        if (wasFull && channel.isWritable() && listener != null) {
+        if (last.isDone()) {
+            left(batchBytes);
+        } else {
+            last.addListener(done -> {
+                left(batchBytes);
+                flush.request();
+            });
+        }
+    }
+
+    /** The kernel has taken them, or never will. */
+    private void left(long bytes) {
+        heldBytes -= bytes;
+        transit.remove(bytes);
+    }
+
+    private void flush() {
+        sendBatch();
+        if (wasFull && hasRoom() && listener != null) {
             wasFull = false;
             listener.drained();
         }

@@ -1,15 +1,17 @@
 package io.foreflow.tunnel;
 
+import io.foreflow.core.net.CloseOnError;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
 import java.util.function.Consumer;
 
 /** Opens sockets to a framework's clients and servers, set up as {@link SocketDuplex} needs them. */
@@ -17,10 +19,12 @@ final class Sockets {
     /** Giving up costs a fetch one of its retries, and a busy server can be seconds late to accept. */
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
+    private final Transit transit;
     private final Bootstrap connector;
     private final ServerBootstrap acceptor;
 
-    Sockets(GatewayConfig config, EventLoop loop) {
+    Sockets(GatewayConfig config, Transit transit, EventLoop loop) {
+        this.transit = transit;
         this.connector = Network.client(loop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(Network.initializer(channel -> {}));
@@ -33,7 +37,7 @@ final class Sockets {
         setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         setOption(ChannelOption.SO_KEEPALIVE, true);
         setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(windowBytes / 4, windowBytes / 2));
-        setOption(ChannelOption.RECVBUF_ALLOCATOR, readsOf(chunkBytes));
+        setOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadSizes(chunkBytes, transit));
         config.socketBuffer().ifPresent(size -> {
             setOption(ChannelOption.SO_RCVBUF, (int) size.bytes());
             setOption(ChannelOption.SO_SNDBUF, (int) size.bytes());
@@ -51,11 +55,15 @@ final class Sockets {
         return Network.bind(acceptor.clone().childHandler(Network.initializer(accepted)), address);
     }
 
-    /** Reads grow to a chunk while a socket has that much to give. Netty would round the limit down, to half. */
-    private static AdaptiveRecvByteBufAllocator readsOf(int chunkBytes) {
-        int firstBytes = Math.min(chunkBytes, 2048);
-        return new AdaptiveRecvByteBufAllocator(
-                Math.min(firstBytes, 256), firstBytes, Integer.highestOneBit(2 * chunkBytes - 1));
+    Duplex on(Channel channel) {
+        return on(channel, bytes -> {});
+    }
+
+    /** {@code overhear} sees everything that is read, before the listener does. */
+    Duplex on(Channel channel, Consumer<ByteBuf> overhear) {
+        SocketDuplex duplex = new SocketDuplex((SocketChannel) channel, transit, overhear);
+        channel.pipeline().addLast(duplex, CloseOnError.INSTANCE);
+        return duplex;
     }
 
     private <T> void setOption(ChannelOption<T> option, T value) {

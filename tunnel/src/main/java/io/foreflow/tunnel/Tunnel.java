@@ -45,6 +45,7 @@ public final class Tunnel {
     private final int host;
     private final int chunkBytes;
     private final int windowBytes;
+    private final Transit transit;
     private final RandomGenerator random;
     private final LongPredicate leased;
     private final Wire wire;
@@ -62,6 +63,7 @@ public final class Tunnel {
             int host,
             int chunkBytes,
             int windowBytes,
+            Transit transit,
             RandomGenerator random,
             LongPredicate leased,
             Wire wire,
@@ -69,6 +71,7 @@ public final class Tunnel {
         this.host = host;
         this.chunkBytes = chunkBytes;
         this.windowBytes = windowBytes;
+        this.transit = transit;
         this.random = random;
         this.leased = leased;
         this.wire = wire;
@@ -192,8 +195,9 @@ public final class Tunnel {
     }
 
     private Connection add(int remoteHost, long remoteEnd, int port, long nowNanos) {
-        Outbox outbox = new Outbox(chunkBytes, windowBytes, counts);
-        Connection connection = new Connection(this, ++lastEnd, remoteHost, remoteEnd, port, outbox, nowNanos);
+        Outbox outbox = new Outbox(chunkBytes, windowBytes, transit, counts);
+        Connection connection =
+                new Connection(this, ++lastEnd, remoteHost, remoteEnd, port, new Inbox(transit), outbox, nowNanos);
         byEnd.put(connection.end, connection);
         wake(connection);
         return connection;

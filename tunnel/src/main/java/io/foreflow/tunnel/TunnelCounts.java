@@ -47,7 +47,11 @@ public final class TunnelCounts implements MeterBinder {
     public void bindTo(MeterRegistry registry) {
         count(registry, "sent_bytes", "Bytes sent for the first time.", counts -> counts.sentBytes);
         count(registry, "resent_bytes", "Bytes sent again after a loss or a move.", counts -> counts.resentBytes);
-        count(registry, "dropped_chunks", "Chunks that had arrived before.", counts -> counts.droppedChunks);
+        count(
+                registry,
+                "dropped_chunks",
+                "Chunks that had arrived before, or found no memory.",
+                counts -> counts.droppedChunks);
         count(registry, "malformed_packets", "Packets that could not be read.", counts -> counts.malformedPackets);
         count(registry, "reaped_connections", "Connections to silent hosts.", counts -> counts.reapedConnections);
         count(registry, "steered_chunks", "Chunks sent on the controller's word.", counts -> counts.steeredChunks);

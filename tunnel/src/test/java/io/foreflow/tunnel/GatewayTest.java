@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GatewayTest {
     private static final Topology TOPOLOGY = Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1);
+
+    private static final int MEMORY_BYTES = 100_000;
 
     /** The ways to reach the server. Each has an address of its own, at the same port. */
     enum Way {
@@ -49,6 +52,10 @@ class GatewayTest {
     private final EventLoop loop = Network.eventLoops("test", 1).next();
     private final Hub hub = new Hub(loop);
     private final List<Gateway> gateways = new ArrayList<>();
+    private final List<Transit> transits = Stream.generate(() -> new Transit(this::notePeakAndGiveLimit))
+            .limit(2)
+            .toList();
+    private volatile long peakBytes;
     private ServerSocket server;
 
     @BeforeEach
@@ -83,6 +90,30 @@ class GatewayTest {
             sendAndEnd(served, answer);
             assertThat(client.getInputStream().readAllBytes()).isEqualTo(answer);
         }
+        awaitNothingLeft();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TUNNEL", "DIRECT"})
+    void clientsThatStopReadingTakeNoMoreThanTheMemory(Way way) throws IOException {
+        byte[] answer = bytes(400_000);
+        List<Socket> clients = new ArrayList<>();
+        List<Socket> served = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            clients.add(connect(way));
+            served.add(server.accept());
+            sendAndEnd(served.get(i), answer);
+        }
+        await().until(() -> peakBytes > MEMORY_BYTES * 3 / 4);
+
+        for (int i = 0; i < 20; i++) {
+            try (Socket client = clients.get(i);
+                    Socket done = served.get(i)) {
+                assertThat(client.getInputStream().readAllBytes()).isEqualTo(answer);
+            }
+        }
+        // Each connection may always have one small read, and at the far end one chunk.
+        assertThat(peakBytes).isLessThan(MEMORY_BYTES + 20 * (way == Way.DIRECT ? Transit.READ_MIN_BYTES : 8000));
         awaitNothingLeft();
     }
 
@@ -147,10 +178,21 @@ class GatewayTest {
 
     private void start(int host, String keys) {
         GatewayConfig config = SettingsFile.parse(
-                "{leaf: %d, chunk: 8kB, window: 32kB, %s}".formatted(hub.port(), keys), GatewayConfig.class);
-        Gateway gateway = new Gateway(config, TOPOLOGY, host, Network.PLAIN, loop, Gateway.Interceptor.NONE);
+                "{leaf: %d, chunk: 8kB, window: 32kB, socket_buffer: 16kB, %s}".formatted(hub.port(), keys),
+                GatewayConfig.class);
+        Gateway gateway = new Gateway(config, TOPOLOGY, host, Network.PLAIN, loop, new Gateway.Interceptor() {
+            @Override
+            public Transit transit() {
+                return transits.get(host);
+            }
+        });
         gateways.add(gateway);
         gateway.start();
+    }
+
+    private long notePeakAndGiveLimit() {
+        transits.forEach(transit -> peakBytes = Math.max(peakBytes, transit.heldBytes()));
+        return MEMORY_BYTES;
     }
 
     private Address addressOf(Way way) {
@@ -163,20 +205,23 @@ class GatewayTest {
 
     private void awaitNothingLeft() {
         await().until(() -> loop.submit(() -> gateways.stream()
-                        .allMatch(gateway -> gateway.connections() == 0
-                                && gateway.tunnel().orElseThrow().connections() == 0))
+                                .allMatch(gateway -> gateway.connections() == 0
+                                        && gateway.tunnel().orElseThrow().connections() == 0)
+                        && transits.stream().allMatch(transit -> transit.heldBytes() == 0))
                 .get());
     }
 
     private static void sendAndEnd(Socket socket, byte[] bytes) {
-        CompletableFuture.runAsync(() -> {
-            try {
-                socket.getOutputStream().write(bytes);
-                socket.shutdownOutput();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+        CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        socket.getOutputStream().write(bytes);
+                        socket.shutdownOutput();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                task -> new Thread(task).start());
     }
 
     private static byte[] bytes(int size) {

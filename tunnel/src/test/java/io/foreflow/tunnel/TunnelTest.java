@@ -28,6 +28,7 @@ class TunnelTest {
     void bytesArriveExactlyOnceAndInOrderWhateverTheFabricDoes(@ForAll long seed) {
         TwoHosts net = new TwoHosts(seed);
         Random random = new Random(seed);
+        net.memoryBytes = seed % 2 == 0 ? Long.MAX_VALUE : 3 * WINDOW_BYTES / 2;
         net.fate = packet -> random.nextInt(8) == 0
                 ? List.of()
                 : random.ints(1 + random.nextInt(2), 1, 40).boxed().toList();
@@ -49,6 +50,7 @@ class TunnelTest {
         assertThat(server.received.toByteArray()).isEqualTo(client.toSend);
         assertThat(List.of(client, server)).allMatch(peer -> peer.inputEnded && peer.closed);
         assertThat(net.tunnels).allMatch(tunnel -> tunnel.connections() == 0);
+        assertThat(net.transits).allMatch(transit -> transit.heldBytes() == 0);
     }
 
     @Test
@@ -105,6 +107,30 @@ class TunnelTest {
         client.duplex.setReading(true);
         hosts.run(ofSeconds(1));
         assertThat(client.received.toByteArray()).isEqualTo(server.toSend);
+    }
+
+    @Test
+    void readersThatStopShareTheMemoryAndLockNobodyOut() {
+        hosts.memoryBytes = 5 * WINDOW_BYTES;
+        List<Peer> stalled = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            stalled.add(new Peer(hosts.open(PORT), new byte[0]));
+            stalled.get(i).duplex.setReading(false);
+        }
+        stalled.forEach(client -> new Peer(hosts.accept(), hosts.bytes(10_000)));
+        hosts.run(ofSeconds(1));
+        // A peer writes whole pieces, where a socket's read would be cut to what is free.
+        assertThat(hosts.transits).allMatch(transit -> transit.heldBytes() < hosts.memoryBytes + 20 * 700);
+
+        Peer client = new Peer(hosts.open(PORT), new byte[0]);
+        Peer server = new Peer(hosts.accept(), hosts.bytes(100_000));
+        hosts.run(ofSeconds(1));
+        assertThat(client.received.toByteArray()).isEqualTo(server.toSend);
+
+        stalled.forEach(peer -> peer.duplex.setReading(true));
+        hosts.run(ofSeconds(3));
+        assertThat(stalled).allMatch(peer -> peer.received.size() == 10_000);
+        assertThat(hosts.transits).allMatch(transit -> transit.heldBytes() == 0);
     }
 
     @Test

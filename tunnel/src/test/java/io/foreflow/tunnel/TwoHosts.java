@@ -27,6 +27,8 @@ final class TwoHosts {
     /** The delay of each copy of a packet, in milliseconds: none for a loss, and several for repeats. */
     Function<ByteBuf, List<Integer>> fate = packet -> List.of(1);
 
+    long memoryBytes = Long.MAX_VALUE;
+    final Transit[] transits = {new Transit(() -> memoryBytes), new Transit(() -> memoryBytes)};
     boolean leased = true;
     long nowMillis;
 
@@ -45,8 +47,15 @@ final class TwoHosts {
         if (tunnels[host] != null) {
             tunnels[host].close();
         }
-        tunnels[host] =
-                new Tunnel(host, CHUNK_BYTES, WINDOW_BYTES, random, now -> leased, new Link(), (client, from, port) -> {
+        tunnels[host] = new Tunnel(
+                host,
+                CHUNK_BYTES,
+                WINDOW_BYTES,
+                transits[host],
+                random,
+                now -> leased,
+                new Link(),
+                (client, from, port) -> {
                     if (port == PORT) {
                         accepted.add(client);
                     } else {

@@ -1,6 +1,7 @@
 package io.foreflow.core.history;
 
 import io.foreflow.core.Json;
+import io.foreflow.core.Spool;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,6 +23,9 @@ import java.util.Optional;
 public interface History {
     History NONE = (event, fields) -> {};
 
+    /** How far a disk may fall behind. */
+    int SPOOL_BYTES = 16 << 20;
+
     /** Takes the fields as alternating names and values. Safe from any thread. */
     void record(String event, Object... fields);
 
@@ -32,13 +36,27 @@ public interface History {
 
     /** Starts {@code NODE.PID.jsonl} in the directory, if there is one. Lines are unbuffered, and so outlive a kill. */
     static History open(Optional<Path> directory, String node) {
+        return open(directory, node, false);
+    }
+
+    /**
+     * For a thread that must never wait for a disk. Unless the directory is in memory, another thread writes the lines,
+     * and a kill may lose the last few.
+     */
+    static History openWithoutWaiting(Optional<Path> directory, String node) {
+        return open(directory, node, true);
+    }
+
+    private static History open(Optional<Path> directory, String node, boolean mustNotWait) {
         if (directory.isEmpty()) {
             return NONE;
         }
         try {
             Path file = Files.createDirectories(directory.get())
                     .resolve(node + "." + ProcessHandle.current().pid() + ".jsonl");
-            OutputStream out = new FileOutputStream(file.toFile(), true);
+            OutputStream direct = new FileOutputStream(file.toFile(), true);
+            boolean spooled = mustNotWait && !Files.getFileStore(file).type().equals("tmpfs");
+            OutputStream out = spooled ? Spool.before(direct, "history", SPOOL_BYTES) : direct;
             return (event, fields) -> append(out, node, event, fields);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

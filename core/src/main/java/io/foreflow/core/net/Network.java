@@ -22,6 +22,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -37,6 +39,8 @@ public final class Network {
     private record Contexts(SslContext server, SslContext client) {}
 
     private final Optional<Contexts> tls;
+    /** So that reconnecting from an event loop looks nothing up. */
+    private final Set<String> loopbackHosts = ConcurrentHashMap.newKeySet();
 
     private Network(Optional<Contexts> tls) {
         this.tls = tls;
@@ -68,6 +72,7 @@ public final class Network {
         return new Bootstrap()
                 .group(loops)
                 .channel(NioSocketChannel.class)
+                .resolver(BackgroundResolver.GROUP)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     }
 
@@ -108,7 +113,7 @@ public final class Network {
 
     /** Refuses an address beyond loopback unless there are certificates. */
     public void requireAllowed(Address address) {
-        if (tls.isPresent()) {
+        if (tls.isPresent() || loopbackHosts.contains(address.host())) {
             return;
         }
         InetSocketAddress resolved = address.resolve();
@@ -116,6 +121,7 @@ public final class Network {
             throw new BadInputException(address + " is not a loopback address, so it needs mutual TLS: "
                     + "make certificates with 'foreflow certs' and add the 'tls' section");
         }
+        loopbackHosts.add(address.host());
     }
 
     /**

@@ -1,11 +1,16 @@
 package io.foreflow.scheduler.readahead;
 
+import java.util.function.LongSupplier;
+
 /** How much of the agent's memory the cache takes. Everything that reads ahead draws on the same one. */
 public final class Memory {
     private final long capacityBytes;
+    private final LongSupplier transitBytes;
     private long usedBytes;
 
-    public Memory(long capacityBytes) {
+    /** {@code transitBytes} is what the data path needs of it at any moment. */
+    public Memory(long capacityBytes, LongSupplier transitBytes) {
+        this.transitBytes = transitBytes;
         this.capacityBytes = capacityBytes;
     }
 
@@ -18,7 +23,7 @@ public final class Memory {
     }
 
     public long freeBytes() {
-        return capacityBytes - usedBytes;
+        return Math.max(0, capacityBytes - usedBytes - transitBytes.getAsLong());
     }
 
     public void take(long bytes) {

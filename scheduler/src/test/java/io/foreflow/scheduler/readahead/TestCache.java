@@ -74,7 +74,7 @@ final class TestCache implements ReadAhead.Host {
     int misses;
 
     TestCache(long memoryBytes, Function<TestCache, ReadAhead> design) {
-        memory = new Memory(memoryBytes);
+        memory = new Memory(memoryBytes, () -> 0);
         readAhead = design.apply(this);
     }
 
