@@ -1,5 +1,6 @@
 package io.foreflow.agent;
 
+import io.foreflow.core.Spool;
 import io.foreflow.core.settings.SettingsFile;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -14,6 +15,8 @@ public final class AgentCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        Spool.installForLog();
+        ProgramFiles.keepCached(() -> System.getProperty("java.class.path"));
         Agent agent = new Agent(SettingsFile.read(file, AgentConfig.class).value());
         agent.start();
         agent.stopped().join();

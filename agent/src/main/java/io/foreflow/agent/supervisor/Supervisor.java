@@ -88,7 +88,7 @@ final class Supervisor {
     }
 
     /** An installation's jars are looked up afresh, because an upgrade changes their names. */
-    private static String classPath() {
+    static String classPath() {
         return Optional.ofNullable(System.getProperty("foreflow.home"))
                 .map(home -> Path.of(home, "lib"))
                 .filter(Files::isDirectory)

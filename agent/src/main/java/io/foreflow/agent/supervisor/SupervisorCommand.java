@@ -1,6 +1,8 @@
 package io.foreflow.agent.supervisor;
 
 import io.foreflow.agent.AgentConfig;
+import io.foreflow.agent.ProgramFiles;
+import io.foreflow.core.Spool;
 import io.foreflow.core.history.History;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.tunnel.Front;
@@ -29,10 +31,13 @@ public final class SupervisorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         AgentConfig config = SettingsFile.read(file, AgentConfig.class).value();
+        Spool.installForLog();
+        ProgramFiles.keepCached(Supervisor::classPath);
         Optional<Front> front = config.gateway().proxy().flatMap(proxy -> proxy.front()
                 .map(address -> new Front(config.gateway(), address, proxy.listen(), FRONT_PATIENCE)));
         try {
-            return new Supervisor(file, History.open(config.history(), "supervisor" + config.host())).run();
+            return new Supervisor(file, History.openWithoutWaiting(config.history(), "supervisor" + config.host()))
+                    .run();
         } finally {
             front.ifPresent(Front::close);
         }

@@ -3,6 +3,7 @@ package io.foreflow.agent.supervisor;
 import io.foreflow.agent.Agent;
 import io.foreflow.agent.AgentConfig;
 import io.foreflow.core.BadInputException;
+import io.foreflow.core.Spool;
 import io.foreflow.core.model.Topology;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.SettingsFile;
@@ -31,6 +32,7 @@ public final class Worker {
 
     /** Takes a {@link Duty} and the agent's settings file. */
     public static void main(String[] args) {
+        Spool.installForLog();
         try {
             work(
                     Duty.valueOf(args[0]),
