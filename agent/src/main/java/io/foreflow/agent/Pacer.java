@@ -2,7 +2,7 @@ package io.foreflow.agent;
 
 /** Says when a connection may next be read, under a rate cap that can change at any moment. */
 final class Pacer {
-    /** However low the cap, a client hears something well within its framework's timeout. */
+    /** However low the cap, a client hears something this often. */
     static final long WAIT_MAX_NANOS = 5_000_000_000L;
 
     /** Timers fire late, and this much of the lost time is made up. */

@@ -29,6 +29,9 @@ final class DiskGate {
      */
     static final long HOLD_MAX_NANOS = 160_000_000_000L;
 
+    /** A trickle does not count with Spark, so a read stops yielding with half of those 120 s left. */
+    private static final long YIELD_MAX_NANOS = 60_000_000_000L;
+
     /** A braked read is held this long, unless so much waits at its disk that holding it would risk the limit above. */
     private static final long BRAKE_MAX_NANOS = 32_000_000_000L;
 
@@ -67,6 +70,7 @@ final class DiskGate {
 
     void enqueue(Read read, long nowNanos) {
         read.stage = Read.Stage.WAITING;
+        read.readyNanos = nowNanos;
         read.activeNanos = nowNanos;
         waiting.add(read);
         waitingBytes += read.sizeBytes;
@@ -76,6 +80,7 @@ final class DiskGate {
         if (read.stage == Read.Stage.WAITING) {
             stopWaiting(read);
         } else {
+            read.readyNanos = nowNanos;
             read.activeNanos = nowNanos;
         }
         read.stage = Read.Stage.RUNNING;
@@ -226,7 +231,10 @@ final class DiskGate {
         int flowing = 0;
         for (int i = 0; i < running.size(); i++) {
             Read read = running.get(i);
-            read.yielding = read.capBytesPerSecond > 0 && flowing >= profile.width() && profile.isWidthKnown();
+            read.yielding = read.capBytesPerSecond > 0
+                    && nowNanos - read.readyNanos < YIELD_MAX_NANOS
+                    && flowing >= profile.width()
+                    && profile.isWidthKnown();
             flowing += !read.held && isWorthYieldingTo(read) ? 1 : 0;
             valve.adjust(read);
         }

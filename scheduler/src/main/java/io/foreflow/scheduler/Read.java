@@ -45,6 +45,8 @@ final class Read {
     // What DiskGate knows and has decided.
     Stage stage = Stage.REQUESTED;
     long remainingBytes;
+    long readyNanos;
+
     /** When it became ready, or last made progress. */
     long activeNanos;
     /** It has waited so long that it goes before everything else. */

@@ -131,6 +131,26 @@ class DiskGateTest {
     }
 
     @Test
+    void aFetchThatYieldsToEndlessUrgentOnesStillEndsBeforeSparkTimesOut() {
+        Output bulk = host.write(0, 600 * MB);
+        Output urgent = host.write(1, 300 * MB);
+        host.order(urgent, bulk);
+        List<Pull> patient = backlog(host, bulk, 2);
+        host.run(1);
+
+        Pull pull = host.request(urgent, 0);
+        for (int step = 1; step < 1180; step++) {
+            if (pull.remainingBytes < 30 * MB) {
+                pull = host.request(urgent, step % 1000);
+            }
+            host.assignAll(1);
+            host.run(0.1);
+        }
+
+        assertThat(patient).extracting(bulky -> bulky.remainingBytes).containsOnly(0L);
+    }
+
+    @Test
     void starvedStreamsInheritTheClassOfAWaiterThatTheyKeepOut() {
         Output bulk = host.write(0, 30 * MB);
         Output urgent = host.write(1, 30 * MB);
