@@ -33,6 +33,7 @@ class OperationsTest {
 
     private int replica(String... arguments) {
         return new CommandLine(new ReplicaCommand())
+                .registerConverter(Address.class, Address::parse)
                 .setOut(new PrintWriter(printed, true))
                 .execute(arguments);
     }

@@ -7,9 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** How an operator reaches the replicas. */
 final class ClusterOptions {
@@ -18,7 +16,6 @@ final class ClusterOptions {
             paramLabel = "ADDRESS",
             split = ",",
             required = true,
-            converter = AddressConverter.class,
             description = "Every replica's address, in order of number, as in 'replica.peers'.")
     private List<Address> peers;
 
@@ -34,16 +31,5 @@ final class ClusterOptions {
 
     OperatorClient connect() {
         return new OperatorClient(Network.asOperator(Optional.ofNullable(certificates)));
-    }
-
-    static final class AddressConverter implements ITypeConverter<Address> {
-        @Override
-        public Address convert(String text) {
-            try {
-                return Address.parse(text);
-            } catch (IllegalArgumentException e) {
-                throw new TypeConversionException(e.getMessage());
-            }
-        }
     }
 }
