@@ -18,6 +18,7 @@ vote already spent. The position half is a filter on vote requests, both ways.
 | A round starts over when a peer restarts | Below | **The model** |
 | A new machine's answer is provisional | Below | **The model**, and then the simulation |
 | A majority of empty disks waits for an operator | Two new machines would otherwise adopt the survivor's log, and silently lose what it lacked | Reasoning |
+| An empty disk stores its first floor, and counts as lost until some log reaches it | Otherwise it counted as sound once it had rejoined, and a second wipe before it caught up lost entries silently ([more](reading-the-sources.md#a-second-wipe)) | Reasoning; `RejoiningTest` shows the loss without it |
 
 **The bug that the model found.** I believed that an answer from every peer was enough. It is for three replicas, and for
 five with one lost disk. With two, it took 34.6 million states to find this: B votes for X (or acknowledges its entry) and

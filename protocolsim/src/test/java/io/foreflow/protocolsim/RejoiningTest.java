@@ -77,6 +77,57 @@ class RejoiningTest {
         assertThat(newcomers).allMatch(newcomer -> newcomer.replica.status().role() == Role.FOLLOWER);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSecondWipeBeforeTheFirstHasCaughtUpStopsTheClusterInsteadOfLosingEntries(boolean firstRestarts) {
+        start(3);
+        ControllerMachine first = followers.get(0);
+        ControllerMachine behind = followers.get(1);
+        behind.kill(true);
+        world.jobs.submit();
+        world.time.runFor(5 * SECOND);
+        wipeAndRejoinWithoutEntries(first, behind);
+
+        leader.disk = new MemoryDisk(world.time);
+        leader.start();
+        if (firstRestarts) {
+            restart(first, first.disk);
+        }
+        world.time.runFor(5 * SECOND);
+
+        assertThat(leader.replica.status().role()).isEqualTo(Role.RECOVERING);
+        assertThat(world.leader()).isEmpty();
+    }
+
+    @Test
+    void aSecondWipeNeedsNoOperatorIfTheThirdReplicaHasEverything() {
+        start(3);
+        ControllerMachine whole = followers.get(1);
+        whole.kill(true);
+        wipeAndRejoinWithoutEntries(followers.get(0), whole);
+
+        leader.disk = new MemoryDisk(world.time);
+        leader.start();
+        world.time.runFor(5 * SECOND);
+
+        assertThat(leader.replica.status().role()).isEqualTo(Role.FOLLOWER);
+        assertThat(world.leader()).contains(whole);
+    }
+
+    /** Starts both, and kills the leader once the wiped one has stored its floor and nothing else. */
+    private void wipeAndRejoinWithoutEntries(ControllerMachine wiped, ControllerMachine stopped) {
+        wiped.kill(true);
+        world.time.runFor(2 * SECOND);
+        wiped.disk = new MemoryDisk(world.time);
+        wiped.start();
+        stopped.start();
+        while (wiped.disk.recover().ballot().isEmpty()) {
+            world.time.runFor(SECOND / 10_000);
+        }
+        leader.kill(true);
+        assertThat(wiped.disk.recover().entries()).isEmpty();
+    }
+
     @Test
     void oneOfThreeWaitsForADeadPeer() {
         start(3);

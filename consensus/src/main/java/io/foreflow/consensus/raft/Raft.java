@@ -20,6 +20,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.RaftStateSummaryPublishTask;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
@@ -66,6 +67,7 @@ final class Raft {
     private SnapshotFetch.@Nullable Offer offer;
     private int ticksUntilMayStand;
     private boolean startSynced;
+    private @Nullable Throwable swallowed;
 
     Raft(ReplicaLogic.Parts parts, StoredState stored) {
         seats = parts.seats();
@@ -75,7 +77,7 @@ final class Raft {
         tuning = parts.tuning();
         storage = parts.storage();
         loop = parts.loop();
-        store = new WriteBehind(storage, loop, pulse);
+        store = new WriteBehind(storage, loop, pulse, floor);
         messages = new RaftMessages(seats.count(), tuning.appendMaxBytes());
         snapshots = new Snapshots(stored.snapshot(), tuning, applier, storage, store, messages, loop);
         fetch = new SnapshotFetch(seats, storage, loop, this::install);
@@ -115,7 +117,6 @@ final class Raft {
                 .setCommitCountToTakeSnapshot(tuning.forcedSnapshotEveryEntries())
                 .setMaxPendingLogEntryCount(2 * tuning.snapshotAfterEntries() + storedEntries)
                 .setTransferSnapshotsFromFollowersEnabled(false)
-                .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
                 .build();
     }
 
@@ -198,6 +199,9 @@ final class Raft {
 
     /** Follows every task on the loop. */
     void settle() {
+        if (swallowed != null) {
+            throw new IllegalStateException("a committed entry could not be handed to the state machine", swallowed);
+        }
         pulse.enter(term(), role() == Role.LEADER);
         floor.logEndsAt(last());
         snapshots.takeIfDue(state);
@@ -367,7 +371,10 @@ final class Raft {
 
         @Override
         public void schedule(Runnable task, long delay, TimeUnit unit) {
-            if (unit == TimeUnit.SECONDS) {
+            if (task instanceof RaftStateSummaryPublishTask) {
+                // Nobody reads its reports.
+                return;
+            } else if (unit == TimeUnit.SECONDS) {
                 loop.schedule(task, delay * tuning.tickNanos());
             } else if (task instanceof LeaderBackoffResetTask) {
                 // An unanswered append is sent again after four to eight of these.
@@ -386,8 +393,13 @@ final class Raft {
         @Override
         public Object runOperation(long index, Object operation) {
             ByteString data = (ByteString) operation;
-            applier.apply(index, data);
-            snapshots.applied(state.log(), index, data);
+            try {
+                applier.apply(index, data);
+                snapshots.applied(state.log(), index, data);
+            } catch (RuntimeException | Error failure) {
+                // MicroRaft would log it and go on, and the next snapshot would lack the entry for good.
+                swallowed = failure;
+            }
             return data;
         }
 

@@ -212,6 +212,7 @@ public final class ReplicaLogic implements ReplicatedLog {
         return Answer.newBuilder()
                 .setLast(last())
                 .setProvisional(floor.isProvisional())
+                .setCatchUpTo(floor.catchUpTo())
                 .setJoined(raft != null || stored.ballot().isPresent())
                 .setAcceptsLoss(raft != null ? raft.acceptsLoss() : stored.acceptsLoss());
     }
@@ -258,7 +259,7 @@ public final class ReplicaLogic implements ReplicatedLog {
     private void complain() {
         if (floor.isOutnumbered()) {
             LOG.error(
-                    "Most replicas have empty disks, so acknowledged transfers may be missing from the rest. Bring back"
+                    "Most replicas have lost their disks, so acknowledged transfers may be missing from the rest. Bring back"
                             + " a lost disk, or stop a surviving replica and run 'foreflow replica recover' on its directory");
         } else {
             LOG.warn("Waiting for replicas {}. For one that is gone, run 'foreflow replica replace'", floor.awaited());

@@ -1,6 +1,7 @@
 package io.foreflow.consensus.raft;
 
 import io.foreflow.wire.replica.Answer;
+import io.foreflow.wire.replica.Ballot;
 import io.foreflow.wire.replica.Position;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ final class VoteFloor {
     private boolean outnumbered;
     private int term;
     private Position position = Positions.START;
+    private Position catchUpTo;
 
     VoteFloor(int self, int replicaCount, StoredState stored) {
         this.self = self;
@@ -33,13 +35,19 @@ final class VoteFloor {
         startedJoined = stored.ballot().isPresent();
         term = stored.term();
         known = replicaCount == 1;
+        catchUpTo = stored.ballot().map(Ballot::getCatchUpTo).orElse(Positions.START);
     }
 
     boolean isKnown() {
         return known;
     }
 
-    /** Whether the last round found most disks empty and some not, which only an operator may overrule. */
+    /** The first floor of a disk that started empty, until its log reaches it. It is stored with every ballot. */
+    Position catchUpTo() {
+        return catchUpTo;
+    }
+
+    /** Whether the last round found some entries but most disks lost, which only an operator may overrule. */
     boolean isOutnumbered() {
         return outnumbered;
     }
@@ -104,7 +112,11 @@ final class VoteFloor {
         }
         round.put(self, own);
         Position highest = round.values().stream().map(Answer::getLast).reduce(Positions.START, Positions::later);
-        outnumbered = round.values().stream().filter(Answer::getJoined).count() <= replicaCount / 2
+        // A disk that started empty still counts as lost if no log has what it was catching up to.
+        long sound = round.values().stream()
+                .filter(each -> each.getJoined() && Positions.reaches(highest, each.getCatchUpTo()))
+                .count();
+        outnumbered = sound <= replicaCount / 2
                 && highest.getIndex() > 0
                 && round.values().stream().noneMatch(Answer::getAcceptsLoss);
         if (outnumbered) {
@@ -127,9 +139,15 @@ final class VoteFloor {
         if (admits(last)) {
             position = Positions.START;
         }
+        if (Positions.reaches(last, catchUpTo)) {
+            catchUpTo = Positions.START;
+        }
     }
 
     private void settleOn(Position floor) {
+        if (!known && !startedJoined) {
+            catchUpTo = floor;
+        }
         known = true;
         outnumbered = false;
         position = floor;

@@ -23,6 +23,7 @@ final class WriteBehind implements RaftStore {
     private final Storage storage;
     private final GuardedLoop loop;
     private final Pulse pulse;
+    private final VoteFloor floor;
     private List<LogRecord> unwritten = new ArrayList<>();
     private List<Runnable> awaitingNextSync = new ArrayList<>();
     private List<Runnable> awaitingThisSync = new ArrayList<>();
@@ -30,10 +31,11 @@ final class WriteBehind implements RaftStore {
     private int syncTicks;
     private boolean acceptsLoss;
 
-    WriteBehind(Storage storage, GuardedLoop loop, Pulse pulse) {
+    WriteBehind(Storage storage, GuardedLoop loop, Pulse pulse, VoteFloor floor) {
         this.storage = storage;
         this.loop = loop;
         this.pulse = pulse;
+        this.floor = floor;
     }
 
     /** Runs the action once everything stored so far is on the disk. */
@@ -66,7 +68,9 @@ final class WriteBehind implements RaftStore {
     void persist(Ballot ballot) {
         pulse.enter(ballot.getTerm(), false);
         acceptsLoss = ballot.getAcceptsLoss();
-        unwritten.add(LogRecord.newBuilder().setBallot(ballot).build());
+        unwritten.add(LogRecord.newBuilder()
+                .setBallot(ballot.toBuilder().setCatchUpTo(floor.catchUpTo()))
+                .build());
     }
 
     private void sync() {
