@@ -219,7 +219,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private boolean departByName(Proxy proxy, Duplex client, String name, int port) {
         Integer serverHost = hostsByName.get(name.toLowerCase(Locale.ROOT));
         if (serverHost == null || !proxy.ports().contains(port)) {
-            LOG.debug("A client asked for {}:{}, which is not a shuffle port of this cluster", name, port);
+            LOG.warn("A client is refused {}:{}, which is no shuffle port of a host in the topology", name, port);
             return false;
         }
         if (serverHost == host || proxy.agentPort().isEmpty()) {
@@ -246,7 +246,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         }
         join(
                 client,
-                sockets.connector().connect(target.address()),
+                sockets.connectToServer(target.address()),
                 server ->
                         target.shuffle() ? interceptor.serving(client, clientHost, server) : new Relay(client, server));
     }

@@ -8,18 +8,23 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
+import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
 /** Opens sockets to a framework's clients and servers, set up as {@link SocketDuplex} needs them. */
 final class Sockets {
-    /** Giving up costs a fetch one of its retries, and a busy server can be seconds late to accept. */
+    /** Giving up costs a fetch one of its retries, and a busy agent can be seconds late to accept. */
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
     private final Transit transit;
+    /** As long as Spark's own client waits, for a server on this host whose accept queue is full. */
+    private static final int SERVER_CONNECT_TIMEOUT_MILLIS = 120_000;
+
     private final Bootstrap connector;
     private final ServerBootstrap acceptor;
 
@@ -48,6 +53,13 @@ final class Sockets {
 
     Bootstrap connector() {
         return connector;
+    }
+
+    ChannelFuture connectToServer(InetSocketAddress server) {
+        return connector
+                .clone()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, SERVER_CONNECT_TIMEOUT_MILLIS)
+                .connect(server);
     }
 
     /** Blocks until bound. */

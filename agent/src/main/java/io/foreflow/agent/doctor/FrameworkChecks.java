@@ -13,7 +13,9 @@ final class FrameworkChecks {
     /** A hung agent is noticed and replaced well within this. */
     private static final long RETRIES_MIN_MILLIS = 10_000;
     /** Twice the longest hold at a disk that keeps up with its queue. */
-    private static final long TIMEOUT_MIN_MILLIS = 120_000;
+    private static final long SPARK_TIMEOUT_MIN_MILLIS = 120_000;
+    /** The gate lets a Hadoop request go only just before this. */
+    private static final long HADOOP_TIMEOUT_MIN_MILLIS = 180_000;
 
     private final FrameworkConf conf;
     private final GatewayConfig gateway;
@@ -35,11 +37,16 @@ final class FrameworkChecks {
     private void checkSpark() {
         String service = "spark.shuffle.service.enabled";
         long port = isOn(service) ? number("spark.shuffle.service.port", 7337) : number("spark.blockManager.port", 0);
+        // An executor that finds its own port taken binds the next, and tells its peers that one.
+        boolean displaced = !isOn(service)
+                && gateway.services().stream()
+                        .flatMap(each -> each.listen().stream())
+                        .anyMatch(address -> address.port() == port);
         List<Integer> carried = gateway.services().stream()
                 .filter(GatewayConfig.Service::shuffle)
                 .map(GatewayConfig.Service::port)
                 .toList();
-        if (carried.contains((int) port)) {
+        if (carried.contains((int) port) && !displaced) {
             findings.ok("Spark's executors fetch from port " + port + ", which the agent serves");
         } else {
             findings.add(
@@ -62,12 +69,14 @@ final class FrameworkChecks {
         checkTimeout(
                 conf.get(timeout).isPresent() ? timeout : "spark.network.timeout",
                 key -> sparkMillis(key, 120_000),
+                SPARK_TIMEOUT_MIN_MILLIS,
                 "120s");
-        List.of("spark.network.crypto.enabled", "spark.ssl.rpc.enabled").forEach(this::checkReadable);
+        List.of("spark.network.crypto.enabled", "spark.authenticate.enableSaslEncryption", "spark.ssl.rpc.enabled")
+                .forEach(this::checkReadable);
         if (isOn("spark.shuffle.push.enabled")) {
             findings.add(
                     Level.WARN,
-                    "push-based shuffle is on, and merged blocks pass unmanaged",
+                    "push-based shuffle is on, and a connection that carries a push passes unmanaged",
                     "set spark.shuffle.push.enabled=false, or expect little gain");
         }
     }
@@ -84,21 +93,25 @@ final class FrameworkChecks {
                     Level.FAIL,
                     "Hadoop's reducers would go around the agent",
                     "add -Dhttp.proxyHost and -Dhttp.proxyPort for "
-                            + gateway.proxy().get().advertised() + " to yarn.nodemanager.admin-env.JAVA_TOOL_OPTIONS");
+                            + gateway.proxy().get().advertised() + " to mapreduce.admin.reduce.child.java.opts");
         } else {
             findings.ok("Hadoop's reducers fetch through the agent's proxy");
         }
         String retry = "mapreduce.reduce.shuffle.fetch.retry.enabled";
-        if (!isOn(retry)) {
+        if (!isOn(conf.get(retry).isPresent() ? retry : "yarn.nodemanager.recovery.enabled")) {
             findings.add(
                     Level.WARN, "an agent's restart will stall reducers for 13 s or more", "set " + retry + "=true");
         }
-        checkTimeout("mapreduce.reduce.shuffle.read.timeout", key -> number(key, 180_000), "180000");
+        checkTimeout(
+                "mapreduce.reduce.shuffle.read.timeout",
+                key -> number(key, 180_000),
+                HADOOP_TIMEOUT_MIN_MILLIS,
+                "180000");
         checkReadable("mapreduce.shuffle.ssl.enabled");
     }
 
-    private void checkTimeout(String key, Function<String, Long> millisOf, String safe) {
-        if (millisOf.apply(key) < TIMEOUT_MIN_MILLIS) {
+    private void checkTimeout(String key, Function<String, Long> millisOf, long minMillis, String safe) {
+        if (millisOf.apply(key) < minMillis) {
             findings.add(Level.WARN, key + " is close to the longest that a request may be held", "set it to " + safe);
         } else {
             findings.ok(key + " outlasts the usual holds");

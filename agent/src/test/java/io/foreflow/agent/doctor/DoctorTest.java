@@ -84,6 +84,28 @@ class DoctorTest {
     }
 
     @Test
+    void namesAnExecutorsPortThatTheAgentWouldTakeAndSaslEncryption() throws IOException {
+        host.write(
+                "conf/spark-defaults.conf",
+                "spark.authenticate.enableSaslEncryption true\nspark.blockManager.port " + host.port);
+
+        assertProblems("", "FAIL Spark's fetches would go around", "enableSaslEncryption hides fetches");
+    }
+
+    @Test
+    void knowsThatRecoveryTurnsOnHadoopsRetriesAndThatHoldsOutlastAShortReadTimeout() throws IOException {
+        host.write("conf/mapred-site.xml", """
+                <configuration>
+                  <property><name>yarn.nodemanager.recovery.enabled</name><value>true</value></property>
+                  <property><name>mapreduce.reduce.shuffle.read.timeout</name><value>150000</value></property>
+                </configuration>
+                """);
+
+        assertProblems(
+                "framework: {name: hadoop, disks: [disk], logs: [work]}", "FAIL no proxy", "read.timeout is close");
+    }
+
+    @Test
     void namesCertificatesThatAreAnothersOrForeignOrExpired() throws IOException {
         Authority authority = Authority.in(host.directory.resolve("certs"));
         authority.issue(new NodeId(NodeId.Role.AGENT, 0));
