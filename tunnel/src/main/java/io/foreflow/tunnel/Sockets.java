@@ -21,10 +21,10 @@ final class Sockets {
     /** Giving up costs a fetch one of its retries, and a busy agent can be seconds late to accept. */
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
-    private final Transit transit;
     /** As long as Spark's own client waits, for a server on this host whose accept queue is full. */
     private static final int SERVER_CONNECT_TIMEOUT_MILLIS = 120_000;
 
+    private final Transit transit;
     private final Bootstrap connector;
     private final ServerBootstrap acceptor;
 
