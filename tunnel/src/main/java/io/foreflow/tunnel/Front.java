@@ -1,24 +1,20 @@
 package io.foreflow.tunnel;
 
-import io.foreflow.core.net.HttpHeadReader;
 import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before a gateway's HTTP proxy, in a process that outlives it. Until a connection has had its first
- * byte of reply, it is made again for as long as the proxy is away, which is safe because the proxy takes only
- * GETs. Without this, an agent's death fails all the held requests of its host's reducers at once, and Hadoop gives such
- * a reducer up.
+ * Stands before a gateway's HTTP proxy, in a process that outlives it. Until a request has had its first byte of reply,
+ * it is made again for as long as the proxy is away, which is safe because no request that the proxy takes changes
+ * anything. Without this, an agent's death fails all the held requests of its host's reducers at once, and Hadoop gives
+ * such a reducer up.
  */
 public final class Front implements AutoCloseable {
     private static final long RETRY_MILLIS = 100;
@@ -42,12 +38,9 @@ public final class Front implements AutoCloseable {
     }
 
     /** One client's way to the proxy, over as many connections as it takes. */
-    private final class Upstream implements Duplex, Duplex.Listener {
-        private final ByteArrayOutputStream unanswered = new ByteArrayOutputStream(0);
-        private @Nullable Listener listener;
-        private @Nullable Duplex socket;
+    private final class Upstream extends Layer {
+        private final Unanswered unanswered = new Unanswered();
         private long retries;
-        private boolean answered;
         private boolean outputEnded;
 
         @Override
@@ -57,81 +50,53 @@ public final class Front implements AutoCloseable {
         }
 
         @Override
-        public void setReading(boolean reading) {
-            if (socket != null) {
-                socket.setReading(reading);
-            }
-        }
-
-        @Override
         public boolean isWritable() {
-            return unanswered.size() <= HttpHeadReader.SIZE_MAX_BYTES && (socket == null || socket.isWritable());
+            return !unanswered.isFull() && super.isWritable();
         }
 
         @Override
         public void write(ByteBuf bytes) {
-            if (!answered) {
-                unanswered.writeBytes(ByteBufUtil.getBytes(bytes));
-            }
-            if (socket == null) {
-                bytes.release();
-            } else {
-                socket.write(bytes);
-            }
+            unanswered.sent(bytes);
+            super.write(bytes);
         }
 
         @Override
         public void endOutput() {
             outputEnded = true;
             if (socket == null) {
-                fail();
+                super.closed();
             } else {
                 socket.endOutput();
             }
         }
 
         @Override
-        public void abort() {
-            listener = null;
-            if (socket != null) {
-                socket.abort();
-            }
-        }
-
-        @Override
         public void received(ByteBuf bytes) {
-            unanswered.reset();
-            answered = true;
-            if (listener == null) {
-                bytes.release();
-            } else {
-                listener.received(bytes);
-            }
+            retries = 0;
+            unanswered.received(bytes);
+            super.received(bytes);
         }
 
         @Override
         public void inputEnded() {
-            if (!answered && !outputEnded) {
+            if (mayAskAgain()) {
                 retry();
-            } else if (listener != null) {
-                listener.inputEnded();
-            }
-        }
-
-        @Override
-        public void drained() {
-            if (listener != null) {
-                listener.drained();
+            } else {
+                super.inputEnded();
             }
         }
 
         @Override
         public void closed() {
-            if (!answered && !outputEnded) {
+            if (mayAskAgain()) {
                 retry();
             } else {
-                fail();
+                super.closed();
             }
+        }
+
+        private boolean mayAskAgain() {
+            return unanswered.isRepeatable() && !outputEnded;
         }
 
         private void connect() {
@@ -142,7 +107,7 @@ public final class Front implements AutoCloseable {
                 } else if (done.isSuccess()) {
                     Duplex opened = sockets.on(connecting.channel());
                     socket = opened;
-                    opened.write(Unpooled.wrappedBuffer(unanswered.toByteArray()));
+                    opened.write(Unpooled.wrappedBuffer(unanswered.bytes()));
                     opened.start(this);
                 } else {
                     retry();
@@ -158,15 +123,7 @@ public final class Front implements AutoCloseable {
             if (retries++ < retriesMax) {
                 loop.schedule(this::connect, RETRY_MILLIS, TimeUnit.MILLISECONDS);
             } else {
-                fail();
-            }
-        }
-
-        private void fail() {
-            Listener relay = listener;
-            listener = null;
-            if (relay != null) {
-                relay.closed();
+                super.closed();
             }
         }
     }

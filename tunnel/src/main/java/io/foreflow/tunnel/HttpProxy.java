@@ -4,16 +4,18 @@ import io.foreflow.core.net.HttpHeadReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A client that takes the gateway for its HTTP proxy, made to look like one that called the server directly. Its first
- * request chooses the server. Each request loses the {@code http://HOST:PORT} that a client adds only for proxies, and
- * is otherwise unchanged. Only a GET without a body may pass, and only to a server that the router knows.
+ * request chooses the server, which must be one that the router knows. A GET without a body loses the {@code
+ * http://HOST:PORT} that a client adds only for proxies, and is otherwise unchanged. After a CONNECT, which is how an
+ * encrypted shuffle begins, all bytes pass as they are. Nothing else passes.
  */
-final class HttpProxy implements Duplex, Duplex.Listener {
+final class HttpProxy extends Layer {
     interface Router {
         /** Joins the client to a server, now or soon, or returns false if that is not a shuffle port of the cluster. */
         boolean connect(Duplex client, String hostName, int port);
@@ -21,15 +23,17 @@ final class HttpProxy implements Duplex, Duplex.Listener {
 
     private static final String METHOD = "GET ";
     private static final Pattern REQUEST = Pattern.compile(METHOD + "http://(([\\w.-]+):(\\d{1,5}))(?=/)");
+    private static final String CONNECT = "CONNECT ";
+    private static final Pattern CONNECTION = Pattern.compile(CONNECT + "(([\\w.-]+):(\\d{1,5})) HTTP/");
+    private static final String CONNECTED = "HTTP/1.1 200 Connection established\r\n\r\n";
     private static final Pattern BODY = Pattern.compile("(?im)^(content-length|transfer-encoding)\\s*:");
     private static final String FORBIDDEN = """
             HTTP/1.1 403 Forbidden\r
             Connection: close\r
             \r
-            Foreflow's gateway carries only GET requests to this cluster's shuffle ports.
+            Foreflow's gateway carries only GET and CONNECT requests to this cluster's shuffle ports.
             """;
 
-    private final Duplex socket;
     private final Router router;
     private final HttpHeadReader heads = new HttpHeadReader();
 
@@ -37,7 +41,7 @@ final class HttpProxy implements Duplex, Duplex.Listener {
     private final StringBuilder unsent = new StringBuilder();
 
     private @Nullable String server;
-    private @Nullable Listener listener;
+    private boolean opaque;
     private boolean refused;
     private boolean closed;
 
@@ -52,12 +56,22 @@ final class HttpProxy implements Duplex, Duplex.Listener {
 
     @Override
     public void received(ByteBuf bytes) {
+        if (opaque && listener != null) {
+            listener.received(bytes);
+            return;
+        }
         try {
-            while (bytes.isReadable() && !refused) {
+            while (bytes.isReadable() && !refused && !opaque) {
                 String head = heads.read(bytes);
-                if (head != null ? !pass(head) : heads.isFull() || !heads.mayStartWith(METHOD)) {
+                if (head != null
+                        ? !pass(head)
+                        : heads.isFull() || !(heads.mayStartWith(METHOD) || heads.mayStartWith(CONNECT))) {
                     refuse();
                 }
+            }
+            if (opaque && !refused && bytes.isReadable()) {
+                unsent.append(bytes.toString(StandardCharsets.ISO_8859_1));
+                send();
             }
         } finally {
             bytes.release();
@@ -74,18 +88,9 @@ final class HttpProxy implements Duplex, Duplex.Listener {
     }
 
     @Override
-    public void drained() {
-        if (listener != null) {
-            listener.drained();
-        }
-    }
-
-    @Override
     public void closed() {
         closed = true;
-        if (listener != null) {
-            listener.closed();
-        }
+        super.closed();
     }
 
     @Override
@@ -93,53 +98,39 @@ final class HttpProxy implements Duplex, Duplex.Listener {
         listener = relay;
         if (closed) {
             relay.closed();
-        } else {
-            socket.setReading(true);
-            send();
+            return;
         }
-    }
-
-    @Override
-    public void setReading(boolean reading) {
-        socket.setReading(reading);
-    }
-
-    @Override
-    public boolean isWritable() {
-        return socket.isWritable();
-    }
-
-    @Override
-    public void write(ByteBuf bytes) {
-        socket.write(bytes);
-    }
-
-    @Override
-    public void endOutput() {
-        socket.endOutput();
+        if (opaque) {
+            write(Unpooled.copiedBuffer(CONNECTED, StandardCharsets.ISO_8859_1));
+        }
+        setReading(true);
+        send();
     }
 
     @Override
     public void abort() {
-        listener = null;
         refused = true;
-        socket.abort();
+        super.abort();
     }
 
     private boolean pass(String head) {
-        Matcher request = REQUEST.matcher(head);
+        boolean connects = server == null && head.startsWith(CONNECT);
+        Matcher request = (connects ? CONNECTION : REQUEST).matcher(head);
         if (!request.lookingAt() || BODY.matcher(head).find()) {
             return false;
         }
         if (server != null && !server.equals(request.group(1))) {
             return false;
         }
-        unsent.append(METHOD).append(head, request.end(), head.length());
+        opaque = connects;
+        if (!connects) {
+            unsent.append(METHOD).append(head, request.end(), head.length());
+        }
         if (server != null) {
             send();
             return true;
         }
-        socket.setReading(false);
+        setReading(false);
         if (!router.connect(this, request.group(2), Integer.parseInt(request.group(3)))) {
             return false;
         }
@@ -148,7 +139,7 @@ final class HttpProxy implements Duplex, Duplex.Listener {
     }
 
     private void send() {
-        if (listener != null) {
+        if (listener != null && !unsent.isEmpty()) {
             ByteBuf requests = Unpooled.copiedBuffer(unsent, StandardCharsets.ISO_8859_1);
             unsent.setLength(0);
             listener.received(requests);
@@ -162,13 +153,13 @@ final class HttpProxy implements Duplex, Duplex.Listener {
             fail();
             return;
         }
-        socket.write(Unpooled.copiedBuffer(FORBIDDEN, StandardCharsets.ISO_8859_1));
-        socket.endOutput();
-        socket.setReading(true);
+        write(Unpooled.copiedBuffer(FORBIDDEN, StandardCharsets.ISO_8859_1));
+        endOutput();
+        setReading(true);
     }
 
     private void fail() {
-        socket.abort();
+        Objects.requireNonNull(socket).abort();
         closed();
     }
 }

@@ -1,5 +1,6 @@
 package io.foreflow.tunnel;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +42,29 @@ class FrontTest {
                 }
                 assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(SocketException.class);
             }
+        }
+    }
+
+    @Test
+    void asksAgainForALaterRequestOfAKeptConnection() throws IOException {
+        byte[] request = "GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8);
+        byte[] reply = "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nx".getBytes(UTF_8);
+        try (ServerSocket proxy = listen(0);
+                Front front = start(proxy.getLocalPort(), Duration.ofSeconds(20));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream().write(request);
+            try (Socket dying = proxy.accept()) {
+                assertThat(dying.getInputStream().readNBytes(request.length)).isEqualTo(request);
+                dying.getOutputStream().write(reply);
+                assertThat(client.getInputStream().readNBytes(reply.length)).isEqualTo(reply);
+                client.getOutputStream().write(request);
+                assertThat(dying.getInputStream().readNBytes(request.length)).isEqualTo(request);
+            }
+            try (Socket next = proxy.accept()) {
+                assertThat(next.getInputStream().readNBytes(request.length)).isEqualTo(request);
+                next.getOutputStream().write(reply);
+            }
+            assertThat(client.getInputStream().readAllBytes()).isEqualTo(reply);
         }
     }
 

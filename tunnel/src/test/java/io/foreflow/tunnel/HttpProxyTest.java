@@ -74,11 +74,27 @@ class HttpProxyTest {
                 "GET / HTTP/1.1\r\nHost: h1:1\r\n\r\n",
                 "GET http://h1:1/ HTTP/1.1\r\nContent-Length: 1\r\n\r\nx",
                 "POST http://h1:1/ HTTP/1.1\r\n\r\n",
-                "CONNECT h1:1 HTTP/1.1\r\n\r\n"
+                "CONNECT h1:2 HTTP/1.1\r\n\r\n",
+                "CONNECT h2:1 HTTP/1.1\r\n\r\n",
+                "CONNECT h1:1@h2 HTTP/1.1\r\n\r\n"
             })
     void refusesEverythingElse(String request) throws IOException {
         start(true);
         expectRefusal(request);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void passesAnyBytesToAShufflePortAfterAConnect(boolean throughLeaf) throws IOException {
+        start(throughLeaf);
+        try (Socket client = ask("CONNECT h1:1 HTTP/1.1\r\nHost: h1:1\r\n\r\nearly");
+                Socket served = server.accept()) {
+            expect(client, "HTTP/1.1 200 Connection established\r\n\r\n");
+            send(client, "GET http://h0:1" + REST);
+            expect(served, "earlyGET http://h0:1" + REST);
+            send(served, "secret");
+            expect(client, "secret");
+        }
     }
 
     @Test

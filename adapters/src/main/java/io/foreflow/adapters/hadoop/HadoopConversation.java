@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.regex.Matcher;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * held or sent whole. With keep-alive, another request follows once the reply is over.
  */
 final class HadoopConversation implements Conversation {
-    private static final Pattern CONTENT_LENGTH = Pattern.compile("(?im)^content-length: *(\\d{1,18}) *$");
     private static final Pattern TRANSFER_ENCODING = Pattern.compile("(?im)^transfer-encoding:");
     private static final Pattern SUCCESS = Pattern.compile("HTTP/1\\.[01] 200 ");
 
@@ -125,9 +124,9 @@ final class HadoopConversation implements Conversation {
             }
             return;
         }
-        Matcher length = CONTENT_LENGTH.matcher(head);
-        if (length.find()) {
-            missingBodyBytes = Long.parseLong(length.group(1));
+        OptionalLong length = HttpHeadReader.contentLength(head);
+        if (length.isPresent()) {
+            missingBodyBytes = length.getAsLong();
         } else if (TRANSFER_ENCODING.matcher(head).find()) {
             becomeOpaque();
             return;

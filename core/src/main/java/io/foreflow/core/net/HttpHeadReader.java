@@ -1,6 +1,10 @@
 package io.foreflow.core.net;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +16,20 @@ public final class HttpHeadReader {
 
     private static final String END = "\r\n\r\n";
 
+    private static final Pattern CONTENT_LENGTH = Pattern.compile("(?im)^content-length: *(\\d{1,18}) *$");
+
     private final StringBuilder head = new StringBuilder(0);
+
+    public static OptionalLong contentLength(String head) {
+        Matcher length = CONTENT_LENGTH.matcher(head);
+        return length.find() ? OptionalLong.of(Long.parseLong(length.group(1))) : OptionalLong.empty();
+    }
+
+    /** Whether these bytes are a whole head and nothing more. */
+    public static boolean isOneHead(byte[] bytes) {
+        int end = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(END);
+        return end >= 0 && end + END.length() == bytes.length;
+    }
 
     /** Consumes bytes up to the end of a head and returns it, or returns null when they run out or it {@link #isFull}. */
     public @Nullable String read(ByteBuf bytes) {
