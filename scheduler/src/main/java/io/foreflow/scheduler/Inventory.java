@@ -36,8 +36,7 @@ final class Inventory {
         LocalShuffle shuffle = shuffles.computeIfAbsent(file.shuffle().key(), key -> new LocalShuffle(file.shuffle()));
         LocalOutput output = new LocalOutput(file, shuffle);
         outputs.put(file, output);
-        shuffle.outputs.add(output);
-        shuffle.addRemaining(file.disk(), output.remainingBytes);
+        shuffle.add(output);
         changed(shuffle);
         return output;
     }

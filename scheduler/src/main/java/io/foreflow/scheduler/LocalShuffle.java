@@ -1,16 +1,32 @@
 package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Shuffle;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** This host's part of one shuffle. */
 final class LocalShuffle {
+    /** Spark splits a partition of five times the median. One host sees only a sample of the sizes. */
+    private static final int HOT_TIMES_MEDIAN = 4;
+
+    private static final int MEDIAN_SAMPLE_PARTITIONS = 63;
+    private static final long UNMEASURED = -1;
+
     final Shuffle id;
     final ReferenceLinkedOpenHashSet<LocalOutput> outputs = new ReferenceLinkedOpenHashSet<>(2);
     /** Reducers that may fetch large blocks: their end partition and host, by first partition. */
     final Int2LongLinkedOpenHashMap reducers = new Int2LongLinkedOpenHashMap(2);
+    /** Partitions that are predicted map by map, and not from {@link #reducers}. */
+    final Int2ObjectOpenHashMap<SplitPartition> split = new Int2ObjectOpenHashMap<>(0);
+    /** How often a request has contradicted {@link #reducers}, by first partition. */
+    final Int2IntOpenHashMap contradictions = new Int2IntOpenHashMap(0);
+
+    /** The shuffle has at least this many maps. */
+    int maps;
 
     long[] remainingBytesByDisk = new long[0];
     long remainingBytes;
@@ -19,8 +35,41 @@ final class LocalShuffle {
     /** What the planner last heard of {@link #remainingBytes}. */
     long reportedBytes;
 
+    private long medianBytes = UNMEASURED;
+
     LocalShuffle(Shuffle id) {
         this.id = id;
+    }
+
+    void add(LocalOutput output) {
+        outputs.add(output);
+        addRemaining(output.disk, output.remainingBytes);
+        maps = Math.max(maps, output.file.place() + 1);
+        medianBytes = UNMEASURED;
+    }
+
+    boolean mayHaveSplitPartitions() {
+        return !outputs.isEmpty() && outputs.first().file.mayHaveSplitPartitions();
+    }
+
+    /** Whether a partition is so much larger than the others that it may have been split. */
+    boolean isHot(int partition) {
+        if (medianBytes == UNMEASURED) {
+            long[] sample = IntStream.range(0, Math.min(outputs.first().file.partitions(), MEDIAN_SAMPLE_PARTITIONS))
+                    .mapToLong(this::sizeBytes)
+                    .sorted()
+                    .toArray();
+            medianBytes = sample[sample.length / 2];
+        }
+        return sizeBytes(partition) > HOT_TIMES_MEDIAN * medianBytes;
+    }
+
+    private long sizeBytes(int partition) {
+        long bytes = 0;
+        for (LocalOutput output : outputs) {
+            bytes += partition < output.file.partitions() ? output.file.sizeBytes(partition, partition + 1) : 0;
+        }
+        return bytes;
     }
 
     void addRemaining(int disk, long bytes) {

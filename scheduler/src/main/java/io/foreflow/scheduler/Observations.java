@@ -1,5 +1,6 @@
 package io.foreflow.scheduler;
 
+import io.foreflow.core.model.Block;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.plan.Reports;
 import io.foreflow.wire.DiskState;
@@ -50,6 +51,17 @@ final class Observations {
                 seenNanos.removeFirstLong();
             }
         }
+    }
+
+    /** Tells the other hosts which map's block of a split partition a host has asked for. */
+    void askedFor(Block block, int host) {
+        unreported.add(Reducer.newBuilder()
+                .setShuffle(block.output().shuffle().key())
+                .setFirstPartition(block.firstPartition())
+                .setEndPartition(block.endPartition())
+                .setHost(host)
+                .setAskedMap(block.output().place())
+                .build());
     }
 
     void reportDisks() {

@@ -111,8 +111,7 @@ public final class PredictiveScheduler implements HostScheduler {
             Reducer reducer = advice.getReducers(i);
             LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
             if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
-                predictor.reducerKnown(
-                        shuffle, reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
+                predictor.reducerKnown(shuffle, reducer, nowNanos);
                 if (settings.readAhead()) {
                     bundles.expect(shuffle, reducer.getFirstPartition(), reducer.getEndPartition());
                 }
@@ -171,7 +170,9 @@ public final class PredictiveScheduler implements HostScheduler {
         Read read = new Read(
                 fetch, output, sizeBytes, sizeBytes >= settings.largeFetch().bytes());
         fetch.read = read;
-        predictor.requested(read, nowNanos);
+        if (predictor.requested(read, nowNanos)) {
+            observations.askedFor(fetch.block(), fetch.destination());
+        }
         if (sizeBytes < readAhead.blockBytesMax()) {
             Block block = fetch.block();
             readAhead.reducerSeen(output.shuffle.id.key(), block.firstPartition(), block.endPartition(), nowNanos);

@@ -2,17 +2,22 @@ package io.foreflow.scheduler;
 
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.MapOutput;
 import io.foreflow.scheduler.SchedulerSettings.Announce;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Cause;
+import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins map outputs, which give sizes, with reducers, which give destinations, into announced transfers. Reducers are
  * hints and requests are the truth: a request cancels whatever was predicted otherwise for its partitions.
  */
 final class Predictor {
+    private static final int CONTRADICTIONS_MAX = 2;
+
     private final Announcements announcements;
     private final History history;
     private final Announce announce;
@@ -57,36 +62,41 @@ final class Predictor {
         }
     }
 
-    /** A reducer on {@code destination} reads these partitions, by the planner's word or by its own request. */
-    void reducerKnown(LocalShuffle shuffle, int firstPartition, int endPartition, int destination, long nowNanos) {
-        long where = (long) endPartition << 32 | destination;
-        if (announce != Announce.PREDICTIONS
-                || firstPartition < 0
-                || (double) shuffle.partitionMaxBytes * (endPartition - firstPartition) < largeBytes
-                || shuffle.reducers.put(firstPartition, where) == where) {
+    /** A reducer reads these partitions, by the planner's word. */
+    void reducerKnown(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
+        int first = reducer.getFirstPartition();
+        if (!isWorthPredicting(shuffle, first, reducer.getEndPartition())) {
             return;
         }
-        for (LocalOutput output : shuffle.outputs) {
-            predict(output, firstPartition, endPartition, destination, nowNanos);
+        SplitPartition split = splitOf(shuffle, first, reducer.getEndPartition(), reducer.getHost());
+        if (split == null) {
+            predictWhole(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
+        } else if (split.askedFor(
+                reducer.hasAskedMap() ? reducer.getAskedMap() : MapOutput.NO_PLACE, reducer.getHost())) {
+            predictByMap(shuffle, first, split, nowNanos);
         }
     }
 
     void reducerGone(LocalShuffle shuffle, int firstPartition) {
         shuffle.reducers.remove(firstPartition);
+        shuffle.split.remove(firstPartition);
         for (LocalOutput output : shuffle.outputs) {
             cancel(output, firstPartition, firstPartition + 1, Cause.REDUCER_GONE);
         }
     }
 
-    /** Gives a large read its transfer, announcing one if it was not predicted. */
-    void requested(Read read, long nowNanos) {
+    /**
+     * Gives a large read its transfer, announcing one if it was not predicted. Returns whether the other hosts should hear
+     * of the request, because it shows how a partition is split.
+     */
+    boolean requested(Read read, long nowNanos) {
         Block block = read.block();
         int destination = read.fetch.destination();
         if (read.large) {
             arrivedBytes += read.sizeBytes;
         }
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
-            return;
+            return false;
         }
         if (read.large) {
             read.requestedNanos = nowNanos;
@@ -97,7 +107,7 @@ final class Predictor {
         }
         servesOwnHost |= destination == host;
         cancel(read.output, block.firstPartition(), block.endPartition(), Cause.MISPREDICTED);
-        reducerKnown(read.output.shuffle, block.firstPartition(), block.endPartition(), destination, nowNanos);
+        return learnFrom(read.output, block.firstPartition(), block.endPartition(), destination, nowNanos);
     }
 
     void ended(Read read, boolean complete, long nowNanos) {
@@ -157,6 +167,74 @@ final class Predictor {
                 holdMaxNanos);
     }
 
+    private boolean learnFrom(LocalOutput output, int first, int end, int destination, long nowNanos) {
+        LocalShuffle shuffle = output.shuffle;
+        if (!isWorthPredicting(shuffle, first, end)) {
+            return false;
+        }
+        SplitPartition split = splitOf(shuffle, first, end, destination);
+        if (split == null) {
+            // Two attempts at one task would otherwise take its blocks from each other at every request.
+            if (!hasOtherReader(shuffle, first, destination)
+                    || shuffle.contradictions.addTo(first, 1) < CONTRADICTIONS_MAX) {
+                predictWhole(shuffle, first, end, destination, nowNanos);
+            }
+            return false;
+        }
+        boolean news = split.askedFor(output.file.place(), destination);
+        if (news) {
+            predictByMap(shuffle, first, split, nowNanos);
+        }
+        return news && output.file.place() != MapOutput.NO_PLACE;
+    }
+
+    private boolean isWorthPredicting(LocalShuffle shuffle, int first, int end) {
+        return announce == Announce.PREDICTIONS
+                && first >= 0
+                && (double) shuffle.partitionMaxBytes * (end - first) >= largeBytes;
+    }
+
+    private static boolean hasOtherReader(LocalShuffle shuffle, int first, int destination) {
+        return shuffle.reducers.containsKey(first) && (int) shuffle.reducers.get(first) != destination;
+    }
+
+    /** A partition counts as split from its first reader if it is hot, and otherwise from its second. */
+    private static @Nullable SplitPartition splitOf(LocalShuffle shuffle, int first, int end, int destination) {
+        if (end != first + 1 || !shuffle.mayHaveSplitPartitions()) {
+            return null;
+        }
+        SplitPartition split = shuffle.split.get(first);
+        if (split == null
+                && (shuffle.reducers.containsKey(first)
+                        ? hasOtherReader(shuffle, first, destination)
+                        : shuffle.isHot(first))) {
+            split = new SplitPartition((int) shuffle.reducers.getOrDefault(first, destination));
+            shuffle.reducers.remove(first);
+            shuffle.split.put(first, split);
+        }
+        return split;
+    }
+
+    private void predictWhole(LocalShuffle shuffle, int first, int end, int destination, long nowNanos) {
+        long where = (long) end << 32 | destination;
+        if (shuffle.reducers.put(first, where) != where) {
+            for (LocalOutput output : shuffle.outputs) {
+                predict(output, first, end, destination, nowNanos);
+            }
+        }
+    }
+
+    private void predictByMap(LocalShuffle shuffle, int partition, SplitPartition split, long nowNanos) {
+        for (LocalOutput output : shuffle.outputs) {
+            int reader = split.readerOf(output.file.place(), shuffle.maps);
+            if (reader == Fetch.UNKNOWN_HOST) {
+                cancel(output, partition, partition + 1, Cause.MISPREDICTED);
+            } else {
+                predict(output, partition, partition + 1, reader, nowNanos);
+            }
+        }
+    }
+
     private long claim(Read read, long nowNanos) {
         int first = read.block().firstPartition();
         int end = read.block().endPartition();
@@ -176,8 +254,20 @@ final class Predictor {
         return sequence;
     }
 
-    private void predict(LocalOutput output, int first, int end, int destination, long nowNanos) {
-        if (end > output.file.partitions() || output.wasFetched(first) || (destination == host && !servesOwnHost)) {
+    private void predict(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
+        if (endPartition > output.file.partitions() || (destination == host && !servesOwnHost)) {
+            return;
+        }
+        // A request for several partitions leaves out the empty ones at either end.
+        int first = firstPartition;
+        int end = endPartition;
+        while (end - first > 1 && output.file.sizeBytes(first, first + 1) == 0) {
+            first++;
+        }
+        while (end - first > 1 && output.file.sizeBytes(end - 1, end) == 0) {
+            end--;
+        }
+        if (output.wasFetched(first)) {
             return;
         }
         long sizeBytes = output.file.sizeBytes(first, end);

@@ -15,6 +15,7 @@ import io.foreflow.wire.Reducer;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PredictionTest {
@@ -73,6 +74,19 @@ class PredictionTest {
 
         assertThat(host.endings).containsExactly(ending(Cause.MISPREDICTED, 0));
         assertThat(host.announced.get(1).getDestinationList()).containsExactly(3);
+    }
+
+    @Test
+    void twoAttemptsAtOneTaskDoNotTakeItsBlocksFromEachOtherForEver() {
+        List<Output> outputs =
+                IntStream.range(0, 20).mapToObj(map -> host.write(0, 10 * MB)).toList();
+        for (int map = 0; map < 10; map++) {
+            host.request(new Block(outputs.get(map), 1, 2), 2 + map % 2);
+        }
+
+        assertThat(host.endings.stream().filter(ended -> ended.getCause() == Cause.MISPREDICTED))
+                .hasSizeLessThan(7);
+        assertThat(sizes()).hasSizeLessThan(70);
     }
 
     @Test

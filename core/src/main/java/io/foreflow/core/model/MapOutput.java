@@ -2,6 +2,8 @@ package io.foreflow.core.model;
 
 /** One map attempt's output file on this host. There is one object for each file, so identity is equality. */
 public interface MapOutput {
+    int NO_PLACE = -1;
+
     Shuffle shuffle();
 
     /** Tells this attempt from the shuffle's others. */
@@ -23,6 +25,16 @@ public interface MapOutput {
     /** Whether a second or more passes between the first sign of a reducer and its first fetch. */
     default boolean hasSlowStartingReducers() {
         return false;
+    }
+
+    /** Whether the framework may share a large partition among tasks, each of which reads a run of consecutive maps. */
+    default boolean mayHaveSplitPartitions() {
+        return false;
+    }
+
+    /** Its map's place among the shuffle's maps, from 0, or {@link #NO_PLACE}. Only split partitions need it. */
+    default int place() {
+        return NO_PLACE;
     }
 
     /** The size of partitions {@code [firstPartition, endPartition)}. */
