@@ -1,14 +1,19 @@
 package io.foreflow.adapters;
 
+import io.foreflow.adapters.files.Lookups;
 import io.foreflow.adapters.hadoop.HadoopAdapter;
 import io.foreflow.adapters.spark.SparkAdapter;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.plan.Observer;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /** Opens the adapter that the settings name. */
 public final class Adapters {
+    /** Then the requests that wait for a lookup pass ungated. */
+    private static final Duration LOOKUP_LIMIT = Duration.ofSeconds(5);
+
     private static final Observer NOBODY = new Observer() {
         @Override
         public void outputWritten(MapOutput output, long nowNanos) {}
@@ -28,14 +33,18 @@ public final class Adapters {
      * @param loop the single thread that owns the adapter and all of its conversations
      */
     public static Adapter open(FrameworkSettings settings, Executor loop, Observer observer) {
-        return switch (settings.name()) {
-            case SPARK -> new SparkAdapter(settings, loop, observer);
-            case HADOOP -> new HadoopAdapter(settings, loop, observer);
-        };
+        return open(settings, loop, Lookups.offLoop(loop, LOOKUP_LIMIT), observer);
     }
 
-    /** For a proxy that only {@linkplain Adapter#serve serves}. */
+    /** For a proxy that only {@linkplain Adapter#serve serves}. It reads files on the loop, and so labels at once. */
     public static Adapter open(FrameworkSettings settings, Executor loop) {
-        return open(settings, loop, NOBODY);
+        return open(settings, loop, Lookups.INLINE, NOBODY);
+    }
+
+    private static Adapter open(FrameworkSettings settings, Executor loop, Lookups lookups, Observer observer) {
+        return switch (settings.name()) {
+            case SPARK -> new SparkAdapter(settings, loop, lookups, observer);
+            case HADOOP -> new HadoopAdapter(settings, loop, observer);
+        };
     }
 }

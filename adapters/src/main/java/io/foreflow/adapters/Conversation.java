@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
  * passes on.
  */
 public interface Conversation extends AutoCloseable {
-    /** Hears each direction's pieces in order. */
+    /** Hears each direction's pieces in order. A request whose file had to be looked up comes later, from the loop. */
     interface Listener {
         /** Client bytes that must not be held. */
         void toServer(ByteBuf bytes);

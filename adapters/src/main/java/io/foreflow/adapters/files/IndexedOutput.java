@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /** A map output whose offsets stay in its index file, and come through an {@link OffsetCache}. */
 public abstract class IndexedOutput implements MapOutput {
-    /** Enough for Spark's default of 200 partitions. More would push running reducers' pages out of the cache. */
+    /** Enough for Spark's default of 200 partitions. More must not push running reducers' pages out of the cache. */
     private static final int OFFSETS_KEPT_AT_FIRST = 4 * OffsetCache.PAGE_OFFSETS;
 
     private final Shuffle shuffle;
@@ -35,15 +35,36 @@ public abstract class IndexedOutput implements MapOutput {
                 .orElse(0);
         this.cache = cache;
         this.owner = cache.newOwner();
-        for (int first = 0; first < Math.min(partitions, OFFSETS_KEPT_AT_FIRST); first += OffsetCache.PAGE_OFFSETS) {
+        int kept = cache.hasRoomFor(partitions) ? partitions : Math.min(partitions, OFFSETS_KEPT_AT_FIRST);
+        for (int first = 0; first < kept; first += OffsetCache.PAGE_OFFSETS) {
             cache.put(owner, first / OffsetCache.PAGE_OFFSETS, Arrays.copyOfRange(offsets, first, endOfPage(first)));
         }
     }
 
-    /** Reads where partitions {@code [firstPartition, endPartition)} start. One small read, on the event loop. */
+    /** Reads where partitions {@code [firstPartition, endPartition)} start. One small read, on any thread. */
     protected abstract long[] readOffsets(int firstPartition, int endPartition) throws IOException;
 
     public abstract Path dataFile();
+
+    /** Leaves its room in the cache to others, once it has been reported gone. */
+    public final void forget() {
+        for (int first = 0; first < partitions; first += OffsetCache.PAGE_OFFSETS) {
+            cache.remove(owner, first / OffsetCache.PAGE_OFFSETS);
+        }
+    }
+
+    /** Whether {@link #offsetOf} can answer without reading. */
+    final boolean isAtHand(int partition) {
+        return partition == 0
+                || partition == partitions
+                || cache.get(owner, partition / OffsetCache.PAGE_OFFSETS) != null;
+    }
+
+    /** Reads a page on any thread. What it returns puts the page into the cache, and is for the loop to run. */
+    final Runnable fetchPage(int page) {
+        long[] offsets = load(page * OffsetCache.PAGE_OFFSETS);
+        return () -> cache.put(owner, page, offsets);
+    }
 
     @Override
     public final Shuffle shuffle() {
@@ -67,8 +88,8 @@ public abstract class IndexedOutput implements MapOutput {
 
     @Override
     public final long offsetOf(int partition) {
-        if (partition == partitions) {
-            return lengthBytes;
+        if (partition == 0 || partition == partitions) {
+            return partition == 0 ? 0 : lengthBytes;
         }
         int page = Objects.checkIndex(partition, partitions) / OffsetCache.PAGE_OFFSETS;
         long[] offsets = cache.get(owner, page);

@@ -1,11 +1,14 @@
 package io.foreflow.adapters.files;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -19,6 +22,9 @@ public final class LogTailer implements TreeWatcher.Listener {
 
     /** A process says who it is within this much of its log. */
     private static final int HEAD_BYTES = 256 * 1024;
+
+    /** Logs outlive their writers by days or for ever, and each watched directory uses up one of the user's watches. */
+    private static final Duration DORMANT_AFTER = Duration.ofMinutes(30);
 
     /** Longer lines are cut here. */
     private static final int LINE_BYTES_MAX = 4096;
@@ -107,6 +113,19 @@ public final class LogTailer implements TreeWatcher.Listener {
         return relative.getNameCount() < DEPTH || (relative.getNameCount() == DEPTH && relative.endsWith(fileName));
     }
 
+    /** A container is dormant if its log is, and an application if all its containers are. */
+    @Override
+    public boolean isDormant(Path root, Path directory) {
+        if (!isStale(directory)) {
+            return false;
+        } else if (root.relativize(directory).getNameCount() > 1) {
+            return isStale(directory.resolve(fileName));
+        }
+        File[] containers = directory.toFile().listFiles();
+        return containers == null
+                || Arrays.stream(containers).allMatch(container -> isDormant(root, container.toPath()));
+    }
+
     @Override
     public void appeared(Path file, boolean old) {
         if (file.endsWith(fileName)) {
@@ -148,6 +167,11 @@ public final class LogTailer implements TreeWatcher.Listener {
         } catch (IOException e) {
             LOG.debug("{} cannot be read", file, e);
         }
+    }
+
+    /** A file that does not exist is stale. */
+    private static boolean isStale(Path path) {
+        return System.currentTimeMillis() - path.toFile().lastModified() > DORMANT_AFTER.toMillis();
     }
 
     private static ByteBuffer newBuffer() {

@@ -1,6 +1,11 @@
 package io.foreflow.adapters.files;
 
+import io.foreflow.core.model.Block;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +18,8 @@ public final class OffsetCache {
     /** About 75 MB, and enough for a page each of 100,000 outputs. */
     private static final int PAGES_MAX = 128 * 1024;
 
+    private record Page(IndexedOutput output, int number) {}
+
     private final Long2ObjectLinkedOpenHashMap<long[]> pages = new Long2ObjectLinkedOpenHashMap<>();
     private final int pagesMax;
     private int lastOwner;
@@ -23,6 +30,43 @@ public final class OffsetCache {
 
     OffsetCache(int pagesMax) {
         this.pagesMax = pagesMax;
+    }
+
+    /**
+     * Hands the blocks on once their sizes can be told without reading, or none if the disk took too long. They must be
+     * of {@link IndexedOutput}s.
+     */
+    public void whenAtHand(List<Block> blocks, Lookups lookups, Consumer<List<Block>> then) {
+        Set<Page> missing = new HashSet<>();
+        for (Block block : blocks) {
+            IndexedOutput output = (IndexedOutput) block.output();
+            for (int partition : new int[] {block.firstPartition(), block.endPartition()}) {
+                if (!output.isAtHand(partition)) {
+                    missing.add(new Page(output, partition / PAGE_OFFSETS));
+                }
+            }
+        }
+        if (missing.isEmpty()) {
+            then.accept(blocks);
+            return;
+        }
+        lookups.run(
+                () -> missing.stream()
+                        .map(page -> page.output().fetchPage(page.number()))
+                        .toList(),
+                List.<Runnable>of(),
+                fetched -> {
+                    fetched.forEach(Runnable::run);
+                    then.accept(fetched.isEmpty() ? List.of() : blocks);
+                });
+    }
+
+    boolean hasRoomFor(int offsets) {
+        return pages.size() + offsets / PAGE_OFFSETS < pagesMax;
+    }
+
+    void remove(int owner, int page) {
+        pages.remove(key(owner, page));
     }
 
     int newOwner() {

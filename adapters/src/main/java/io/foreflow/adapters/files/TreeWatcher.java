@@ -14,12 +14,14 @@ import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,6 +45,11 @@ public final class TreeWatcher implements AutoCloseable {
     public interface Listener {
         /** Whether a file or directory matters, given its path from the root. */
         boolean wants(Path relative);
+
+        /** Whether a directory that matters need not be watched for now. Each {@linkplain #reviewEvery review} asks again. */
+        default boolean isDormant(Path root, Path directory) {
+            return false;
+        }
 
         /** A file is old if it was there before the watch began. */
         void appeared(Path file, boolean old);
@@ -76,7 +83,7 @@ public final class TreeWatcher implements AutoCloseable {
     private final boolean followsWrites;
     private final WatchService service;
     private final ScheduledExecutorService worker;
-    private final Map<WatchKey, Directory> registered = new HashMap<>();
+    private final Map<WatchKey, Directory> registered = new ConcurrentHashMap<>();
     private final Set<Directory> polled = new HashSet<>();
     private final AtomicLong rescans = new AtomicLong();
 
@@ -98,9 +105,20 @@ public final class TreeWatcher implements AutoCloseable {
         submit(() -> open(new Directory(root, root, listener), true));
     }
 
+    /** From now on, lets go of directories that have become dormant, and takes up those that have woken. */
+    public void reviewEvery(Duration period) {
+        var unused = worker.scheduleWithFixedDelay(
+                () -> guarded(this::review), period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
     /** How often a directory was listed again because its events were lost. */
     public long rescans() {
         return rescans.get();
+    }
+
+    /** How many directories the kernel is watching for it. */
+    int watches() {
+        return registered.size();
     }
 
     @Override
@@ -174,6 +192,24 @@ public final class TreeWatcher implements AutoCloseable {
         }
     }
 
+    private void review() {
+        Stream.concat(registered.values().stream(), polled.stream())
+                .filter(directory -> directory.path.equals(directory.root))
+                .toList()
+                .forEach(this::review);
+    }
+
+    private void review(Directory directory) {
+        for (Map.Entry<String, Directory> child : Map.copyOf(directory.children).entrySet()) {
+            if (directory.listener.isDormant(directory.root, child.getValue().path)) {
+                lose(directory, child.getKey());
+            } else {
+                review(child.getValue());
+            }
+        }
+        list(directory, true);
+    }
+
     private void open(Directory directory, boolean old) {
         List<WatchEvent.Kind<?>> kinds =
                 new ArrayList<>(List.of(StandardWatchEventKinds.ENTRY_CREATE, StandardWatchEventKinds.ENTRY_DELETE));
@@ -218,9 +254,11 @@ public final class TreeWatcher implements AutoCloseable {
             }
         } else if (known == null && directory.listener.wants(directory.root.relativize(path))) {
             if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-                Directory child = new Directory(directory.root, path, directory.listener);
-                directory.children.put(name, child);
-                open(child, old);
+                if (!directory.listener.isDormant(directory.root, path)) {
+                    Directory child = new Directory(directory.root, path, directory.listener);
+                    directory.children.put(name, child);
+                    open(child, old);
+                }
             } else if (Files.isRegularFile(path)) {
                 directory.files.add(name);
                 directory.listener.appeared(path, old);

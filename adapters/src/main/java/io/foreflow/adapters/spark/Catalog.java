@@ -1,53 +1,60 @@
 package io.foreflow.adapters.spark;
 
-import io.foreflow.adapters.FrameworkSettings;
-import io.foreflow.adapters.files.Disks;
+import io.foreflow.adapters.files.Lookups;
 import io.foreflow.adapters.files.OffsetCache;
+import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.plan.Observer;
-import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The map outputs on this host, by executor. A path does not say whose it is, so an executor's directories come from
  * its log, from its registration with the shuffle service or, failing both, from a search for the files that reducers
- * ask for. The event loop owns it.
+ * ask for. The event loop owns it, and it reads files only through {@link Lookups}.
  */
 final class Catalog implements SparkConversation.Blocks {
-    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
-
-    /** Searches run on the event loop, so a failed one is not repeated at once. */
+    /** A search visits every disk, so a failed one is not repeated at once. */
     private static final long SEARCH_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private static final int AWAITING_SEARCH_MAX = 1024;
     private static final int STORES_MAX = 16_384;
 
-    private final Disks disks;
+    private final int disks;
     private final Discovery discovery;
+    private final Lookups lookups;
     private final ShuffleNames shuffles;
+    private final Function<String, Maps> mapsOf;
     private final Observer observer;
     private final OffsetCache cache = new OffsetCache();
     private final Map<ExecutorId, Store> stores = new LinkedHashMap<>(16, 0.75f, true);
     private final Set<Store.Directory> claimed = new HashSet<>();
     private BiConsumer<Store, Path> watcher = (store, directory) -> {};
 
-    Catalog(FrameworkSettings settings, ShuffleNames shuffles, Observer observer) {
-        this.disks = new Disks(settings.disks());
-        this.discovery = new Discovery(settings.logs(), disks);
+    /** {@code mapsOf} is given an application's name. */
+    Catalog(
+            int disks,
+            Discovery discovery,
+            Lookups lookups,
+            ShuffleNames shuffles,
+            Function<String, Maps> mapsOf,
+            Observer observer) {
+        this.disks = disks;
+        this.discovery = discovery;
+        this.lookups = lookups;
         this.shuffles = shuffles;
+        this.mapsOf = mapsOf;
         this.observer = observer;
     }
 
@@ -57,84 +64,58 @@ final class Catalog implements SparkConversation.Blocks {
         stores.values().forEach(store -> store.directories.values().forEach(at -> watcher.accept(store, at.path())));
     }
 
-    /** A log does not give the number of subdirectories, and must not override a registration that did. */
-    void logged(ExecutorId executor, List<String> paths) {
-        Store known = stores.get(executor);
-        registered(executor, paths, known == null ? Layout.DEFAULT_SUBDIRECTORIES : known.layout.subdirectories());
+    /** An executor's own list of its directories, in order. An empty one means nothing. */
+    void listed(ExecutorId executor, List<Store.Directory> directories) {
+        if (directories.isEmpty()) {
+            return;
+        }
+        Store store = stores.get(executor);
+        if (store == null || !store.agreesWith(directories)) {
+            store = replace(executor, directories.size());
+        }
+        for (int position = 0; position < directories.size(); position++) {
+            claim(store, position, directories.get(position));
+        }
     }
 
     @Override
     public void registered(ExecutorId executor, List<String> paths, int subdirectories) {
-        List<Store.Directory> listed = new ArrayList<>();
-        for (String text : paths) {
-            Path path;
-            try {
-                path = Path.of(text);
-            } catch (InvalidPathException e) {
-                return;
+        lookups.run(() -> discovery.onDisks(paths), List.<Store.Directory>of(), directories -> {
+            if (!directories.isEmpty()) {
+                listed(executor, directories);
+                storeOf(executor).layout = Layout.registered(directories.size(), subdirectories);
             }
-            OptionalInt disk = disks.holding(path);
-            if (disk.isEmpty()) {
-                if (Files.exists(path)) {
-                    LOG.warn("{} is on none of framework.disks, so its executor's fetches pass unmanaged", path);
-                }
-                return;
-            }
-            listed.add(new Store.Directory(path, disk.getAsInt()));
-        }
-        Layout layout = new Layout(listed.size(), subdirectories);
-        Store store = stores.get(executor);
-        if (store == null || !store.agreesWith(listed)) {
-            store = replace(executor, layout);
-        }
-        store.layout = layout;
-        for (int position = 0; position < listed.size(); position++) {
-            claim(store, position, listed.get(position));
-        }
+        });
     }
 
     @Override
-    public @Nullable MapOutput find(ExecutorId executor, OutputId id) {
-        Store store = stores.get(executor);
-        if (store == null) {
-            discovery.readLogs(executor.application(), log -> new ExecutorLog(log, this::logged, line -> {}));
-            store = stores.get(executor);
-        }
-        if (store == null) {
-            store = replace(executor, new Layout(disks.roots().size(), Layout.DEFAULT_SUBDIRECTORIES));
-        }
-        MapOutput known = store.outputs.get(id);
-        if (known != null) {
-            return known;
-        }
-        Store.Directory directory = directoryOf(store, id.indexName());
-        long[] offsets =
-                directory == null ? null : IndexFile.read(store.layout.resolve(directory.path(), id.indexName()));
-        if (offsets != null) {
-            add(store, id, offsets);
-        }
-        return store.outputs.get(id);
-    }
-
-    /** The index is renamed into place before the data, whose disk is therefore worked out and not looked up. */
-    void add(Store store, OutputId id, long[] offsets) {
-        if (stores.get(store.executor) != store || store.outputs.containsKey(id)) {
+    public void resolve(Call.Open open, Consumer<List<Block>> then) {
+        List<Block> known = blocksOf(open);
+        if (!known.isEmpty()) {
+            cache.whenAtHand(known, lookups, then);
             return;
         }
-        Store.Directory index = directoryOf(store, id.indexName());
-        Store.Directory data = directoryOf(store, id.dataName());
-        if (index != null && data != null) {
-            Shuffle shuffle = shuffles.of(store.executor.application(), id.shuffle());
-            SparkOutput output = new SparkOutput(shuffle, id, store.layout, index, data, offsets, cache);
-            store.outputs.put(id, output);
-            observer.outputWritten(output, System.nanoTime());
+        // The request has overtaken the watcher, or nobody is watching.
+        List<OutputId> ids =
+                open.chunks().stream().map(Call.Chunk::output).distinct().toList();
+        withDirectories(
+                open.writer(),
+                ids,
+                () -> readIndexes(storeOf(open.writer()), ids, () -> cache.whenAtHand(blocksOf(open), lookups, then)));
+    }
+
+    /** The watcher has read an index. */
+    void found(Store store, IndexFile index) {
+        if (stores.get(store.executor) == store) {
+            withDirectories(store.executor, List.of(index.id()), () -> add(store, index));
         }
     }
 
     void remove(Store store, OutputId id) {
-        MapOutput output = store.outputs.remove(id);
+        SparkOutput output = store.outputs.remove(id);
         if (output != null) {
             observer.outputRemoved(output, System.nanoTime());
+            output.forget();
         }
     }
 
@@ -149,14 +130,119 @@ final class Catalog implements SparkConversation.Blocks {
         return stores.values().stream().mapToInt(store -> store.outputs.size()).sum();
     }
 
-    private Store replace(ExecutorId executor, Layout layout) {
+    /** All of the call's blocks, or none. */
+    private List<Block> blocksOf(Call.Open open) {
+        Store store = storeOf(open.writer());
+        List<Block> blocks = new ArrayList<>(open.chunks().size());
+        for (Call.Chunk chunk : open.chunks()) {
+            MapOutput output = store.outputs.get(chunk.output());
+            if (output == null || chunk.endPartition() > output.partitions()) {
+                return List.of();
+            }
+            blocks.add(new Block(output, chunk.firstPartition(), chunk.endPartition()));
+        }
+        return blocks;
+    }
+
+    /** Goes on once these outputs' directories are known or have been searched for. An executor has one search at a time. */
+    private void withDirectories(ExecutorId executor, List<OutputId> ids, Runnable then) {
+        Store store = storeOf(executor);
+        List<String> unplaced = ids.stream()
+                .flatMap(id -> Stream.of(id.indexName(), id.dataName()))
+                .filter(name -> store.directoryOf(name) == null)
+                .toList();
+        if (unplaced.isEmpty()
+                || System.nanoTime() - store.nextSearchNanos < 0
+                || store.awaitingSearch.size() == AWAITING_SEARCH_MAX) {
+            then.run();
+        } else if (!store.awaitingSearch.isEmpty()) {
+            store.awaitingSearch.add(() -> withDirectories(executor, ids, then));
+        } else {
+            store.awaitingSearch.add(then);
+            Layout layout = store.layout;
+            lookups.run(
+                    () -> discovery.search(executor, layout, unplaced),
+                    Discovery.Leads.NONE,
+                    leads -> searched(store, leads));
+        }
+    }
+
+    private void searched(Store store, Discovery.Leads leads) {
+        listed(store.executor, leads.logged());
+        boolean settled = !leads.equals(Discovery.Leads.NONE);
+        for (Map.Entry<Integer, List<Store.Directory>> lead : leads.holders().entrySet()) {
+            List<Store.Directory> holders = lead.getValue().stream()
+                    .filter(holder -> !claimed.contains(holder))
+                    .toList();
+            if (holders.size() == 1 && stores.get(store.executor) == store) {
+                claim(store, lead.getKey(), holders.get(0));
+            } else {
+                settled = false;
+            }
+        }
+        if (!settled) {
+            store.nextSearchNanos = System.nanoTime() + SEARCH_PAUSE_NANOS;
+        }
+        List<Runnable> waiting = List.copyOf(store.awaitingSearch);
+        store.awaitingSearch.clear();
+        waiting.forEach(Runnable::run);
+    }
+
+    private void readIndexes(Store store, List<OutputId> ids, Runnable then) {
+        Layout layout = store.layout;
+        Map<String, Path> directoryByName = new LinkedHashMap<>();
+        for (OutputId id : ids) {
+            Store.Directory directory = store.directoryOf(id.indexName());
+            if (directory != null && !store.outputs.containsKey(id)) {
+                directoryByName.put(id.indexName(), directory.path());
+            }
+        }
+        lookups.run(
+                () -> directoryByName.entrySet().stream()
+                        .flatMap(wanted ->
+                                Discovery.find(wanted.getValue(), layout, wanted.getKey())
+                                        .flatMap(IndexFile::read)
+                                        .stream())
+                        .toList(),
+                List.<IndexFile>of(),
+                indexes -> {
+                    indexes.forEach(index -> add(store, index));
+                    then.run();
+                });
+    }
+
+    /** The index is renamed into place before the data, whose disk is therefore worked out and not looked up. */
+    private void add(Store store, IndexFile index) {
+        OutputId id = index.id();
+        Store.Directory indexDirectory = store.directoryOf(id.indexName());
+        Store.Directory dataDirectory = store.directoryOf(id.dataName());
+        if (stores.get(store.executor) != store
+                || store.outputs.containsKey(id)
+                || indexDirectory == null
+                || dataDirectory == null) {
+            return;
+        }
+        store.layout = store.layout.fitting(index.path());
+        Shuffle shuffle = shuffles.of(store.executor.application(), id.shuffle());
+        SparkOutput output = new SparkOutput(shuffle, index, store, indexDirectory, dataDirectory, cache);
+        store.outputs.put(id, output);
+        observer.outputWritten(output, System.nanoTime());
+    }
+
+    private Store storeOf(ExecutorId executor) {
+        Store store = stores.get(executor);
+        return store == null ? replace(executor, disks) : store;
+    }
+
+    private Store replace(ExecutorId executor, int directories) {
         Store old = stores.get(executor);
         if (old != null) {
             drop(old);
         } else if (stores.size() == STORES_MAX) {
             drop(stores.values().iterator().next());
         }
-        Store store = new Store(executor, layout, System.nanoTime());
+        Store store = new Store(
+                executor, Layout.assumed(directories), mapsOf.apply(executor.application()), System.nanoTime());
         stores.put(executor, store);
         return store;
     }
@@ -166,20 +252,5 @@ final class Catalog implements SparkConversation.Blocks {
             claimed.add(directory);
             watcher.accept(store, directory.path());
         }
-    }
-
-    private Store.@Nullable Directory directoryOf(Store store, String fileName) {
-        int position = store.layout.directoryOf(fileName);
-        if (!store.directories.containsKey(position) && System.nanoTime() - store.nextSearchNanos >= 0) {
-            List<Store.Directory> holders = discovery.holders(fileName, store.layout).stream()
-                    .filter(holder -> !claimed.contains(holder))
-                    .toList();
-            if (holders.size() == 1) {
-                claim(store, position, holders.get(0));
-            } else {
-                store.nextSearchNanos = System.nanoTime() + SEARCH_PAUSE_NANOS;
-            }
-        }
-        return store.directories.get(position);
     }
 }

@@ -5,17 +5,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's index: where each partition starts, then the data's length, as big-endian longs. */
-final class IndexFile {
+@SuppressWarnings("ArrayRecordComponent") // Handed from one thread to another once, and never compared.
+record IndexFile(OutputId id, Path path, long[] offsets) {
     /** Spark's own limit for a sorted shuffle. */
     private static final int PARTITIONS_MAX = 1 << 24;
 
-    private IndexFile() {}
+    /** Empty if the file is gone or is no index. */
+    static Optional<IndexFile> read(Path file) {
+        return Optional.ofNullable(OutputId.ofIndex(file))
+                .flatMap(id -> Optional.ofNullable(readOffsets(file)).map(offsets -> new IndexFile(id, file, offsets)));
+    }
 
-    /** Null if the file is gone or is no index. */
-    static long @Nullable [] read(Path file) {
+    private static long @Nullable [] readOffsets(Path file) {
         try (FileChannel channel = FileChannel.open(file)) {
             long size = channel.size();
             long count = size / Long.BYTES;

@@ -23,11 +23,7 @@ final class IndexWatch implements TreeWatcher.Listener {
 
     @Override
     public void appeared(Path file, boolean old) {
-        OutputId id = OutputId.ofIndex(file);
-        long[] offsets = id == null ? null : IndexFile.read(file);
-        if (id != null && offsets != null) {
-            loop.execute(() -> catalog.add(store, id, offsets));
-        }
+        IndexFile.read(file).ifPresent(index -> loop.execute(() -> catalog.found(store, index)));
     }
 
     @Override

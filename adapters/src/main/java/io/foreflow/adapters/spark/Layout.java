@@ -1,10 +1,24 @@
 package io.foreflow.adapters.spark;
 
+import java.math.BigInteger;
 import java.nio.file.Path;
 
-/** How Spark's block manager spreads files over an executor's directories, by the hash of each file's name. */
-record Layout(int directories, int subdirectories) {
+/**
+ * How Spark's block manager spreads files over an executor's directories, by the hash of each file's name.
+ *
+ * @param evidence a multiple of the true number of subdirectories, or 0 while there is no evidence
+ */
+record Layout(int directories, int subdirectories, int evidence) {
     static final int DEFAULT_SUBDIRECTORIES = 64;
+
+    /** Only a registration gives the number of subdirectories, and a restarted agent has missed it. */
+    static Layout assumed(int directories) {
+        return new Layout(directories, DEFAULT_SUBDIRECTORIES, 0);
+    }
+
+    static Layout registered(int directories, int subdirectories) {
+        return new Layout(directories, subdirectories, subdirectories);
+    }
 
     int directoryOf(String fileName) {
         return hash(fileName) % directories;
@@ -13,6 +27,29 @@ record Layout(int directories, int subdirectories) {
     Path resolve(Path directory, String fileName) {
         int subdirectory = hash(fileName) / directories % subdirectories;
         return directory.resolve((subdirectory < 16 ? "0" : "") + Integer.toHexString(subdirectory) + "/" + fileName);
+    }
+
+    /**
+     * A layout that puts this file where it is, and the earlier ones too. A file's subdirectory is a remainder, so the
+     * number of them divides what is left, for every file. Two or three files usually settle it.
+     */
+    Layout fitting(Path file) {
+        int subdirectory;
+        try {
+            subdirectory =
+                    Integer.parseInt(file.getName(file.getNameCount() - 2).toString(), 16);
+        } catch (NumberFormatException e) {
+            return this;
+        }
+        int quotient = hash(file.getFileName().toString()) / directories;
+        int common = BigInteger.valueOf(evidence)
+                .gcd(BigInteger.valueOf(quotient - subdirectory))
+                .intValue();
+        if (common <= subdirectory) {
+            // Spark did not put it there.
+            return this;
+        }
+        return new Layout(directories, quotient % subdirectories == subdirectory ? subdirectories : common, common);
     }
 
     private static int hash(String fileName) {

@@ -1,6 +1,7 @@
 package io.foreflow.adapters.spark;
 
 import io.foreflow.adapters.Recent;
+import io.foreflow.core.model.MapOutput;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * comes earlier, but names no shuffle, and its task index is the partition only in a stage's first attempt without
  * adaptive execution. So a stage's lines are believed only while requests bear them out. Pure, and owned by the loop.
  */
-final class Reducers {
+final class Reducers implements Maps {
     /** A stage asks for its shuffles as soon as its first task is running. */
     private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -52,6 +53,9 @@ final class Reducers {
     private final Map<TaskLine.StageId, Stage> stages = new Recent<>(64);
     private final Map<Range, Evidence> seen = new Recent<>(2048);
 
+    /** Kept past a task's end, which may be heard of before its output is. */
+    private final Map<Long, Integer> placeByTask = new Recent<>(1024);
+
     /** Whether it runs SQL, or a task has read several partitions. If so, each stage has to earn trust first. */
     private boolean coalesces;
 
@@ -63,6 +67,9 @@ final class Reducers {
         if (line instanceof TaskLine.Started started) {
             Stage stage = stages.computeIfAbsent(started.stage(), id -> new Stage(id.attempt() > 0, nowNanos));
             stage.indexByTask.put(started.task(), started.index());
+            if (!stage.retried) {
+                placeByTask.put(started.task(), started.index());
+            }
             predict(stage, nowNanos);
         } else if (line instanceof TaskLine.Ended ended) {
             Stage stage = stages.get(ended.stage());
@@ -111,6 +118,16 @@ final class Reducers {
     /** A task elsewhere has read several partitions. Where local requests are not overheard, this is the only warning. */
     void coalescingSeen() {
         coalesces = true;
+    }
+
+    @Override
+    public boolean isAdaptive() {
+        return coalesces;
+    }
+
+    @Override
+    public int placeOf(long task) {
+        return placeByTask.getOrDefault(task, MapOutput.NO_PLACE);
     }
 
     private void predict(Stage stage, long nowNanos) {

@@ -5,13 +5,16 @@ import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Departure;
 import io.foreflow.adapters.FrameworkSettings;
 import io.foreflow.adapters.Recent;
+import io.foreflow.adapters.files.Disks;
 import io.foreflow.adapters.files.Handoff;
 import io.foreflow.adapters.files.IndexedOutput;
 import io.foreflow.adapters.files.LogTailer;
+import io.foreflow.adapters.files.Lookups;
 import io.foreflow.adapters.files.TreeWatcher;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.plan.Observer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,23 +23,28 @@ import java.util.concurrent.Executor;
 /** Watches Apache Spark 3.5 and 4 through its index files, its executors' logs and its block transfer protocol. */
 public final class SparkAdapter implements Adapter {
     private static final int APPLICATIONS_MAX = 256;
+    private static final Duration LOG_REVIEW_PERIOD = Duration.ofSeconds(30);
 
     private final FrameworkSettings settings;
     private final Observer observer;
     private final Handoff fromIndexes;
     private final Handoff fromLogs;
     private final ShuffleNames shuffles = new ShuffleNames();
+    private final Lookups lookups;
+    private final Discovery discovery;
     private final Catalog catalog;
     private final Map<String, Reducers> applications = new Recent<>(APPLICATIONS_MAX);
     private final SparkConversation.Misses misses = new SparkConversation.Misses();
     private final List<TreeWatcher> watchers = new ArrayList<>();
 
-    public SparkAdapter(FrameworkSettings settings, Executor loop, Observer observer) {
+    public SparkAdapter(FrameworkSettings settings, Executor loop, Lookups lookups, Observer observer) {
         this.settings = settings;
         this.observer = observer;
         this.fromIndexes = new Handoff(loop);
         this.fromLogs = new Handoff(loop);
-        this.catalog = new Catalog(settings, shuffles, observer);
+        this.lookups = lookups;
+        this.discovery = new Discovery(settings.logs(), new Disks(settings.disks()));
+        this.catalog = new Catalog(settings.disks().size(), discovery, lookups, shuffles, this::reducersOf, observer);
     }
 
     /** Logs have a thread to themselves, because a line is worth something for only a few milliseconds. */
@@ -48,6 +56,7 @@ public final class SparkAdapter implements Adapter {
 
         TreeWatcher logs = new TreeWatcher("spark-logs", true);
         watchers.add(logs);
+        logs.reviewEvery(LOG_REVIEW_PERIOD);
         settings.logs().forEach(new LogTailer(logs, ExecutorLog.FILE_NAME, this::reader)::follow);
     }
 
@@ -77,6 +86,7 @@ public final class SparkAdapter implements Adapter {
     public void close() {
         fromIndexes.close();
         fromLogs.close();
+        lookups.close();
         watchers.forEach(TreeWatcher::close);
     }
 
@@ -84,7 +94,10 @@ public final class SparkAdapter implements Adapter {
         String application = LogTailer.applicationOf(log);
         return new ExecutorLog(
                 log,
-                (executor, directories) -> fromLogs.execute(() -> catalog.logged(executor, directories)),
+                (executor, paths) -> {
+                    List<Store.Directory> directories = discovery.onDisks(paths);
+                    fromLogs.execute(() -> catalog.listed(executor, directories));
+                },
                 line -> fromLogs.execute(() -> reducersOf(application).logged(line, System.nanoTime())));
     }
 

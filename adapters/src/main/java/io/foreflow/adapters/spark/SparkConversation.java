@@ -3,14 +3,14 @@ package io.foreflow.adapters.spark;
 import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Request;
 import io.foreflow.core.model.Block;
-import io.foreflow.core.model.MapOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -31,6 +31,9 @@ final class SparkConversation implements Conversation {
 
     private static final int OPEN_CALLS_MAX = 4096;
 
+    /** Of requests that wait for lookups: about 50,000 of them. */
+    private static final int DEFERRED_BYTES_MAX = 1 << 20;
+
     /** The {@link Request#stream} of every download. The server's own numbers are not negative. */
     private static final long DOWNLOADS = -1;
 
@@ -38,8 +41,8 @@ final class SparkConversation implements Conversation {
     interface Blocks {
         void registered(ExecutorId executor, List<String> directories, int subdirectories);
 
-        @Nullable
-        MapOutput find(ExecutorId executor, OutputId id);
+        /** Gives all of the call's blocks or none, at once or after looking for their files. */
+        void resolve(Call.Open open, Consumer<List<Block>> then);
     }
 
     /** What all of an adapter's conversations could not label. */
@@ -68,6 +71,14 @@ final class SparkConversation implements Conversation {
     private final FrameReader server = new FrameReader(false, new FromServer());
     private final Long2ObjectMap<Call> calls = new Long2ObjectOpenHashMap<>(2);
     private final Long2ObjectMap<OpenStream> streams = new Long2ObjectOpenHashMap<>(2);
+
+    /** The streams whose files are being looked for. */
+    private final LongSet resolving = new LongOpenHashSet(2);
+
+    /** A request of such a stream, and every request since, so that none overtakes another. */
+    private final Deque<ByteBuf> deferred = new ArrayDeque<>(2);
+
+    private int deferredBytes;
     private int openBlocks;
     private @Nullable Request answering;
     private boolean opaque;
@@ -117,6 +128,8 @@ final class SparkConversation implements Conversation {
             misses.connections++;
             listener.becameOpaque();
         }
+        resolving.clear();
+        askDeferred();
         client.giveUp();
         server.giveUp();
     }
@@ -160,44 +173,85 @@ final class SparkConversation implements Conversation {
                 coalescing.accept(open.writer().application());
             }
             Messages.StreamHandle handle = Messages.streamHandle(answer);
-            List<Block> blocks = resolve(open);
-            // A stream is labelled whole or not at all: a chunk that overtook a held one would fail the fetch.
-            if (handle != null && handle.chunks() == blocks.size() && !blocks.isEmpty()) {
-                if (streams.putIfAbsent(handle.stream(), new OpenStream(blocks)) == null) {
-                    openBlocks += blocks.size();
-                }
-            } else {
+            if (handle == null
+                    || handle.chunks() != open.chunks().size()
+                    || streams.containsKey(handle.stream())
+                    || !resolving.add(handle.stream())) {
                 misses.blocks += open.chunks().size();
+                return;
             }
+            openBlocks += handle.chunks();
+            host.resolve(open, blocks -> resolved(handle, blocks));
         }
     }
 
-    private List<Block> resolve(Call.Open open) {
-        List<Block> blocks = new ArrayList<>(open.chunks().size());
-        for (Call.Chunk chunk : open.chunks()) {
-            MapOutput output = host.find(open.writer(), chunk.output());
-            if (output == null || chunk.endPartition() > output.partitions()) {
-                return List.of();
-            }
-            blocks.add(new Block(output, chunk.firstPartition(), chunk.endPartition()));
+    /** A stream is labelled whole or not at all: a chunk that overtook a held one would fail the fetch. */
+    private void resolved(Messages.StreamHandle handle, List<Block> blocks) {
+        if (!resolving.remove(handle.stream())) {
+            return;
         }
-        return blocks;
-    }
-
-    private void ask(long streamId, int chunk, ByteBuf frame) {
-        OpenStream stream = streams.get(streamId);
-        if (stream == null) {
-            passUnlabelled(frame);
-        } else if (chunk != stream.nextChunk || chunk == stream.blocks.size()) {
-            // Spark's client never does this, and only the server can say what it means.
-            becomeOpaque();
-            toServer(frame);
+        if (blocks.isEmpty()) {
+            openBlocks -= handle.chunks();
+            misses.blocks += handle.chunks();
         } else {
-            // Copied, so that a held request does not pin the large buffer that it was read into.
-            ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame));
+            streams.put(handle.stream(), new OpenStream(blocks));
+        }
+        askDeferred();
+    }
+
+    private void askOrDefer(ByteBuf frame) {
+        if (deferred.isEmpty() && !awaitsLookup(frame)) {
+            ask(frame);
+            return;
+        }
+        deferred.add(copyOf(frame));
+        deferredBytes += frame.readableBytes();
+        if (deferredBytes > DEFERRED_BYTES_MAX) {
+            becomeOpaque();
+        }
+    }
+
+    private void askDeferred() {
+        while (!deferred.isEmpty() && !awaitsLookup(deferred.getFirst())) {
+            ByteBuf frame = deferred.removeFirst();
+            deferredBytes -= frame.readableBytes();
+            ask(frame);
+            frame.release();
+        }
+    }
+
+    private boolean awaitsLookup(ByteBuf frame) {
+        Messages.ChunkName name = resolving.isEmpty() ? null : nameOf(frame);
+        return name != null && resolving.contains(name.stream());
+    }
+
+    /** Null for a download that is no block, such as a jar. */
+    private static Messages.@Nullable ChunkName nameOf(ByteBuf frame) {
+        return isDownload(frame)
+                ? Messages.chunkName(Frame.from(frame, Frame.FIELDS))
+                : new Messages.ChunkName(Frame.id(frame), Frame.chunk(frame));
+    }
+
+    /** So that a request that waits does not pin the large buffer that it was read into. */
+    private static ByteBuf copyOf(ByteBuf frame) {
+        return Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame));
+    }
+
+    private void ask(ByteBuf frame) {
+        Messages.ChunkName name = nameOf(frame);
+        OpenStream stream = name == null ? null : streams.get(name.stream());
+        if (name == null || stream == null) {
+            passUnlabelled(frame);
+        } else if (name.chunk() != stream.nextChunk || name.chunk() == stream.blocks.size()) {
+            // Spark's client never does this, and only the server can say what it means.
+            deferred.addFirst(copyOf(frame));
+            becomeOpaque();
+        } else {
             Request request = new Request(
-                    copy, isDownload(frame) ? DOWNLOADS : streamId, List.of(stream.blocks.get(stream.nextChunk++)));
-            stream.asked.add(new Asked(chunk, request));
+                    copyOf(frame),
+                    isDownload(frame) ? DOWNLOADS : name.stream(),
+                    List.of(stream.blocks.get(stream.nextChunk++)));
+            stream.asked.add(new Asked(name.chunk(), request));
             listener.requested(request);
         }
     }
@@ -250,16 +304,13 @@ final class SparkConversation implements Conversation {
         @Override
         public void head(ByteBuf frame, long bodyBytes) {
             int type = Frame.type(frame);
-            Messages.ChunkName name = isDownload(frame) ? Messages.chunkName(Frame.from(frame, Frame.FIELDS)) : null;
-            if (type == Frame.CHUNK_REQUEST) {
-                ask(Frame.id(frame), Frame.chunk(frame), frame);
-            } else if (name != null) {
-                ask(name.stream(), name.chunk(), frame);
+            if (type == Frame.CHUNK_REQUEST || isDownload(frame)) {
+                askOrDefer(frame);
             } else {
                 if (type == Frame.RPC_REQUEST) {
                     called(Frame.id(frame), Messages.call(Frame.from(frame, Frame.BODY)));
                 }
-                passUnlabelled(frame);
+                toServer(frame);
             }
         }
 

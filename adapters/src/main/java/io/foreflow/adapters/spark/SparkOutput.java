@@ -9,32 +9,43 @@ import java.nio.file.Path;
 /** A data file and its index. Paths are worked out when needed, since there may be 100,000 of these. */
 final class SparkOutput extends IndexedOutput {
     private final OutputId id;
-    private final Layout layout;
+    private final Store store;
     private final Path indexDirectory;
     private final Path dataDirectory;
+    private final int place;
 
     SparkOutput(
             Shuffle shuffle,
-            OutputId id,
-            Layout layout,
-            Store.Directory index,
-            Store.Directory data,
-            long[] offsets,
+            IndexFile index,
+            Store store,
+            Store.Directory indexDirectory,
+            Store.Directory dataDirectory,
             OffsetCache cache) {
-        super(shuffle, id.map(), data.disk(), offsets, cache);
-        this.id = id;
-        this.layout = layout;
-        this.indexDirectory = index.path();
-        this.dataDirectory = data.path();
+        super(shuffle, index.id().map(), dataDirectory.disk(), index.offsets(), cache);
+        this.id = index.id();
+        this.store = store;
+        this.indexDirectory = indexDirectory.path();
+        this.dataDirectory = dataDirectory.path();
+        this.place = store.maps.placeOf(id.map());
+    }
+
+    @Override
+    public boolean mayHaveSplitPartitions() {
+        return store.maps.isAdaptive();
+    }
+
+    @Override
+    public int place() {
+        return place;
     }
 
     @Override
     protected long[] readOffsets(int firstPartition, int endPartition) throws IOException {
-        return IndexFile.read(layout.resolve(indexDirectory, id.indexName()), firstPartition, endPartition);
+        return IndexFile.read(store.layout.resolve(indexDirectory, id.indexName()), firstPartition, endPartition);
     }
 
     @Override
     public Path dataFile() {
-        return layout.resolve(dataDirectory, id.dataName());
+        return store.layout.resolve(dataDirectory, id.dataName());
     }
 }

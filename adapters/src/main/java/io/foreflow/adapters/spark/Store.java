@@ -1,9 +1,11 @@
 package io.foreflow.adapters.spark;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One executor's directories, and the outputs in them. The event loop owns it. */
 final class Store {
@@ -16,13 +18,26 @@ final class Store {
     /** By position in the executor's own order. There are gaps while they are being searched for. */
     final Map<Integer, Directory> directories = new HashMap<>();
 
-    Layout layout;
+    final Maps maps;
+
+    /** What goes on when the search for its directories ends. Empty unless there is one. */
+    final List<Runnable> awaitingSearch = new ArrayList<>();
+
+    /** Lookups read it from other threads. */
+    volatile Layout layout;
+
     long nextSearchNanos;
 
-    Store(ExecutorId executor, Layout layout, long nowNanos) {
+    Store(ExecutorId executor, Layout layout, Maps maps, long nowNanos) {
         this.executor = executor;
         this.layout = layout;
+        this.maps = maps;
         this.nextSearchNanos = nowNanos;
+    }
+
+    @Nullable
+    Directory directoryOf(String fileName) {
+        return directories.get(layout.directoryOf(fileName));
     }
 
     /** Whether nothing known of this store contradicts the executor's own list. */

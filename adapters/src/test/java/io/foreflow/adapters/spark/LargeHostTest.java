@@ -18,10 +18,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ class LargeHostTest implements Observer {
     private static final int PARTITIONS = 10_000;
     private static final int LINKS_PER_FILE = 20_000;
     private static final int WAVE = 20;
+    private static final int CALLS_AT_ONCE = 250;
 
     private final AtomicInteger written = new AtomicInteger();
 
@@ -65,9 +68,8 @@ class LargeHostTest implements Observer {
         System.out.printf("found every output in %.1f s%n", (System.nanoTime() - startedNanos) / 1e9);
 
         for (int partition = 0; partition < WAVE; partition++) {
-            int reducer = partition;
-            long nanos = loop.submit(() -> fetchEveryOutput(adapter, reducer)).get();
-            System.out.printf("reducer %d: %.0f fetches/s%n", reducer, OUTPUTS * 1e9 / (double) nanos);
+            long nanos = fetchEveryOutput(adapter, loop, partition);
+            System.out.printf("reducer %d: %.0f fetches/s%n", partition, OUTPUTS * 1e9 / (double) nanos);
         }
         long usedBytes = heapBytes() - baseBytes;
         System.out.printf("heap: %d MB%n", usedBytes / 1_000_000);
@@ -77,22 +79,36 @@ class LargeHostTest implements Observer {
     }
 
     /** One call for each block, which is the worst case. Returns the time, with the encoding and the transcript's. */
-    private static long fetchEveryOutput(Adapter adapter, int partition) {
+    private static long fetchEveryOutput(Adapter adapter, ExecutorService loop, int partition) throws Exception {
         Transcript transcript = new Transcript();
         long startedNanos = System.nanoTime();
-        try (Conversation conversation = adapter.serve(transcript)) {
-            for (int map = 0; map < OUTPUTS; map++) {
-                conversation.fromClient(
-                        Unpooled.wrappedBuffer(Wire.call(map, Wire.fetch(EXECUTOR, 0, map, false, partition))));
-                conversation.fromServer(Unpooled.wrappedBuffer(Wire.handle(map, map, 1)));
-                conversation.fromClient(Unpooled.wrappedBuffer(Wire.ask(map, 0)));
-                conversation.fromServer(Unpooled.wrappedBuffer(Wire.chunk(map, 0, 10)));
-                if (transcript.requests.remove(0).blocks().get(0).sizeBytes() != 10) {
-                    throw new AssertionError("a wrong size for map " + map);
+        Conversation conversation = adapter.serve(transcript);
+        for (int first = 0; first < OUTPUTS; first += CALLS_AT_ONCE) {
+            int[] maps = IntStream.range(first, first + CALLS_AT_ONCE).toArray();
+            loop.execute(() -> {
+                for (int map : maps) {
+                    conversation.fromClient(
+                            Unpooled.wrappedBuffer(Wire.call(map, Wire.fetch(EXECUTOR, 0, map, false, partition))));
+                    conversation.fromServer(Unpooled.wrappedBuffer(Wire.handle(map, map, 1)));
+                    conversation.fromClient(Unpooled.wrappedBuffer(Wire.ask(map, 0)));
                 }
-                transcript.events.clear();
-            }
+            });
+            await().pollDelay(Duration.ZERO)
+                    .pollInterval(Duration.ofMillis(1))
+                    .pollInSameThread()
+                    .until(() -> loop.submit(transcript.requests::size).get() == maps.length);
+            loop.submit(() -> {
+                        Arrays.stream(maps)
+                                .forEach(
+                                        map -> conversation.fromServer(Unpooled.wrappedBuffer(Wire.chunk(map, 0, 10))));
+                        assertThat(transcript.requests)
+                                .allMatch(request -> request.blocks().get(0).sizeBytes() == 10);
+                        transcript.requests.clear();
+                        transcript.events.clear();
+                    })
+                    .get();
         }
+        loop.submit(conversation::close).get();
         return System.nanoTime() - startedNanos;
     }
 
@@ -101,7 +117,7 @@ class LargeHostTest implements Observer {
         ByteBuffer offsets = ByteBuffer.allocate((PARTITIONS + 1) * Long.BYTES);
         LongStream.rangeClosed(0, PARTITIONS).forEach(partition -> offsets.putLong(10 * partition));
         Path directory = root.resolve("blockmgr-0");
-        Layout layout = new Layout(1, Layout.DEFAULT_SUBDIRECTORIES);
+        Layout layout = Layout.assumed(1);
         Path original = null;
         for (int map = 0; map < OUTPUTS; map++) {
             Path index = layout.resolve(directory, new OutputId(0, map).indexName());

@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SparkAdapterTest implements Observer {
     private static final ExecutorId EXECUTOR = new ExecutorId("app-1", "0");
@@ -43,6 +46,7 @@ class SparkAdapterTest implements Observer {
     private final Map<Long, MapOutput> outputs = new ConcurrentHashMap<>();
     private final List<String> reducers = new CopyOnWriteArrayList<>();
     private List<Path> directories;
+    private int subdirectories = 64;
     private Adapter adapter;
 
     @Override
@@ -151,7 +155,9 @@ class SparkAdapterTest implements Observer {
     void resolvesBlocksFromARegistration() throws Exception {
         write(directories, 5, 10);
         write(blockManagers("b"), 5, 99);
+        loop.submit(adapter::watch).get();
         converse(Wire.call(1, Wire.register(EXECUTOR, directories)), Wire.reply(1, new byte[0]));
+        await().until(() -> outputs.size() == 1);
         assertThat(fetch(5)).containsExactly("asked 1-2 of 10");
     }
 
@@ -161,6 +167,41 @@ class SparkAdapterTest implements Observer {
         write(directories, 5, 10);
         write(blockManagers("b"), 5, 99);
         assertThat(fetch(5)).containsExactly("asked 1-2 of 10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "10, true", "32, false", "128, true", "256, false"})
+    void worksOutTheNumberOfSubdirectoriesAfterARestart(int number, boolean logged) throws Exception {
+        subdirectories = number;
+        if (logged) {
+            logStart();
+        }
+        for (int map = 0; map < 12; map++) {
+            write(directories, 37L * map, 10);
+            assertThat(fetch(37L * map)).containsExactly("asked 1-2 of 10");
+        }
+        assertThat(outputs.values()).hasSize(12).allSatisfy(output -> assertThat(adapter.fileOf(output))
+                .exists());
+    }
+
+    @Test
+    void knowsWhichMapOfASqlJobWroteAnOutput() throws Exception {
+        loop.submit(adapter::watch).get();
+        logStart();
+        write(directories, 1, 10);
+        await().until(() -> outputs.size() == 1);
+        log(
+                "Running task 4.0 in stage 1.0 (TID 9)",
+                "Running task 0.0 in stage 0.1 (TID 10)",
+                "Code generated in 1 ms");
+        await().until(() -> loop.submit(() -> outputs.values().stream().allMatch(MapOutput::mayHaveSplitPartitions))
+                .get());
+        write(directories, 9, 10);
+        write(directories, 10, 10);
+        await().until(() -> outputs.size() == 3);
+        assertThat(outputs.values())
+                .extracting(output -> output.attempt() + " at " + output.place())
+                .containsExactlyInAnyOrder("1 at -1", "9 at 4", "10 at -1");
     }
 
     @Test
@@ -187,16 +228,18 @@ class SparkAdapterTest implements Observer {
         return converse(Wire.call(1, Wire.fetch(EXECUTOR, 0, map, false, 1)), Wire.handle(1, 50, 1), Wire.ask(50, 0));
     }
 
+    /** Returns once the client's bytes have all been passed on, which may take a lookup. */
     private List<String> converse(byte[] call, byte[] reply, byte[]... more) throws Exception {
         Transcript transcript = new Transcript();
-        loop.submit(() -> {
-                    try (Conversation conversation = adapter.serve(transcript)) {
-                        conversation.fromClient(Unpooled.wrappedBuffer(call));
-                        conversation.fromServer(Unpooled.wrappedBuffer(reply));
-                        conversation.fromClient(Unpooled.wrappedBuffer(more));
-                    }
-                })
-                .get();
+        Conversation conversation = adapter.serve(transcript);
+        loop.execute(() -> {
+            conversation.fromClient(Unpooled.wrappedBuffer(call));
+            conversation.fromServer(Unpooled.wrappedBuffer(reply));
+            conversation.fromClient(Unpooled.wrappedBuffer(more));
+        });
+        await().pollInterval(Duration.ofMillis(2))
+                .until(() -> transcript.toServer.size() == call.length + Wire.join(more).length);
+        loop.submit(conversation::close).get();
         return transcript.events;
     }
 
@@ -219,7 +262,7 @@ class SparkAdapterTest implements Observer {
     }
 
     /** Writes an output of three equal partitions as Spark does, and returns its index. */
-    private static Path write(List<Path> directories, long map, long blockBytes) throws IOException {
+    private Path write(List<Path> directories, long map, long blockBytes) throws IOException {
         ByteBuffer offsets = ByteBuffer.allocate(32);
         LongStream.rangeClosed(0, 3).forEach(partition -> offsets.putLong(partition * blockBytes));
         Path index = place(directories, "shuffle_0_" + map + "_0.index", offsets.array());
@@ -227,9 +270,10 @@ class SparkAdapterTest implements Observer {
         return index;
     }
 
-    private static Path place(List<Path> directories, String name, byte[] content) throws IOException {
+    private Path place(List<Path> directories, String name, byte[] content) throws IOException {
         int hash = (int) Math.abs((long) name.hashCode());
-        Path parent = Files.createDirectories(directories.get(hash % 2).resolve("%02x".formatted(hash / 2 % 64)));
+        Path parent =
+                Files.createDirectories(directories.get(hash % 2).resolve("%02x".formatted(hash / 2 % subdirectories)));
         return Files.move(Files.write(parent.resolve(name + ".tmp"), content), parent.resolve(name));
     }
 }

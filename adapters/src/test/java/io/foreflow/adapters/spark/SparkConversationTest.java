@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Departure;
 import io.foreflow.adapters.Transcript;
+import io.foreflow.core.model.Block;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.netty.buffer.ByteBuf;
@@ -23,12 +24,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SparkConversationTest {
     private static final ExecutorId WRITER = new ExecutorId("app", "1");
+    private static final long SLOW_MAP = 1_000_000_007;
 
     /** Partition p has 100 p bytes. */
     private record Output(Shuffle shuffle, long attempt, int disk, int partitions) implements MapOutput {
@@ -40,6 +45,7 @@ class SparkConversationTest {
 
     private static final class Host implements SparkConversation.Blocks {
         final List<ExecutorId> registered = new ArrayList<>();
+        final List<Consumer<Boolean>> lookups = new ArrayList<>();
 
         @Override
         public void registered(ExecutorId executor, List<String> directories, int subdirectories) {
@@ -47,8 +53,18 @@ class SparkConversationTest {
         }
 
         @Override
-        public MapOutput find(ExecutorId executor, OutputId id) {
-            return id.map() == 7 ? new Output(Shuffle.of("app", 0), 7, 0, 10) : null;
+        public void resolve(Call.Open open, Consumer<List<Block>> then) {
+            long map = open.chunks().get(0).output().map();
+            List<Block> blocks = open.chunks().stream()
+                    .map(chunk -> new Block(
+                            new Output(Shuffle.of("app", 0), map, 0, 10), chunk.firstPartition(), chunk.endPartition()))
+                    .toList();
+            if (map == SLOW_MAP) {
+                lookups.add(found -> then.accept(found ? blocks : List.of()));
+            } else {
+                then.accept(
+                        map == 7 && blocks.stream().allMatch(block -> block.endPartition() <= 10) ? blocks : List.of());
+            }
         }
     }
 
@@ -151,6 +167,28 @@ class SparkConversationTest {
 
         assertThat(transcript.requests.get(0).stream()).isEqualTo(transcript.requests.get(1).stream());
         assertThat(transcript.events).containsExactly("asked 1-2 of 100", "asked 2-3 of 200", "released");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "found, asked 1-2 of 100;asked 2-3 of 200;asked 3-4 of 300",
+        "missing, asked 2-3 of 200",
+        "encrypted, opaque"
+    })
+    void requestsWaitInOrderForALookup(String outcome, String events) {
+        Transcript transcript = new Transcript();
+        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
+        byte[] calls = join(call(1, fetch(WRITER, 0, SLOW_MAP, false, 1, 3)), call(2, fetch(WRITER, 0, 7, false, 2)));
+        byte[] requests = join(Wire.askStreamed("50_0"), Wire.askStreamed("51_0"), ask(50, 1));
+        feed(conversation, List.of(calls, join(handle(1, 50, 2), handle(2, 51, 1)), requests), new Random(1));
+        assertThat(transcript.toServer.toByteArray()).isEqualTo(calls);
+
+        if (outcome.equals("encrypted")) {
+            conversation.fromServer(Unpooled.wrappedBuffer(Wire.filler(3)));
+        }
+        host.lookups.get(0).accept(!outcome.equals("missing"));
+        assertThat(transcript.events).containsExactly(events.split(";", -1));
+        assertThat(transcript.toServer.toByteArray()).isEqualTo(join(calls, requests));
     }
 
     @Test
