@@ -10,9 +10,6 @@ import java.util.stream.IntStream;
 
 /** This host's part of one shuffle. */
 final class LocalShuffle {
-    /** Spark splits a partition of five times the median. One host sees only a sample of the sizes. */
-    private static final int HOT_TIMES_MEDIAN = 4;
-
     private static final int MEDIAN_SAMPLE_PARTITIONS = 63;
     private static final long UNMEASURED = -1;
 
@@ -52,8 +49,8 @@ final class LocalShuffle {
         return !outputs.isEmpty() && outputs.first().file.mayHaveSplitPartitions();
     }
 
-    /** Whether a partition is so much larger than the others that it may have been split. */
-    boolean isHot(int partition) {
+    /** How much larger a partition is than most, going by this host's outputs. */
+    double timesMedian(int partition) {
         if (medianBytes == UNMEASURED) {
             long[] sample = IntStream.range(0, Math.min(outputs.first().file.partitions(), MEDIAN_SAMPLE_PARTITIONS))
                     .mapToLong(this::sizeBytes)
@@ -61,7 +58,7 @@ final class LocalShuffle {
                     .toArray();
             medianBytes = sample[sample.length / 2];
         }
-        return sizeBytes(partition) > HOT_TIMES_MEDIAN * medianBytes;
+        return (double) sizeBytes(partition) / (double) Math.max(1, medianBytes);
     }
 
     private long sizeBytes(int partition) {

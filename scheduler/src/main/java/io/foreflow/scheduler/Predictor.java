@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * hints and requests are the truth: a request cancels whatever was predicted otherwise for its partitions.
  */
 final class Predictor {
+    /** Spark splits a partition of five times the median. One host sees only a sample of the sizes. */
+    private static final int HOT_TIMES_MEDIAN = 4;
+
     private static final int CONTRADICTIONS_MAX = 2;
 
     private final Announcements announcements;
@@ -68,11 +71,11 @@ final class Predictor {
         if (!isWorthPredicting(shuffle, first, reducer.getEndPartition())) {
             return;
         }
-        SplitPartition split = splitOf(shuffle, first, reducer.getEndPartition(), reducer.getHost());
+        SplitPartition split = splitOf(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
         if (split == null) {
             predictWhole(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
         } else if (split.askedFor(
-                reducer.hasAskedMap() ? reducer.getAskedMap() : MapOutput.NO_PLACE, reducer.getHost())) {
+                reducer.hasAskedMap() ? reducer.getAskedMap() : MapOutput.NO_PLACE, reducer.getHost(), nowNanos)) {
             predictByMap(shuffle, first, split, nowNanos);
         }
     }
@@ -172,7 +175,7 @@ final class Predictor {
         if (!isWorthPredicting(shuffle, first, end)) {
             return false;
         }
-        SplitPartition split = splitOf(shuffle, first, end, destination);
+        SplitPartition split = splitOf(shuffle, first, end, destination, nowNanos);
         if (split == null) {
             // Two attempts at one task would otherwise take its blocks from each other at every request.
             if (!hasOtherReader(shuffle, first, destination)
@@ -181,7 +184,7 @@ final class Predictor {
             }
             return false;
         }
-        boolean news = split.askedFor(output.file.place(), destination);
+        boolean news = split.askedFor(output.file.place(), destination, nowNanos);
         if (news) {
             predictByMap(shuffle, first, split, nowNanos);
         }
@@ -199,7 +202,8 @@ final class Predictor {
     }
 
     /** A partition counts as split from its first reader if it is hot, and otherwise from its second. */
-    private static @Nullable SplitPartition splitOf(LocalShuffle shuffle, int first, int end, int destination) {
+    private static @Nullable SplitPartition splitOf(
+            LocalShuffle shuffle, int first, int end, int destination, long nowNanos) {
         if (end != first + 1 || !shuffle.mayHaveSplitPartitions()) {
             return null;
         }
@@ -207,8 +211,12 @@ final class Predictor {
         if (split == null
                 && (shuffle.reducers.containsKey(first)
                         ? hasOtherReader(shuffle, first, destination)
-                        : shuffle.isHot(first))) {
-            split = new SplitPartition((int) shuffle.reducers.getOrDefault(first, destination));
+                        : shuffle.timesMedian(first) > HOT_TIMES_MEDIAN)) {
+            split = new SplitPartition(
+                    shuffle.maps,
+                    shuffle.timesMedian(first),
+                    (int) shuffle.reducers.getOrDefault(first, destination),
+                    nowNanos);
             shuffle.reducers.remove(first);
             shuffle.split.put(first, split);
         }
@@ -226,7 +234,7 @@ final class Predictor {
 
     private void predictByMap(LocalShuffle shuffle, int partition, SplitPartition split, long nowNanos) {
         for (LocalOutput output : shuffle.outputs) {
-            int reader = split.readerOf(output.file.place(), shuffle.maps);
+            int reader = split.readerOf(output.file.place());
             if (reader == Fetch.UNKNOWN_HOST) {
                 cancel(output, partition, partition + 1, Cause.MISPREDICTED);
             } else {

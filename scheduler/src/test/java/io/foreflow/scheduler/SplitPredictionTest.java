@@ -21,7 +21,7 @@ class SplitPredictionTest {
     private static final int HOT = 0;
     private static final int EMPTY = 9;
 
-    /** A hot block's size in MB is 100 more than its map's place. The others have 2 MB. */
+    /** A hot block's size in MB is 100 more than its map's place. The others have 20 MB. */
     private record Output(int place) implements MapOutput {
         @Override
         public Shuffle shuffle() {
@@ -45,7 +45,7 @@ class SplitPredictionTest {
 
         @Override
         public long offsetOf(int partition) {
-            return partition == HOT ? 0 : (100 + place + 2L * (Math.min(partition, EMPTY) - 1)) * MB;
+            return partition == HOT ? 0 : (100 + place + 20L * (Math.min(partition, EMPTY) - 1)) * MB;
         }
 
         @Override
@@ -72,14 +72,19 @@ class SplitPredictionTest {
 
         relay(reducer(HOT, 1).setAskedMap(25));
         relay(reducer(HOT, 2).setAskedMap(41));
+        // Too far from the others to be the same task's.
+        relay(reducer(HOT, 2).setAskedMap(85));
         assertThat(announced()).containsExactly("110 MB to 1", "120 MB to 1", "140 MB to 2");
     }
 
     @Test
-    void aHotPartitionIsWholeOnceItsOnlyReaderHasRangedOverHalfOfTheMaps() {
+    void aHotPartitionIsWholeOnceItsOnlyReaderHasRangedOverHalfOfTheMapsForAWhile() {
         relay(reducer(HOT, 1).setAskedMap(21));
         relay(reducer(HOT, 1).setAskedMap(79));
+        assertThat(announced()).isEmpty();
 
+        host.run(0.3);
+        relay(reducer(HOT, 1).setAskedMap(55));
         assertThat(announced()).hasSize(10);
     }
 

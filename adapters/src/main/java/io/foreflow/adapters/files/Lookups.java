@@ -69,7 +69,7 @@ public interface Lookups extends AutoCloseable {
                 then.accept(otherwise);
                 return;
             }
-            var unused = result.completeOnTimeout(otherwise, limit.toNanos(), TimeUnit.NANOSECONDS)
+            result.completeOnTimeout(otherwise, limit.toNanos(), TimeUnit.NANOSECONDS)
                     .exceptionally(failure -> {
                         LOG.warn("Looking for a file failed", failure);
                         return otherwise;

@@ -107,7 +107,7 @@ public final class TreeWatcher implements AutoCloseable {
 
     /** From now on, lets go of directories that have become dormant, and takes up those that have woken. */
     public void reviewEvery(Duration period) {
-        var unused = worker.scheduleWithFixedDelay(
+        worker.scheduleWithFixedDelay(
                 () -> guarded(this::review), period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
     }
 

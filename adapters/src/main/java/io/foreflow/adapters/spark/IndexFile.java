@@ -9,7 +9,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's index: where each partition starts, then the data's length, as big-endian longs. */
-@SuppressWarnings("ArrayRecordComponent") // Handed from one thread to another once, and never compared.
 record IndexFile(OutputId id, Path path, long[] offsets) {
     /** Spark's own limit for a sorted shuffle. */
     private static final int PARTITIONS_MAX = 1 << 24;
