@@ -1,11 +1,13 @@
 # TPC-H's 22 queries, one after another. For these jobs `shuffle` is the size of the database: scale factor 0.1 after
 # `scale`. Every policy's answers must equal those of the warm-up, which runs without Foreflow.
-#   ./foreflow demo scenarios/spark-tpch.yaml
+#   ./foreflow demo scenarios/spark-tpch.yaml --repeat 3
 name: tpch
 scale: 48
 cluster: {racks: 2, hosts_per_rack: 4, spines: 2, disks_per_host: 1, reduce_slots: 4}
 jobs:
-  - {name: tpch-q1, maps: 16, reducers: 32, shuffle: 4800MB}
+  # Each policy's switches, disks and agents are new JVMs, whose first query pays for compiling them.
+  - {name: tpch-q8-warm-up, maps: 16, reducers: 32, shuffle: 4800MB}
+  - {name: tpch-q1, maps: 16, reducers: 32, shuffle: 4800MB, after: [tpch-q8-warm-up]}
   - {name: tpch-q2, maps: 16, reducers: 32, shuffle: 4800MB, after: [tpch-q1]}
   - {name: tpch-q3, maps: 16, reducers: 32, shuffle: 4800MB, after: [tpch-q2]}
   - {name: tpch-q4, maps: 16, reducers: 32, shuffle: 4800MB, after: [tpch-q3]}

@@ -62,6 +62,21 @@ record FrameworkLab(Path directory, String framework) {
         return text.toString();
     }
 
+    /** Every event of this name in a policy's history, from the last demo. */
+    List<JsonNode> history(String policy, String event) throws IOException {
+        List<JsonNode> events = new ArrayList<>();
+        try (Stream<Path> files = Files.list(directory.resolve(policy).resolve("history"))) {
+            for (Path file : files.toList()) {
+                for (String line : Files.readAllLines(file)) {
+                    if (line.contains("\"event\":\"" + event + "\"")) {
+                        events.add(Json.MAPPER.readTree(line));
+                    }
+                }
+            }
+        }
+        return events;
+    }
+
     Ended foreflow(Object... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

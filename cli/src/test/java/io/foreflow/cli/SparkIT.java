@@ -1,10 +1,14 @@
 package io.foreflow.cli;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,7 +38,7 @@ class SparkIT {
                 """), "foreflow");
         assertNothingRefetched(run);
         assertThat(run.path("tasks_lost").asInt()).isPositive();
-        assertThat(run.path("predicted_share").asDouble()).isPositive();
+        assertPredictedExactSizes(run);
     }
 
     @Test
@@ -42,6 +46,7 @@ class SparkIT {
     void predictsPlainJobs() throws IOException {
         JsonNode run = lab.demo(lab.scenario(SORT), "foreflow");
         assertNothingRefetched(run);
+        assertPredictedExactSizes(run);
         assertThat(run.path("predicted_precision").asDouble()).isGreaterThan(0.9);
     }
 
@@ -52,10 +57,25 @@ class SparkIT {
                 jobs: [{name: join, maps: 12, reducers: 100, shuffle: 3GB, partition_skew: 1.5}]
                 """), "foreflow");
         assertNothingRefetched(run);
-        assertThat(run.path("predicted_share").asDouble()).isPositive();
-        assertThat(lab.executorLogs().contains("Running task 99.0"))
-                .as("partitions were coalesced")
-                .isFalse();
+        assertPredictedExactSizes(run);
+        assertThat(run.path("predicted_precision").asDouble()).isGreaterThan(0.9);
+        assertThat(run.path("predicted_share_beyond_first_requests").asDouble()).isPositive();
+
+        List<JsonNode> served = lab.history("foreflow", "served");
+        assertThat(served)
+                .as("coalesced partitions were fetched in batches")
+                .anyMatch(fetch -> fetch.path("end_partition").asInt()
+                        > fetch.path("first_partition").asInt() + 1);
+        assertThat(served.stream().map(fetch -> fetch.path("shuffle")).distinct())
+                .as("both sides of the join were fetched")
+                .hasSizeGreaterThan(1);
+        assertThat(served.stream()
+                        .collect(groupingBy(
+                                fetch -> List.of(fetch.path("shuffle"), fetch.path("first_partition")),
+                                mapping(fetch -> fetch.path("destination"), toSet())))
+                        .values())
+                .as("a partition was split among hosts")
+                .anyMatch(readers -> readers.size() > 1);
     }
 
     @Test
@@ -74,6 +94,8 @@ class SparkIT {
     void letsSparkRecoverFromItsOwnMishaps() throws IOException {
         JsonNode run = lab.demo(FrameworkLab.shipped("spark-mishaps.yaml"), "foreflow", "spark.speculation=true");
         assertThat(run.path("maps_rerun").asInt()).isPositive();
+        assertPredictedExactSizes(run);
+        assertThat(run.path("predictions_cancelled").asInt()).isPositive();
         assertThat(lab.executorLogs().contains("another attempt succeeded"))
                 .as("speculation won")
                 .isTrue();
@@ -91,7 +113,7 @@ class SparkIT {
                 "spark.dynamicAllocation.executorIdleTimeout=2s",
                 "spark.executor.cores=2");
         assertNothingRefetched(run);
-        assertThat(run.path("predicted_share").asDouble()).isPositive();
+        assertPredictedExactSizes(run);
         assertThat(lab.executorLogs().contains("Starting executor ID 4"))
                 .as("executors were replaced")
                 .isTrue();
@@ -103,12 +125,14 @@ class SparkIT {
             strings = {
                 "spark.shuffle.service.enabled=false",
                 "spark.shuffle.useOldFetchProtocol=true",
-                "spark.io.encryption.enabled=true"
+                "spark.io.encryption.enabled=true",
+                "spark.diskStore.subDirectories=10"
             })
     void seesFetchesWith(String setting) throws IOException {
         JsonNode run = lab.demo(lab.scenario(SORT), "foreflow", setting);
         assertNothingRefetched(run);
-        assertThat(run.path("predicted_share").asDouble()).isPositive();
+        assertPredictedExactSizes(run);
+        assertThat(lab.logs("agent0.status.json")).contains("\"unresolved_blocks\" : 0,");
     }
 
     @Tag("long")
@@ -128,7 +152,7 @@ class SparkIT {
                 jobs: [{name: group, maps: 4, reducers: 1, shuffle: 1GB}]
                 """), "foreflow");
         assertNothingRefetched(run);
-        assertThat(run.path("predicted_share").asDouble()).isPositive();
+        assertPredictedExactSizes(run);
     }
 
     @Test
@@ -136,7 +160,14 @@ class SparkIT {
     void givesTheSameTpchAnswersUnderEveryPolicy() throws IOException {
         JsonNode run = lab.demo(FrameworkLab.shipped("spark-tpch.yaml"), "stock,local,foreflow");
         assertNothingRefetched(run);
-        assertThat(run.path("jobs")).hasSize(22);
+        assertThat(run.path("jobs").findValuesAsText("name"))
+                .filteredOn(name -> name.matches("tpch-q\\d+"))
+                .hasSize(22);
+    }
+
+    private static void assertPredictedExactSizes(JsonNode run) {
+        assertThat(run.path("predicted_sizes_checked").asInt()).isPositive();
+        assertThat(run.path("predicted_sizes_wrong").asInt(-1)).isZero();
     }
 
     private static void assertNothingRefetched(JsonNode run) {

@@ -38,16 +38,12 @@ class UpIT {
     @Test
     @Tag("long")
     void keepsAClusterForSeveralApplicationsAndLeavesNothingBehind() throws IOException {
-        Path scenario = new FrameworkLab(directory, "spark")
-                .scenario(FrameworkLab.SMALL_CLUSTER + "jobs: [{name: unused, maps: 1, reducers: 1, shuffle: 1MB}]");
+        Path scenario = smallCluster();
         FrameworkLab.Ended up = run("up", scenario);
         Path submit;
         try {
-            assertThat(up.status()).as(up.output()).isZero();
+            submit = submitScript(up);
             assertThat(run("up", scenario).output()).contains("already up");
-            Matcher script = Pattern.compile("\\S+/spark-submit").matcher(up.output());
-            assertThat(script.find()).isTrue();
-            submit = Path.of(script.group());
 
             // Both have a shuffle 0 with the same file names, in different sizes.
             List<Process> applications =
@@ -55,12 +51,8 @@ class UpIT {
             overflowWatcherInMidJob(submit.getParent().getParent());
             applications.forEach(application ->
                     assertThat(application.onExit().join().exitValue()).isZero());
-            for (String name : List.of("plain", "cancelled")) {
-                JsonNode job = Json.MAPPER
-                        .readTree(directory.resolve(name + ".json").toFile())
-                        .get(0);
-                assertThat(job.path("problem").asText("missing")).isEmpty();
-            }
+            assertRight("plain");
+            assertRight("cancelled");
 
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThat(run("status").output())
@@ -74,6 +66,40 @@ class UpIT {
         assertThat(Path.of(sandbox)).doesNotExist();
         assertThat(ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
                 .noneMatch(command -> command.contains(sandbox));
+    }
+
+    @Test
+    @Tag("long")
+    void saysWhatItCannotSeeOfEncryptedTraffic() throws IOException {
+        FrameworkLab.Ended up = run("up", smallCluster(), "--conf", "spark.network.crypto.enabled=true");
+        try {
+            assertThat(submit(submitScript(up), "plain", 20_000_000)
+                            .onExit()
+                            .join()
+                            .exitValue())
+                    .isZero();
+            assertRight("plain");
+            assertThat(run("status").output()).contains("cannot read");
+        } finally {
+            assertThat(run("down").status()).isZero();
+        }
+    }
+
+    private Path smallCluster() throws IOException {
+        return new FrameworkLab(directory, "spark")
+                .scenario(FrameworkLab.SMALL_CLUSTER + "jobs: [{name: unused, maps: 1, reducers: 1, shuffle: 1MB}]");
+    }
+
+    private static Path submitScript(FrameworkLab.Ended up) {
+        assertThat(up.status()).as(up.output()).isZero();
+        Matcher script = Pattern.compile("\\S+/spark-submit").matcher(up.output());
+        assertThat(script.find()).isTrue();
+        return Path.of(script.group());
+    }
+
+    private void assertRight(String job) throws IOException {
+        JsonNode results = Json.MAPPER.readTree(directory.resolve(job + ".json").toFile());
+        assertThat(results.get(0).path("problem").asText("missing")).isEmpty();
     }
 
     /** Freezes the first host's agent, briefly enough for its supervisor, while more events pile up than Linux keeps. */
