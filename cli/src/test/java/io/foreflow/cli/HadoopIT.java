@@ -42,9 +42,7 @@ class HadoopIT {
         // What is predicted depends on leases, which lapse on a crowded machine. What is understood does not.
         int blocks = 0;
         for (String agent : List.of("agent0", "agent1")) {
-            JsonNode status = Json.MAPPER.readTree(lab.directory()
-                    .resolve("foreflow/logs/" + agent + ".status.json")
-                    .toFile());
+            JsonNode status = statusOf(agent);
             assertThat(status.at("/sight/unresolved_blocks").asInt(-1)).isZero();
             assertThat(status.at("/sight/opaque_connections").asInt(-1)).isZero();
             blocks += status.path("fetches_completed").asInt();
@@ -81,6 +79,48 @@ class HadoopIT {
                 "mapreduce.reduce.shuffle.memory.limit.percent=0.5");
         assertNothingFailed(run);
         assertThat(lab.logs(SHUFFLE_LOG)).contains("MergeManager returned status WAIT");
+        assertThat(run.path("predicted_share").asDouble()).isGreaterThan(0.95);
+        assertThat(run.path("predicted_precision").asDouble()).isGreaterThan(0.9);
+    }
+
+    @Test
+    @Tag("long")
+    void carriesAnEncryptedShuffleUnread() throws IOException, InterruptedException {
+        String keys = lab.directory().resolve("keys.p12").toString();
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        assertThat(new ProcessBuilder(
+                                keytool,
+                                "-genkeypair",
+                                "-keyalg",
+                                "RSA",
+                                "-dname",
+                                "CN=lab",
+                                "-storepass",
+                                "secret",
+                                "-keystore",
+                                keys)
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        // The lab writes every setting into every site file, so any of them can stand for Hadoop's files of keys.
+        JsonNode run = lab.demo(
+                lab.scenario(CLUSTER + "jobs: [{name: sort, maps: 4, reducers: 2, shuffle: 500MB}]"),
+                "foreflow",
+                "mapreduce.shuffle.ssl.enabled=true",
+                "hadoop.ssl.hostname.verifier=ALLOW_ALL",
+                "hadoop.ssl.server.conf=core-site.xml",
+                "hadoop.ssl.client.conf=core-site.xml",
+                "ssl.server.keystore.location=" + keys,
+                "ssl.server.keystore.password=secret",
+                "ssl.client.truststore.location=" + keys,
+                "ssl.client.truststore.password=secret");
+
+        assertNothingFailed(run);
+        for (String agent : List.of("agent0", "agent1")) {
+            assertThat(statusOf(agent).at("/sight/opaque_connections").asInt()).isPositive();
+        }
     }
 
     @Test
@@ -130,6 +170,12 @@ class HadoopIT {
         }
         assertThat(ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
                 .noneMatch(command -> command.contains(script.group(1)));
+    }
+
+    private JsonNode statusOf(String agent) throws IOException {
+        return Json.MAPPER.readTree(lab.directory()
+                .resolve("foreflow/logs/" + agent + ".status.json")
+                .toFile());
     }
 
     private static void assertNothingFailed(JsonNode run) {

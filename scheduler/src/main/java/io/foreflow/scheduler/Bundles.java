@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Gates requests for several blocks, such as Hadoop's. Once such a request is released, the server walks from disk to
  * disk unasked, and requests pile up on whichever disk is slowest. So the request is held while each block is read into
  * the cache through its own disk's gate, and then it needs no disk at all. The same reads give a head start
- * to a reducer that has been launched and has not yet asked.
+ * to a reducer that has been launched and has not yet asked, and before that to the reducers that will be launched first.
  */
 final class Bundles {
     /** With less, one request would have to be sent before the next could be read. */
     private static final int BUNDLES_IN_MEMORY_MIN = 2;
 
     private static final int EXPECTED_MAX = 128;
+    private static final int GUESSES_PER_OUTPUT = 8;
     private static final long OVERDUE_NANOS = 20_000_000_000L;
 
     /** A reducer that is short of memory abandons a reply, and asks for the rest when it has merged. */
@@ -66,6 +67,9 @@ final class Bundles {
     private final List<Bundle> waiting = new ArrayList<>();
     private final List<Bundle> settled = new ArrayList<>();
     private final List<Part> expected = new ArrayList<>();
+    /** Blocks whose reducers are not known yet, lowest partition first. */
+    private final List<Part> guessed = new ArrayList<>();
+
     private final Map<Block, Part> parts = new LinkedHashMap<>();
     private boolean changed;
     private long holdMaxNanos;
@@ -125,17 +129,44 @@ final class Bundles {
         }
     }
 
+    /**
+     * A map has ended. Its reducers are launched in the order of their partitions, but only after a round through the
+     * framework's scheduler, and the disk may be idle until then.
+     */
+    void guess(LocalOutput output, long largeBytes) {
+        int end = isWorthGuessing(output.shuffle) ? Math.min(output.file.partitions(), GUESSES_PER_OUTPUT) : 0;
+        for (int partition = 0; partition < end && guessed.size() < EXPECTED_MAX; partition++) {
+            Block block = new Block(output.file, partition, partition + 1);
+            if (block.sizeBytes() >= largeBytes) {
+                guessed.add(new Part(output, block, true));
+            }
+        }
+        guessed.sort(Comparator.comparingInt(part -> part.block().firstPartition()));
+    }
+
     /** Leaves room for the largest bundle, so that no request waits for a guess. */
     void readExpected(IntPredicate isDiskIdle, long nowNanos) {
         for (Iterator<Part> each = expected.iterator(); each.hasNext(); ) {
             Part part = each.next();
             if (!part.isAwaited() || parts.containsKey(part.block())) {
                 each.remove();
-            } else if (isDiskIdle.test(part.own.output.disk)
-                    && memory.freeBytes() - part.own.sizeBytes >= bundleBytesMax) {
+            } else if (hasRoomFor(part, isDiskIdle)) {
                 each.remove();
-                part.unclaimedNanos = nowNanos;
-                begin(part, nowNanos);
+                beginUnclaimed(part, nowNanos);
+            }
+        }
+        for (Iterator<Part> each = guessed.iterator(); each.hasNext(); ) {
+            Part part = each.next();
+            LocalOutput output = part.own.output;
+            if (!isWorthGuessing(output.shuffle)
+                    || !output.shuffle.outputs.contains(output)
+                    || parts.containsKey(part.block())) {
+                each.remove();
+            } else if (hasRoomFor(part, isDiskIdle)) {
+                each.remove();
+                if (fitsInBundle(output.shuffle, part.block().firstPartition())) {
+                    beginUnclaimed(part, nowNanos);
+                }
             }
         }
     }
@@ -230,6 +261,7 @@ final class Bundles {
         }
         for (Part part : List.copyOf(parts.values())) {
             if (part.cached && part.claimant == null && nowNanos - part.unclaimedNanos > UNCLAIMED_KEPT_NANOS) {
+                part.own.output.shuffle.pastGuessing = true;
                 drop(part);
             }
         }
@@ -265,6 +297,27 @@ final class Bundles {
 
     boolean hasPart(Read read) {
         return !parts.isEmpty() && parts.containsKey(read.block());
+    }
+
+    private static boolean isWorthGuessing(LocalShuffle shuffle) {
+        return !shuffle.pastGuessing && shuffle.reducers.isEmpty();
+    }
+
+    private boolean hasRoomFor(Part part, IntPredicate isDiskIdle) {
+        return isDiskIdle.test(part.own.output.disk) && memory.freeBytes() - part.own.sizeBytes >= bundleBytesMax;
+    }
+
+    private boolean fitsInBundle(LocalShuffle shuffle, int partition) {
+        return shuffle.outputs.stream()
+                        .filter(output -> partition < output.file.partitions())
+                        .mapToLong(output -> output.file.sizeBytes(partition, partition + 1))
+                        .sum()
+                <= bundleBytesMax;
+    }
+
+    private void beginUnclaimed(Part part, long nowNanos) {
+        part.unclaimedNanos = nowNanos;
+        begin(part, nowNanos);
     }
 
     private void begin(Part part, long nowNanos) {

@@ -52,6 +52,12 @@ final class LocalOutput {
         fetched.set(firstPartition, endPartition);
     }
 
+    void markUnfetched(int firstPartition, int endPartition) {
+        if (fetched != null) {
+            fetched.clear(firstPartition, endPartition);
+        }
+    }
+
     boolean wasFetched(int partition) {
         return fetched != null && fetched.get(partition);
     }

@@ -27,6 +27,8 @@ final class LocalShuffle {
 
     long[] remainingBytesByDisk = new long[0];
     long remainingBytes;
+    /** A block that was read ahead has waited in vain, so no more are read before their reducers are known. */
+    boolean pastGuessing;
     /** No partition of any output here is larger. */
     long partitionMaxBytes;
     /** What the planner last heard of {@link #remainingBytes}. */

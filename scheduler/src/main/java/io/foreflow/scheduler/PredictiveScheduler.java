@@ -79,7 +79,10 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void outputWritten(MapOutput output, long nowNanos) {
-        track(output, nowNanos);
+        LocalOutput local = track(output, nowNanos);
+        if (output.hasSlowStartingReducers() && settings.readAhead() && settings.announce() == Announce.PREDICTIONS) {
+            bundles.guess(local, settings.largeFetch().bytes());
+        }
     }
 
     @Override
@@ -260,6 +263,8 @@ public final class PredictiveScheduler implements HostScheduler {
             if (rehashes() && read.large && guide.crossesRacks(read)) {
                 rehasher.measure(read, nowNanos);
             }
+        } else if (read.output.file.isAskedAgainIfAbandoned() && inventory.find(read.output.file) != null) {
+            predictor.abandoned(read, nowNanos);
         }
     }
 

@@ -142,6 +142,15 @@ final class Predictor {
         }
     }
 
+    /** Its reducer has given the fetch up, and is expected back for it. */
+    void abandoned(Read read, long nowNanos) {
+        Block block = read.block();
+        if (announce == Announce.PREDICTIONS && read.sequence != Read.UNANNOUNCED) {
+            read.output.markUnfetched(block.firstPartition(), block.endPartition());
+            predict(read.output, block.firstPartition(), block.endPartition(), read.fetch.destination(), nowNanos);
+        }
+    }
+
     boolean servesOwnHost() {
         return servesOwnHost;
     }

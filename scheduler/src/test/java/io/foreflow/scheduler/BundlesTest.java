@@ -4,7 +4,7 @@ import static io.foreflow.scheduler.TestHost.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.core.model.Block;
-import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.model.ListedOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.model.Steering;
 import io.foreflow.core.model.Topology;
@@ -23,30 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BundlesTest implements HostScheduler.Actions {
     private static final long SECOND = 1_000_000_000;
 
-    private record Output(int disk) implements MapOutput {
-        @Override
-        public Shuffle shuffle() {
-            return Shuffle.of("job", 0);
-        }
-
-        @Override
-        public long attempt() {
-            return disk;
+    private static final class Output extends ListedOutput {
+        Output(int disk) {
+            super(Shuffle.of("job", 0), disk, disk, 10, partition -> 100 * MB);
         }
 
         @Override
         public boolean hasSlowStartingReducers() {
             return true;
-        }
-
-        @Override
-        public int partitions() {
-            return 10;
-        }
-
-        @Override
-        public long offsetOf(int partition) {
-            return 100 * MB * partition;
         }
     }
 
@@ -105,6 +89,21 @@ class BundlesTest implements HostScheduler.Actions {
 
         List<Fetch> request = request(0, outputs);
         assertThat(released).contains(request.get(0));
+        assertThat(reading).isEmpty();
+    }
+
+    @Test
+    void idleDisksReadTheFirstPartitionsBeforeAnyReducerIsKnownUntilThatHasFailedOnce() {
+        outputs.forEach(output -> scheduler.outputWritten(output, nowNanos));
+        scheduler.advance(nowNanos);
+        assertThat(reading).extracting(Block::firstPartition).containsExactly(0, 0, 0);
+        assertThat(finishReads()).isEqualTo(5);
+
+        nowNanos += 11 * SECOND;
+        scheduler.advance(nowNanos);
+        assertThat(dropped).hasSize(5);
+        scheduler.outputWritten(new Output(0), nowNanos);
+        scheduler.advance(nowNanos);
         assertThat(reading).isEmpty();
     }
 

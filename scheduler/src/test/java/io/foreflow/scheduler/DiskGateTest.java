@@ -4,7 +4,7 @@ import static io.foreflow.scheduler.TestHost.MB;
 import static io.foreflow.scheduler.TestHost.MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.scheduler.TestHost.Output;
+import io.foreflow.core.model.MapOutput;
 import io.foreflow.scheduler.TestHost.Pull;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.StandingPlan;
@@ -43,7 +43,7 @@ class DiskGateTest {
     @ValueSource(ints = {2, 3, 4, 8})
     void theKneeIsFoundThoughTheNetworkHoldsStreamsBack(int knee) {
         host.diskRate = TestHost.disk(knee, 40);
-        Output output = host.write(0, 30 * MB);
+        MapOutput output = host.write(0, 30 * MB);
         host.request(output, 999);
         host.request(output, 998);
         host.run(1);
@@ -114,8 +114,8 @@ class DiskGateTest {
 
     @Test
     void anUrgentFetchTakesTheDiskFromARunningOneUntilTheNetworkHoldsItBack() {
-        Output bulk = host.write(0, 300 * MB);
-        Output urgent = host.write(1, 300 * MB);
+        MapOutput bulk = host.write(0, 300 * MB);
+        MapOutput urgent = host.write(1, 300 * MB);
         host.order(urgent, bulk);
         backlog(host, bulk, 3);
         host.run(1);
@@ -132,8 +132,8 @@ class DiskGateTest {
 
     @Test
     void aFetchThatYieldsToEndlessUrgentOnesStillEndsBeforeSparkTimesOut() {
-        Output bulk = host.write(0, 600 * MB);
-        Output urgent = host.write(1, 300 * MB);
+        MapOutput bulk = host.write(0, 600 * MB);
+        MapOutput urgent = host.write(1, 300 * MB);
         host.order(urgent, bulk);
         List<Pull> patient = backlog(host, bulk, 2);
         host.run(1);
@@ -152,8 +152,8 @@ class DiskGateTest {
 
     @Test
     void starvedStreamsInheritTheClassOfAWaiterThatTheyKeepOut() {
-        Output bulk = host.write(0, 30 * MB);
-        Output urgent = host.write(1, 30 * MB);
+        MapOutput bulk = host.write(0, 30 * MB);
+        MapOutput urgent = host.write(1, 30 * MB);
         host.order(urgent, bulk);
         List<Pull> starved = backlog(host, bulk, 4);
         starved.forEach(pull -> pull.networkRate = 0);
@@ -166,7 +166,7 @@ class DiskGateTest {
 
     @Test
     void aSilentStreamRisesToTheTopClass() {
-        Output bulk = host.write(0, 30 * MB);
+        MapOutput bulk = host.write(0, 30 * MB);
         host.order(bulk);
         Pull pull = host.request(bulk, 0);
         pull.networkRate = 0;
@@ -197,8 +197,8 @@ class DiskGateTest {
 
     @Test
     void noFetchWaitsAMinuteBehindMoreUrgentOnes() {
-        Output bulk = host.write(0, 150 * MB);
-        Output urgent = host.write(1, 150 * MB);
+        MapOutput bulk = host.write(0, 150 * MB);
+        MapOutput urgent = host.write(1, 150 * MB);
         host.order(urgent, bulk);
         backlog(host, urgent, 5);
         List<Pull> patient = backlog(host, bulk, 20);
@@ -225,7 +225,7 @@ class DiskGateTest {
 
     @Test
     void aBrakedFetchWaitsAtAnIdleDiskForHalfAMinuteOrUntilTheLeaseLapses() {
-        Output output = host.write(0, 30 * MB);
+        MapOutput output = host.write(0, 30 * MB);
         host.advise(Advice.newBuilder()
                 .setPlan(StandingPlan.newBuilder()
                         .addKey(output.shuffle().key())
@@ -244,7 +244,7 @@ class DiskGateTest {
         assertThat(host.released).containsExactly(first, second);
     }
 
-    private static List<Pull> backlog(TestHost host, Output output, int fetches) {
+    private static List<Pull> backlog(TestHost host, MapOutput output, int fetches) {
         return IntStream.range(0, fetches)
                 .mapToObj(partition -> host.request(output, partition))
                 .toList();

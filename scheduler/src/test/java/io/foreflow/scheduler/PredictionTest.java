@@ -5,8 +5,10 @@ import static io.foreflow.scheduler.TestHost.REMOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.ListedOutput;
+import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.model.Steering;
-import io.foreflow.scheduler.TestHost.Output;
 import io.foreflow.scheduler.TestHost.Pull;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Cause;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class PredictionTest {
     private final TestHost host = new TestHost();
-    private final Output output = host.write(0, 10 * MB);
+    private final MapOutput output = host.write(0, 10 * MB);
 
     @Test
     void aRelayedReducerIsAnnouncedOnceForEachOutputAndItsFetchCountsAsPredicted() {
@@ -102,8 +104,27 @@ class PredictionTest {
     }
 
     @Test
+    void anAbandonedFetchIsPredictedAgainOnlyWhereReducersComeBack() {
+        MapOutput hadoops = new ListedOutput(Shuffle.of("job", 1), 0, 0, 10, partition -> 30 * MB) {
+            @Override
+            public boolean isAskedAgainIfAbandoned() {
+                return true;
+            }
+        };
+        host.scheduler.ended(host.request(output, 5), false, 0);
+        host.scheduler.ended(host.request(hadoops, 5), false, 0);
+        host.run(1);
+        assertThat(sizes()).containsExactly(10 * MB, 30 * MB, 30 * MB);
+
+        host.request(hadoops, 5);
+        host.run(1);
+        assertThat(sizes()).hasSize(3);
+        assertThat(host.scheduler.counts().predictedBytes()).isEqualTo(30 * MB);
+    }
+
+    @Test
     void smallBlocksAndImpossibleReducersAreNotAnnounced() {
-        Output small = host.write(1, 50_000);
+        MapOutput small = host.write(1, 50_000);
         host.relay(small, 1, REMOTE);
         host.request(small, 2);
         host.relay(output, 1000, REMOTE);

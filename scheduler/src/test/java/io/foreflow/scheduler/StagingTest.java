@@ -6,7 +6,7 @@ import static io.foreflow.scheduler.TestHost.REMOTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.core.model.Block;
-import io.foreflow.scheduler.TestHost.Output;
+import io.foreflow.core.model.MapOutput;
 import io.foreflow.scheduler.TestHost.Pull;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Reducer;
@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 
 class StagingTest {
     private final TestHost host = new TestHost(SchedulerSettings.foreflow(MEMORY));
-    private final Output first = host.write(0, 600 * MB);
-    private final Output second = host.write(0, 600 * MB);
+    private final MapOutput first = host.write(0, 600 * MB);
+    private final MapOutput second = host.write(0, 600 * MB);
     private final Block staged = new Block(first, 7, 8);
 
     @BeforeEach

@@ -1,6 +1,7 @@
 package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.ListedOutput;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.model.Steering;
@@ -45,42 +46,6 @@ final class TestHost implements HostScheduler.Actions, Reports {
         }
     }
 
-    /** Equal partitions on disk 0. */
-    static final class Output implements MapOutput {
-        private final Shuffle shuffle;
-        private final long partitionBytes;
-
-        Output(Shuffle shuffle, long partitionBytes) {
-            this.shuffle = shuffle;
-            this.partitionBytes = partitionBytes;
-        }
-
-        @Override
-        public Shuffle shuffle() {
-            return shuffle;
-        }
-
-        @Override
-        public long attempt() {
-            return 0;
-        }
-
-        @Override
-        public int disk() {
-            return 0;
-        }
-
-        @Override
-        public int partitions() {
-            return 1000;
-        }
-
-        @Override
-        public long offsetOf(int partition) {
-            return partition * partitionBytes;
-        }
-    }
-
     final PredictiveScheduler scheduler;
     final List<Pull> running = new ArrayList<>();
     final List<Pull> released = new ArrayList<>();
@@ -109,13 +74,13 @@ final class TestHost implements HostScheduler.Actions, Reports {
                         : collapsedMegabytes + (150 - collapsedMegabytes) / Math.pow(4, streams - knee));
     }
 
-    Output write(int shuffle, long partitionBytes) {
-        Output output = new Output(Shuffle.of("job", shuffle), partitionBytes);
+    MapOutput write(int shuffle, long partitionBytes) {
+        MapOutput output = new ListedOutput(Shuffle.of("job", shuffle), 0, 0, 1000, partition -> partitionBytes);
         scheduler.outputWritten(output, nowNanos);
         return output;
     }
 
-    Pull request(Output output, int partition) {
+    Pull request(MapOutput output, int partition) {
         return request(new Block(output, partition, partition + 1), REMOTE);
     }
 
@@ -127,7 +92,7 @@ final class TestHost implements HostScheduler.Actions, Reports {
         return pull;
     }
 
-    void relay(Output output, int partition, int host) {
+    void relay(MapOutput output, int partition, int host) {
         Reducer.Builder reducer = Reducer.newBuilder()
                 .setShuffle(output.shuffle().key())
                 .setFirstPartition(partition)
@@ -137,9 +102,9 @@ final class TestHost implements HostScheduler.Actions, Reports {
     }
 
     /** Sends a standing plan with these shuffles in this order, in classes 1, 2 and so on. */
-    void order(Output... outputs) {
+    void order(MapOutput... outputs) {
         StandingPlan.Builder plan = StandingPlan.newBuilder();
-        List<Output> order = List.of(outputs);
+        List<MapOutput> order = List.of(outputs);
         order.stream()
                 .sorted(Comparator.comparingLong(output -> output.shuffle().key()))
                 .forEach(output -> plan.addKey(output.shuffle().key())

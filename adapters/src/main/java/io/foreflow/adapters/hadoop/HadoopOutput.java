@@ -36,6 +36,11 @@ final class HadoopOutput extends IndexedOutput {
         return true;
     }
 
+    @Override
+    public boolean isAskedAgainIfAbandoned() {
+        return true;
+    }
+
     /** Each is a new JVM. */
     @Override
     public boolean hasSlowStartingReducers() {

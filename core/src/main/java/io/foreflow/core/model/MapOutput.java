@@ -37,6 +37,13 @@ public interface MapOutput {
         return NO_PLACE;
     }
 
+    }
+
+    /** Whether a reducer that gives a fetch up usually asks for it again, as one does that is short of memory. */
+    default boolean isAskedAgainIfAbandoned() {
+        return false;
+    }
+
     /** The size of partitions {@code [firstPartition, endPartition)}. */
     default long sizeBytes(int firstPartition, int endPartition) {
         return offsetOf(endPartition) - offsetOf(firstPartition);

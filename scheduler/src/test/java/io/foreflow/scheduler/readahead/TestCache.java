@@ -3,6 +3,7 @@ package io.foreflow.scheduler.readahead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.ListedOutput;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.scheduler.Fetch;
@@ -19,45 +20,6 @@ import java.util.stream.Stream;
 final class TestCache implements ReadAhead.Host {
     static final long SEEK_BYTES = 1000;
     static final long SECOND = 1_000_000_000;
-
-    /** One map output on disk 0. */
-    static final class File implements MapOutput {
-        private final Shuffle shuffle;
-        private final long[] offsets;
-
-        File(int shuffle, int partitions, IntToLongFunction sizes) {
-            this.shuffle = Shuffle.of("job", shuffle);
-            offsets = new long[partitions + 1];
-            for (int partition = 0; partition < partitions; partition++) {
-                offsets[partition + 1] = offsets[partition] + sizes.applyAsLong(partition);
-            }
-        }
-
-        @Override
-        public Shuffle shuffle() {
-            return shuffle;
-        }
-
-        @Override
-        public long attempt() {
-            return 0;
-        }
-
-        @Override
-        public int disk() {
-            return 0;
-        }
-
-        @Override
-        public int partitions() {
-            return offsets.length - 1;
-        }
-
-        @Override
-        public long offsetOf(int partition) {
-            return offsets[partition];
-        }
-    }
 
     final Memory memory;
     final ReadAhead readAhead;
@@ -89,7 +51,7 @@ final class TestCache implements ReadAhead.Host {
     }
 
     MapOutput write(int shuffle, int partitions, IntToLongFunction sizes) {
-        MapOutput file = new File(shuffle, partitions, sizes);
+        MapOutput file = new ListedOutput(Shuffle.of("job", shuffle), 0, 0, partitions, sizes);
         files.add(file);
         readAhead.outputWritten(file);
         return file;
