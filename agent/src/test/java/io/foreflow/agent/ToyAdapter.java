@@ -7,6 +7,7 @@ import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Departure;
 import io.foreflow.adapters.Request;
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.ListedOutput;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.core.plan.Observer;
@@ -21,14 +22,6 @@ import java.util.List;
  * sizes, and the server answers with their bytes. {@code encrypt} turns a connection opaque; the rest is control.
  */
 final class ToyAdapter implements Adapter {
-    private record Output(long attempt, long sizeBytes, Shuffle shuffle, int disk, int partitions)
-            implements MapOutput {
-        @Override
-        public long offsetOf(int partition) {
-            return partition * sizeBytes;
-        }
-    }
-
     private final Observer observer;
     private long outputs;
 
@@ -78,7 +71,8 @@ final class ToyAdapter implements Adapter {
             if (words.get(0).equals("get")) {
                 List<Block> blocks = new ArrayList<>();
                 for (String size : words.subList(2, words.size())) {
-                    Output output = new Output(outputs++, Long.parseLong(size), Shuffle.of("toy", 0), 0, 1);
+                    MapOutput output =
+                            new ListedOutput(Shuffle.of("toy", 0), outputs++, 0, 1, partition -> Long.parseLong(size));
                     observer.outputWritten(output, 0);
                     blocks.add(new Block(output, 0, 1));
                 }

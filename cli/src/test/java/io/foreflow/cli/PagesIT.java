@@ -15,26 +15,29 @@ import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Rate;
 import io.foreflow.core.status.StatusClient;
 import io.foreflow.core.status.StatusServer;
+import io.foreflow.lab.launch.Ports;
 import io.foreflow.planner.ClusterPlanner;
 import io.foreflow.planner.PlanView;
 import io.foreflow.planner.Planner;
 import io.foreflow.planner.PlannerSettings;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.Observation;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PagesIT {
     private static final String NAME = "</script><img src=x>été";
     private static final String NAME_AS_TEXT = "&lt;/script&gt;&lt;img src=x&gt;été";
+
+    @AutoClose
+    private final Ports freePorts = new Ports();
 
     @TempDir
     Path directory;
@@ -63,10 +66,7 @@ class PagesIT {
     void theLivePageAndExplainShowAFullSizeCluster() throws Exception {
         Topology topology = Topology.uniform(60, 40, 4, Rate.parse("10Gbit/s"), Rate.parse("33Gbit/s"), 4000);
         Optional<PlanView> view = Optional.of(planWithOneFullDisk(topology));
-        Address address;
-        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = Address.loopback(probe.getLocalPort());
-        }
+        Address address = Address.loopback(freePorts.next());
         Map<String, Object> status =
                 Map.of("id", 1, "leader", 1, "term", 3, "agents_leased", 2398, "switches_leased", 64);
         try (StatusServer server = new StatusServer().json("/api/status", Runnable::run, () -> status);

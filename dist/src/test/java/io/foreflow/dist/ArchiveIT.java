@@ -10,9 +10,8 @@ import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.status.Reply;
 import io.foreflow.core.status.StatusClient;
+import io.foreflow.lab.launch.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +32,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Uses the release as an operator would: unpacked far from the checkout, with the example settings. */
 class ArchiveIT {
     private static final Pattern METRIC = Pattern.compile("\\b(foreflow|jvm)_\\w+");
+
+    @AutoClose
+    private final Ports freePorts = new Ports();
 
     @TempDir
     static Path root;
@@ -142,7 +145,7 @@ class ArchiveIT {
     private void start(String command, String settings) throws IOException {
         String local = Pattern.compile("(ctl\\d\\.example\\.com|0\\.0\\.0\\.0):\\d+")
                 .matcher(settings)
-                .replaceAll(address -> ports.computeIfAbsent(address.group(), any -> freePort())
+                .replaceAll(address -> ports.computeIfAbsent(address.group(), any -> freePorts.next())
                         .toString());
         Path file = Files.writeString(etc.resolve(started.size() + ".yaml"), local);
         started.add(foreflow(command, "--config", file.toString())
@@ -161,13 +164,5 @@ class ArchiveIT {
         ProcessBuilder builder = new ProcessBuilder(root.resolve("foreflow").toString());
         builder.command().addAll(List.of(arguments));
         return builder.directory(etc.toFile()).redirectErrorStream(true);
-    }
-
-    private static int freePort() {
-        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return probe.getLocalPort();
-        } catch (IOException e) {
-            throw new AssertionError(e);
-        }
     }
 }

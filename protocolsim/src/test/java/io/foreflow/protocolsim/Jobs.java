@@ -4,6 +4,7 @@ import static io.foreflow.protocolsim.Timeline.MS;
 
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.ListedOutput;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.foreflow.protocolsim.Violation.Promise;
@@ -79,45 +80,6 @@ final class Jobs {
                 .toList();
     }
 
-    private final class Output implements MapOutput {
-        private final Shuffle shuffle;
-        private final int host;
-        private final long[] offsets = new long[world.agents.size() + 1];
-
-        Output(Shuffle shuffle, int host) {
-            this.shuffle = shuffle;
-            this.host = host;
-            for (int partition = 0; partition < partitions(); partition++) {
-                offsets[partition + 1] = offsets[partition] + (partition == host ? 0 : time.between(1000, 20_000));
-            }
-        }
-
-        @Override
-        public Shuffle shuffle() {
-            return shuffle;
-        }
-
-        @Override
-        public long attempt() {
-            return host;
-        }
-
-        @Override
-        public int disk() {
-            return 0;
-        }
-
-        @Override
-        public int partitions() {
-            return offsets.length - 1;
-        }
-
-        @Override
-        public long offsetOf(int partition) {
-            return offsets[partition];
-        }
-    }
-
     private final class Job {
         final Shuffle shuffle;
         final List<MapOutput> outputs = new ArrayList<>();
@@ -128,7 +90,13 @@ final class Jobs {
         }
 
         void runMap(AgentMachine agent) {
-            MapOutput output = new Output(shuffle, agent.id.index());
+            int host = agent.id.index();
+            MapOutput output = new ListedOutput(
+                    shuffle,
+                    host,
+                    0,
+                    world.agents.size(),
+                    partition -> partition == host ? 0 : time.between(1000, 20_000));
             outputs.add(output);
             List<byte[]> written = IntStream.range(0, output.partitions())
                     .mapToObj(partition -> contentOf(new Block(output, partition, partition + 1)))

@@ -9,9 +9,8 @@ import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Rate;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.settings.SettingsWriter;
+import io.foreflow.lab.launch.Ports;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,12 +30,16 @@ import org.apache.spark.network.shuffle.OneForOneBlockFetcher;
 import org.apache.spark.network.shuffle.SimpleDownloadFile;
 import org.apache.spark.network.util.MapConfigProvider;
 import org.apache.spark.network.util.TransportConf;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Spark's own client and service, with an agent between them, and tasks that fetch to disk over one connection. */
 class DownloadOrderTest {
     private static final long BLOCK_BYTES = 8 << 20;
+
+    @AutoClose
+    private final Ports freePorts = new Ports();
 
     private final TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(Map.of()));
 
@@ -45,7 +48,7 @@ class DownloadOrderTest {
 
     @Test
     void aDownloadThatTheAgentCannotLabelDoesNotTakeTheBlockOfOneThatItHolds() throws Exception {
-        int servicePort = freePort();
+        int servicePort = freePorts.next();
         ShuffleService service = new ShuffleService(conf);
         service.register(writeOutput(0, directory.resolve("managed")));
         service.register(writeOutput(1, directory.resolve("unmanaged")));
@@ -77,7 +80,7 @@ class DownloadOrderTest {
     }
 
     private int startAgent(int servicePort) throws IOException {
-        int port = freePort();
+        int port = freePorts.next();
         SettingsWriter.write(
                 directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
         Path config = Files.writeString(directory.resolve("agent.yaml"), """
@@ -88,12 +91,6 @@ class DownloadOrderTest {
                 """.formatted(port, port, servicePort));
         new Agent(SettingsFile.read(config, AgentConfig.class).value()).start();
         return port;
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 
     private final class Download implements BlockFetchingListener, DownloadFileManager {

@@ -83,16 +83,17 @@ final class FrameworkChecks {
 
     private void checkHadoop() {
         int port = (int) number("mapreduce.shuffle.port", 13562);
+        String option = isOn("mapreduce.shuffle.ssl.enabled") ? "-Dhttps.proxy" : "-Dhttp.proxy";
         if (gateway.proxy().filter(proxy -> proxy.ports().contains(port)).isEmpty()) {
             findings.add(
                     Level.FAIL, "no proxy carries Hadoop's shuffle port " + port, "list it in 'gateway.proxy.ports'");
         } else if (conf.values().values().stream()
                 .noneMatch(value -> value.contains(
-                        "-Dhttp.proxyPort=" + gateway.proxy().get().advertised().port()))) {
+                        option + "Port=" + gateway.proxy().get().advertised().port()))) {
             findings.add(
                     Level.FAIL,
                     "Hadoop's reducers would go around the agent",
-                    "add -Dhttp.proxyHost and -Dhttp.proxyPort for "
+                    "add " + option + "Host and " + option + "Port for "
                             + gateway.proxy().get().advertised() + " to mapreduce.admin.reduce.child.java.opts");
         } else {
             findings.ok("Hadoop's reducers fetch through the agent's proxy");

@@ -5,6 +5,7 @@ import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Departure;
 import io.foreflow.adapters.Request;
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.ListedOutput;
 import io.foreflow.core.model.MapOutput;
 import io.foreflow.core.model.Shuffle;
 import io.netty.buffer.ByteBuf;
@@ -15,10 +16,11 @@ import java.util.List;
  * The least that can be called a shuffle protocol, so that a disk is measured alone. A client sends one byte, and the
  * server answers with a whole file. One request is open at a time.
  */
-record PlainProtocol(Path file, long sizeBytes) implements Adapter, MapOutput {
+record PlainProtocol(Path file, long sizeBytes) implements Adapter {
     @Override
     public Conversation serve(Conversation.Listener listener) {
-        List<Block> blocks = List.of(new Block(this, 0, 1));
+        List<Block> blocks =
+                List.of(new Block(new ListedOutput(Shuffle.of("bench", 0), 0, 0, 1, partition -> sizeBytes), 0, 1));
         return new Conversation() {
             private long missingBytes;
 
@@ -63,29 +65,4 @@ record PlainProtocol(Path file, long sizeBytes) implements Adapter, MapOutput {
 
     @Override
     public void close() {}
-
-    @Override
-    public Shuffle shuffle() {
-        return Shuffle.of("bench", 0);
-    }
-
-    @Override
-    public long attempt() {
-        return 0;
-    }
-
-    @Override
-    public int disk() {
-        return 0;
-    }
-
-    @Override
-    public int partitions() {
-        return 1;
-    }
-
-    @Override
-    public long offsetOf(int partition) {
-        return partition * sizeBytes;
-    }
 }

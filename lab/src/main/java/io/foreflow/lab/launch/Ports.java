@@ -15,7 +15,7 @@ import java.util.List;
  * is the claim to it, so a claim ends with its process. All lie below the range that the kernel gives to outgoing
  * connections, which keeps a killed node's port free for its restart.
  */
-final class Ports implements Closeable {
+public final class Ports implements Closeable {
     private static final int FIRST = 12_000;
     private static final int BLOCK_SIZE = 200;
     private static final int BLOCKS = 100;
@@ -24,7 +24,7 @@ final class Ports implements Closeable {
     private final int firstBlock;
     private int last;
 
-    Ports() {
+    public Ports() {
         firstBlock = claimBlock();
     }
 
@@ -33,7 +33,7 @@ final class Ports implements Closeable {
         return firstBlock;
     }
 
-    synchronized int next() {
+    public synchronized int next() {
         while (true) {
             if (++last % BLOCK_SIZE == 0) {
                 claimBlock();
