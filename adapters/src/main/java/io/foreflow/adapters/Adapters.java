@@ -44,7 +44,7 @@ public final class Adapters {
     private static Adapter open(FrameworkSettings settings, Executor loop, Lookups lookups, Observer observer) {
         return switch (settings.name()) {
             case SPARK -> new SparkAdapter(settings, loop, lookups, observer);
-            case HADOOP -> new HadoopAdapter(settings, loop, observer);
+            case HADOOP -> new HadoopAdapter(settings, loop, lookups, observer);
         };
     }
 }

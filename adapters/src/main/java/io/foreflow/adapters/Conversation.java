@@ -38,6 +38,9 @@ public interface Conversation extends AutoCloseable {
 
     void fromServer(ByteBuf bytes);
 
+    /** The client has sent its last byte, so whatever waits for a lookup must be passed on now. */
+    default void clientEnded() {}
+
     /** Releases buffered bytes. Calls the listener no more. */
     @Override
     void close();

@@ -215,6 +215,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     @Override
     protected void clientEnding() {
         dispatcher.readClock();
+        conversation.clientEnded();
         passOnAndForget();
     }
 

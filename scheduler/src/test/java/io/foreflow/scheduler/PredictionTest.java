@@ -80,7 +80,7 @@ class PredictionTest {
 
     @Test
     void twoAttemptsAtOneTaskDoNotTakeItsBlocksFromEachOtherForEver() {
-        List<Output> outputs =
+        List<MapOutput> outputs =
                 IntStream.range(0, 20).mapToObj(map -> host.write(0, 10 * MB)).toList();
         for (int map = 0; map < 10; map++) {
             host.request(new Block(outputs.get(map), 1, 2), 2 + map % 2);

@@ -22,12 +22,12 @@ public final class Front implements AutoCloseable {
     private final EventLoop loop = Network.eventLoops("front", 1).next();
     private final Sockets sockets;
     private final InetSocketAddress proxy;
-    private final long retriesMax;
+    private final long patienceNanos;
 
     /** Blocks until bound. After trying for {@code patience}, it lets the client see the failure. */
     public Front(GatewayConfig config, Address listen, Address proxy, Duration patience) {
         this.proxy = proxy.resolve();
-        retriesMax = patience.toMillis() / RETRY_MILLIS;
+        patienceNanos = patience.toNanos();
         sockets = new Sockets(config, Transit.unlimited(), loop);
         sockets.listen(listen, channel -> new Relay(sockets.on(channel), new Upstream()).start(() -> {}));
     }
@@ -40,7 +40,8 @@ public final class Front implements AutoCloseable {
     /** One client's way to the proxy, over as many connections as it takes. */
     private final class Upstream extends Layer {
         private final Unanswered unanswered = new Unanswered();
-        private long retries;
+        private boolean retrying;
+        private long firstRetryNanos;
         private boolean outputEnded;
 
         @Override
@@ -72,7 +73,7 @@ public final class Front implements AutoCloseable {
 
         @Override
         public void received(ByteBuf bytes) {
-            retries = 0;
+            retrying = false;
             unanswered.received(bytes);
             super.received(bytes);
         }
@@ -120,7 +121,11 @@ public final class Front implements AutoCloseable {
                 socket.abort();
                 socket = null;
             }
-            if (retries++ < retriesMax) {
+            if (!retrying) {
+                retrying = true;
+                firstRetryNanos = System.nanoTime();
+            }
+            if (System.nanoTime() - firstRetryNanos < patienceNanos) {
                 loop.schedule(this::connect, RETRY_MILLIS, TimeUnit.MILLISECONDS);
             } else {
                 super.closed();

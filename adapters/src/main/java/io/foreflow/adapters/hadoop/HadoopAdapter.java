@@ -7,6 +7,7 @@ import io.foreflow.adapters.FrameworkSettings;
 import io.foreflow.adapters.Recent;
 import io.foreflow.adapters.files.Handoff;
 import io.foreflow.adapters.files.IndexedOutput;
+import io.foreflow.adapters.files.Lookups;
 import io.foreflow.adapters.files.OffsetCache;
 import io.foreflow.adapters.files.TreeWatcher;
 import io.foreflow.core.model.Block;
@@ -19,7 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Watches Hadoop MapReduce on YARN through its index files, its containers' launch scripts and its fetch requests. */
@@ -29,6 +32,7 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
 
     private final List<Path> roots;
     private final LocalDirs dirs;
+    private final Lookups lookups;
     private final Observer observer;
     private final Handoff fromWatcher;
     private final OffsetCache offsets = new OffsetCache();
@@ -37,7 +41,8 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
     private long unresolvedBlocks;
     private long opaqueConnections;
 
-    public HadoopAdapter(FrameworkSettings settings, Executor loop, Observer observer) {
+    public HadoopAdapter(FrameworkSettings settings, Executor loop, Lookups lookups, Observer observer) {
+        this.lookups = lookups;
         this.observer = observer;
         roots = settings.disks();
         dirs = new LocalDirs(roots);
@@ -71,17 +76,25 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
     }
 
     @Override
-    public List<Block> resolve(Query query) {
-        List<Block> blocks = new ArrayList<>(query.maps().size());
-        for (Attempt map : query.maps()) {
-            MapOutput output = find(map);
-            if (output == null || query.partition() >= output.partitions()) {
-                unresolvedBlocks += query.maps().size();
-                return List.of();
-            }
-            blocks.add(new Block(output, query.partition(), query.partition() + 1));
+    public void resolve(Query query, Consumer<List<Block>> then) {
+        // The request may have outrun the watcher.
+        List<Attempt> unknown = query.maps().stream()
+                .filter(map -> !outputsByAttempt.containsKey(map.name()))
+                .toList();
+        if (unknown.isEmpty()) {
+            label(query, then);
+            return;
         }
-        return blocks;
+        lookups.run(
+                () -> unknown.stream()
+                        .map(dirs::search)
+                        .takeWhile(Objects::nonNull)
+                        .toList(),
+                List.<LocalDirs.Finished>of(),
+                found -> {
+                    found.forEach(this::add);
+                    label(query, then);
+                });
     }
 
     @Override
@@ -103,20 +116,26 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
     @Override
     public void close() {
         fromWatcher.close();
+        lookups.close();
         if (watcher != null) {
             watcher.close();
         }
     }
 
-    /** The request may have outrun the watcher. */
-    private @Nullable MapOutput find(Attempt map) {
-        if (!outputsByAttempt.containsKey(map.name())) {
-            LocalDirs.Finished finished = dirs.search(map);
-            if (finished != null) {
-                add(finished);
+    private void label(Query query, Consumer<List<Block>> then) {
+        List<Block> blocks = new ArrayList<>(query.maps().size());
+        for (Attempt map : query.maps()) {
+            MapOutput output = outputsByAttempt.get(map.name());
+            if (output == null || query.partition() >= output.partitions()) {
+                blocks.clear();
+                break;
             }
+            blocks.add(new Block(output, query.partition(), query.partition() + 1));
         }
-        return outputsByAttempt.get(map.name());
+        offsets.whenAtHand(blocks, lookups, known -> {
+            unresolvedBlocks += query.maps().size() - known.size();
+            then.accept(known);
+        });
     }
 
     private void add(LocalDirs.Finished map) {
@@ -131,6 +150,7 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
         HadoopOutput output = outputsByAttempt.remove(map.name());
         if (output != null) {
             observer.outputRemoved(output, System.nanoTime());
+            output.forget();
         }
     }
 

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +23,15 @@ final class HadoopConversation implements Conversation {
 
     /** What the conversation needs of its adapter. */
     interface Host {
-        /** Empty unless every block is found. */
-        List<Block> resolve(Query query);
+        /** Answers now or later, with no blocks unless every one is found. */
+        void resolve(Query query, Consumer<List<Block>> then);
 
         void countOpaque();
     }
 
     private enum Awaiting {
         REQUEST,
+        LOOKUP,
         REPLY_HEAD,
         SEGMENT_HEADER,
         PAYLOAD,
@@ -43,6 +45,7 @@ final class HadoopConversation implements Conversation {
     private final HttpHeadReader replyHeads = new HttpHeadReader();
     private final SegmentHeader segmentHeader = new SegmentHeader();
     private Awaiting awaiting = Awaiting.REQUEST;
+    private String headInLookup = "";
     private @Nullable Request request;
     private int block;
     private long missingBodyBytes;
@@ -80,13 +83,18 @@ final class HadoopConversation implements Conversation {
                     case SEGMENT_HEADER -> readSegmentHeader(bytes);
                     case PAYLOAD -> readPayload(bytes);
                     case OTHER_BODY -> readOtherBody(bytes);
-                    case REQUEST -> becomeOpaque();
+                    case REQUEST, LOOKUP -> becomeOpaque();
                     case NOTHING -> listener.toClient(bytes.readRetainedSlice(bytes.readableBytes()));
                 }
             }
         } finally {
             bytes.release();
         }
+    }
+
+    @Override
+    public void clientEnded() {
+        resolved(List.of());
     }
 
     @Override
@@ -103,7 +111,21 @@ final class HadoopConversation implements Conversation {
             return;
         }
         Query query = Query.parse(head);
-        List<Block> blocks = query == null ? List.of() : host.resolve(query);
+        awaiting = Awaiting.LOOKUP;
+        headInLookup = head;
+        if (query == null) {
+            resolved(List.of());
+        } else {
+            host.resolve(query, this::resolved);
+        }
+    }
+
+    private void resolved(List<Block> blocks) {
+        if (awaiting != Awaiting.LOOKUP || closed) {
+            return;
+        }
+        String head = headInLookup;
+        headInLookup = "";
         awaiting = Awaiting.REPLY_HEAD;
         if (blocks.isEmpty()) {
             listener.toServer(bytesOf(head));
@@ -208,7 +230,7 @@ final class HadoopConversation implements Conversation {
         request = null;
         host.countOpaque();
         listener.becameOpaque();
-        listener.toServer(bytesOf(requestHeads.takeUnfinished()));
+        listener.toServer(bytesOf(headInLookup + requestHeads.takeUnfinished()));
     }
 
     private static ByteBuf bytesOf(String head) {

@@ -103,6 +103,13 @@ final class SparkConversation implements Conversation {
     }
 
     @Override
+    public void clientEnded() {
+        if (!deferred.isEmpty()) {
+            becomeOpaque();
+        }
+    }
+
+    @Override
     public void close() {
         closed = true;
         becomeOpaque();

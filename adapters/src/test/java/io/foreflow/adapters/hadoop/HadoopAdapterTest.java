@@ -143,9 +143,10 @@ class HadoopAdapterTest implements Observer {
         return events.remove();
     }
 
-    private Transcript ask() {
+    private Transcript ask() throws InterruptedException {
         Transcript transcript = new Transcript();
         adapter.serve(transcript).fromClient(Unpooled.copiedBuffer(REQUEST, ISO_8859_1));
+        loop.poll(20, TimeUnit.SECONDS).run();
         return transcript;
     }
 

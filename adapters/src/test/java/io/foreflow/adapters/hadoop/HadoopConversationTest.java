@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -29,6 +30,7 @@ class HadoopConversationTest implements HadoopConversation.Host {
     private static final String REPLY = reply("200 OK", BODY);
 
     private final List<ByteBuf> given = new ArrayList<>();
+    private Executor lookups = Runnable::run;
     private Transcript transcript;
     private Conversation conversation;
 
@@ -52,6 +54,24 @@ class HadoopConversationTest implements HadoopConversation.Host {
         talk(random, REQUEST, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n" + BODY);
         assertThat(transcript.events)
                 .containsExactly("asked 0-1 of 100", "started 0", "started 0", "answered 0 with 400");
+    }
+
+    @Example
+    void aRequestThatWaitsForASlowDiskIsPassedOnOnceWhateverComesFirst() {
+        List<Runnable> slow = new ArrayList<>();
+        lookups = slow::add;
+        List<Runnable> interruptions = List.of(
+                () -> {}, () -> conversation.clientEnded(), () -> send(new Random(1), "?", conversation::fromServer));
+        for (Runnable interruption : interruptions) {
+            transcript = new Transcript();
+            conversation = new HadoopConversation(this, transcript);
+            send(new Random(1), REQUEST, conversation::fromClient);
+            assertThat(transcript.toServer.size()).isZero();
+
+            interruption.run();
+            slow.remove(0).run();
+            assertThat(transcript.toServer.toString(ISO_8859_1)).isEqualTo(REQUEST);
+        }
     }
 
     @Example
@@ -92,11 +112,12 @@ class HadoopConversationTest implements HadoopConversation.Host {
     }
 
     @Override
-    public List<Block> resolve(Query query) {
-        return query.maps().stream()
+    public void resolve(Query query, Consumer<List<Block>> then) {
+        List<Block> blocks = query.maps().stream()
                 .map(map -> new LocalDirs.Finished(map, Path.of(""), Path.of(""), 0, new long[] {0, 100L * map.task()}))
                 .map(map -> new Block(new HadoopOutput(map, new OffsetCache()), 0, 1))
                 .toList();
+        lookups.execute(() -> then.accept(blocks));
     }
 
     @Override

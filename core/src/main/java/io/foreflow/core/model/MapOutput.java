@@ -37,8 +37,6 @@ public interface MapOutput {
         return NO_PLACE;
     }
 
-    }
-
     /** Whether a reducer that gives a fetch up usually asks for it again, as one does that is short of memory. */
     default boolean isAskedAgainIfAbandoned() {
         return false;
