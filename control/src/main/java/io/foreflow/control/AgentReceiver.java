@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AgentReceiver extends Receiver implements Reports {
     /** Longer than a renewal's period, so that a report of endings alone gets through between two refusals. */
-    private static final long RETRY_NANOS = Protocol.RENEWAL_NANOS * 3 / 2;
+    private static final long RETRY_NANOS = Protocol.RENEWAL_MAX_NANOS;
 
     /**
      * Counts since the start.
@@ -88,6 +88,7 @@ public final class AgentReceiver extends Receiver implements Reports {
         }
         announcedSinceFlush = false;
         if (inFlight == null && mayAnnounce(nowNanos) && isLeased(nowNanos)) {
+            renewEarly(nowNanos);
             offer(nowNanos);
         }
     }

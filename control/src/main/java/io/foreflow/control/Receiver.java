@@ -9,6 +9,7 @@ import io.foreflow.wire.Join;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     private final Replicas replicas;
     private final Backoff backoff;
+    private final Renewals renewals;
 
     /** Not stored: after a start, the first answer to a fresh nonce comes from the current leader, and sets it. */
     private Epoch held = Epoch.NONE;
@@ -71,7 +73,6 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private @Nullable Session session;
     private long lastSessionId;
     private long triedTerm;
-    private long renewalDueNanos;
     private long lapses;
     private long epochsRefused;
 
@@ -85,8 +86,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         // 53 bits, so that every reader of a history's JSON sees the same number.
         this.incarnation = random.nextLong(1, 1L << 53);
         this.lastSessionId = random.nextLong(Long.MAX_VALUE / 2);
-        // A phase of its own, kept across sessions, so that a failover does not line all renewals up.
-        this.renewalDueNanos = nowNanos + random.nextLong(Protocol.RENEWAL_NANOS);
+        this.renewals = new Renewals(random, nowNanos);
         history.record("receiver_started", "incarnation", incarnation);
     }
 
@@ -133,9 +133,8 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     /** Returns how long it may be until the next call. No other method makes that time shorter. */
     public final long tick(long nowNanos) {
         expire(nowNanos);
-        if (nowNanos - renewalDueNanos >= 0) {
-            renewalDueNanos += ((nowNanos - renewalDueNanos) / Protocol.RENEWAL_NANOS + 1) * Protocol.RENEWAL_NANOS;
-            replicas.tick(nowNanos);
+        if (renewals.takeIfDue(nowNanos)) {
+            probe(nowNanos);
             if (session == null) {
                 if (backoff.isOver(nowNanos)) {
                     open(nowNanos);
@@ -147,7 +146,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
                 }
             }
         }
-        long untilRenewalNanos = renewalDueNanos - nowNanos;
+        long untilRenewalNanos = renewals.untilDueNanos(nowNanos);
         return session == null ? untilRenewalNanos : Math.min(untilRenewalNanos, remainingNanos(session, nowNanos));
     }
 
@@ -179,8 +178,24 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         }
     }
 
+    /** Call just before sending what the leader must answer anyway. Its answer then renews the lease as well. */
+    final void renewEarly(long nowNanos) {
+        Session current = session;
+        if (current != null && renewals.takeEarly(nowNanos)) {
+            send(ToController.newBuilder().setNonce(current.lease.nextNonce(nowNanos)));
+            probe(nowNanos);
+        }
+    }
+
     final long heldTerm() {
         return held.term();
+    }
+
+    private void probe(long nowNanos) {
+        if (session != null && session.resumed) {
+            replicas.postponeProbe(session.controller, nowNanos);
+        }
+        replicas.tick(nowNanos);
     }
 
     private void standing(int controller, long leadingTerm, long nowNanos) {
@@ -230,6 +245,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             guided(message, nowNanos);
         } else if (message.hasResume()) {
             current.resumed = true;
+            renewals.setPeriod(TimeUnit.MILLISECONDS.toNanos(message.getResume().getRenewalMillis()));
             history.record("lease_began", "controller", current.controller, "term", epoch.term());
             resumed(message.getResume(), nowNanos);
         }

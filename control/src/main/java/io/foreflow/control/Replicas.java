@@ -46,6 +46,11 @@ final class Replicas {
         replicas[controller].unansweredProbes = 0;
     }
 
+    /** A lease says more of a connection than a probe could. */
+    void postponeProbe(int controller, long nowNanos) {
+        replicas[controller].probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
+    }
+
     void claims(int controller, long leadingTerm) {
         replicas[controller].leadingTerm = leadingTerm;
     }

@@ -5,7 +5,6 @@ import io.foreflow.planner.Planner;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.FromController;
-import io.foreflow.wire.Resume;
 import io.foreflow.wire.Rules;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +25,10 @@ final class Audience implements Planner.Output {
         sessions = new Session[roster.size()];
     }
 
-    /** Begins the receiver's lease. Its earlier session must have been removed. */
-    void add(Session session, long nextSequence) {
+    /** The receiver's earlier session must have been removed. */
+    void add(Session session) {
         sessions[session.slot] = session;
         countOf(session).incrementAndGet();
-        outbox.send(
-                session,
-                FromController.newBuilder().setResume(Resume.newBuilder().setNextSequence(nextSequence)));
     }
 
     boolean contains(Session session) {

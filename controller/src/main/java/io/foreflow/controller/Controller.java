@@ -3,6 +3,7 @@ package io.foreflow.controller;
 import io.foreflow.consensus.ReplicatedLog;
 import io.foreflow.consensus.StateMachine;
 import io.foreflow.control.Protocol;
+import io.foreflow.control.TransferTable;
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.Topology;
 import io.foreflow.planner.PlanView;
@@ -126,9 +127,19 @@ public final class Controller implements StateMachine {
                 held.term().number, held.office().isInOffice(), leased.agents.get(), leased.switches.get());
     }
 
-    /** Enters what has been committed. Call it every {@link #ROUND_NANOS}. */
+    /** Enters what has been committed, and looks up the books of those who have joined. Call it every {@link #ROUND_NANOS}. */
     public void runLedger() {
         ledger.catchUp();
+        Tenure held = tenure;
+        if (held == null) {
+            return;
+        }
+        Term term = held.term();
+        for (Session session = term.awaitingBook.poll(); session != null; session = term.awaitingBook.poll()) {
+            TransferTable live = session.isAgent() ? ledger.bookOf(session.slot).transfers() : new TransferTable();
+            term.inbox.add(new Request.Resumed(session, live));
+            parts.wakeOffice().run();
+        }
     }
 
     /**
@@ -191,8 +202,7 @@ public final class Controller implements StateMachine {
         Admission admission = new Admission(() -> ledger.size() >= parts.transfersMax());
         Term term = new Term(number, admission, parts.planners().get());
         long nowNanos = parts.clockNanos().getAsLong();
-        PlannerFeed feed =
-                new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), ledger, meters, nowNanos);
+        PlannerFeed feed = new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), meters, nowNanos);
         Proposals proposals = new Proposals(log, number, meters, parts.wakeOffice());
         return new Tenure(term, new Office(term, ledger, proposals, feed, meters, parts), feed);
     }

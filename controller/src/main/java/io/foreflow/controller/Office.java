@@ -5,6 +5,7 @@ import io.foreflow.core.history.History;
 import io.foreflow.wire.Answer;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.Resume;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -25,6 +26,9 @@ final class Office {
     /** Placements follow the last plan, so they go on while the planner thinks, but not for ever. */
     private static final long PLANNER_STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A larger cluster is asked to renew less often, as far as the protocol allows. */
+    private static final int RENEWALS_PER_SECOND = 40_000;
+
     private record Owed(Request.Reported report, long takenNanos) {}
 
     private final Term term;
@@ -37,8 +41,10 @@ final class Office {
     private final Seats seats;
     private final SilenceWatch silence;
     private final long electedNanos;
+    private final int renewalMillis;
     private final Outbox outbox = new Outbox();
     private final Queue<Owed> owed = new ArrayDeque<>();
+    private final Queue<Session> joiners = new ArrayDeque<>();
     private final Queue<Request> forPlanner = new ArrayDeque<>();
     private boolean inOffice;
 
@@ -53,6 +59,8 @@ final class Office {
         this.meters = meters;
         this.seats = new Seats(roster);
         this.electedNanos = parts.clockNanos().getAsLong();
+        this.renewalMillis = (int) TimeUnit.NANOSECONDS.toMillis(
+                Protocol.clampRenewal(TimeUnit.SECONDS.toNanos(roster.size()) / RENEWALS_PER_SECOND));
         this.silence = new SilenceWatch(roster.hosts(), electedNanos);
     }
 
@@ -69,8 +77,12 @@ final class Office {
             inOffice = true;
             history.record("took_office", "term", term.number, "all_fenced", seats.areAllFenced());
         }
-        // No lease begins until the planner hears of its receiver, so this is what keeps two leaders apart.
-        if (inOffice && !forPlanner.isEmpty()) {
+        // No lease begins without a book, so this is what keeps two leaders apart.
+        while (inOffice && !joiners.isEmpty()) {
+            term.awaitingBook.add(joiners.remove());
+        }
+        // After the outbox, because guidance must follow Resume.
+        if (!forPlanner.isEmpty()) {
             forPlanner.forEach(feed::add);
             forPlanner.clear();
             parts.wakePlanner().run();
@@ -95,6 +107,8 @@ final class Office {
         Session session = request.session();
         if (request instanceof Request.Joined joined) {
             join(joined, nowNanos);
+        } else if (request instanceof Request.Resumed resumed) {
+            resume(resumed);
         } else if (!(request instanceof Request.Admitted admitted)) {
             unseat(session);
         } else if (!seats.isSeated(session)) {
@@ -128,9 +142,20 @@ final class Office {
         seats.seat(session, joined.join());
         if (session.isAgent()) {
             silence.heard(session.slot);
-            proposals.add(changeOf(session).setJoined(true), committed -> forPlanner.add(joined), nowNanos);
+            proposals.add(changeOf(session).setJoined(true), committed -> joiners.add(session), nowNanos);
         } else {
-            forPlanner.add(joined);
+            joiners.add(session);
+        }
+    }
+
+    /** The agent may announce again at once. The planner places its live transfers anew when it gets to them. */
+    private void resume(Request.Resumed resumed) {
+        if (seats.isSeated(resumed.session())) {
+            Resume.Builder resume = Resume.newBuilder()
+                    .setNextSequence(resumed.live().nextSequence())
+                    .setRenewalMillis(renewalMillis);
+            outbox.send(resumed.session(), FromController.newBuilder().setResume(resume));
+            forPlanner.add(resumed);
         }
     }
 

@@ -5,7 +5,6 @@ import io.foreflow.planner.PlanView;
 import io.foreflow.planner.Planner;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Transfers;
-import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -33,26 +32,23 @@ final class PlannerFeed {
 
     private final Term term;
     private final Supplier<Planner> planners;
-    private final Ledger ledger;
     private final Meters meters;
     private final Queue<Request> inbox = new ConcurrentLinkedQueue<>();
-    private final Queue<Session> joiners = new ArrayDeque<>();
     private volatile long ranNanos;
     private long advancedNanos;
     private long calmNanos;
 
-    PlannerFeed(Term term, Roster roster, Supplier<Planner> planners, Ledger ledger, Meters meters, long nowNanos) {
+    PlannerFeed(Term term, Roster roster, Supplier<Planner> planners, Meters meters, long nowNanos) {
         this.term = term;
         this.audience = new Audience(roster, nowNanos);
         this.planners = planners;
-        this.ledger = ledger;
         this.meters = meters;
         this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
         this.calmNanos = nowNanos;
     }
 
-    /** From the office. A join must wait until the ledger holds all that the agent's earlier sessions reported. */
+    /** From the office. */
     void add(Request request) {
         inbox.add(request);
     }
@@ -70,10 +66,6 @@ final class PlannerFeed {
             while (rows < SLICE_ROWS && !inbox.isEmpty()) {
                 rows += CALL_ROWS + take(inbox.remove(), nowNanos);
             }
-            // Replaying a whole ledger is long, so it yields. One receiver a slice keeps a storm from starving it.
-            for (boolean first = true; !joiners.isEmpty() && (first || rows < SLICE_ROWS); first = false) {
-                rows += CALL_ROWS + resume(joiners.remove(), nowNanos);
-            }
             advanceIfDue(nowNanos);
         } catch (RuntimeException e) {
             meters.plannerFailures.increment();
@@ -82,7 +74,7 @@ final class PlannerFeed {
             term.planner = planners.get();
         }
         audience.outbox.flush();
-        return !inbox.isEmpty() || !joiners.isEmpty();
+        return !inbox.isEmpty();
     }
 
     PlanView view(long nowNanos) {
@@ -94,8 +86,8 @@ final class PlannerFeed {
         if (request instanceof Request.Admitted admitted) {
             term.admission.planned(admitted.bytes());
             return audience.contains(session) ? tell(admitted, nowNanos) : 0;
-        } else if (request instanceof Request.Joined) {
-            joiners.add(session);
+        } else if (request instanceof Request.Resumed resumed) {
+            return resume(session, resumed.live(), nowNanos);
         } else if (audience.contains(session)) {
             remove(session, nowNanos);
         }
@@ -130,13 +122,12 @@ final class PlannerFeed {
         return request.bytes() / 8;
     }
 
-    private int resume(Session session, long nowNanos) {
+    private int resume(Session session, TransferTable live, long nowNanos) {
         if (session.unseated) {
             return 0;
         }
-        TransferTable live = session.isAgent() ? ledger.bookOf(session.slot).transfers() : new TransferTable();
         meters.sessionsResumed.increment();
-        audience.add(session, live.nextSequence());
+        audience.add(session);
         term.planner.joined(session.node, nowNanos);
         for (Transfers batch : live.all()) {
             audience.reassign(session.slot, term.planner.place(session.slot, batch, nowNanos));

@@ -1,6 +1,7 @@
 package io.foreflow.controller;
 
 import com.google.protobuf.ByteString;
+import io.foreflow.control.TransferTable;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
@@ -19,6 +20,9 @@ sealed interface Request {
     }
 
     record Joined(Session session, Join join) implements Request {}
+
+    /** From the ledger's thread: the transfers that a session which has joined starts with. */
+    record Resumed(Session session, TransferTable live) implements Request {}
 
     record Left(Session session) implements Request {}
 

@@ -10,9 +10,11 @@ final class Term {
     final long number;
     final Admission admission;
 
-    /** From the lanes to the office. {@link #admission} bounds it. */
+    /** From the lanes and the ledger to the office. {@link #admission} bounds it. */
     final Queue<Request> inbox = new ConcurrentLinkedQueue<>();
 
+    /** From the office to the ledger's thread: sessions whose join is committed, and whose lease may begin. */
+    final Queue<Session> awaitingBook = new ConcurrentLinkedQueue<>();
     /** The planning thread owns it, and replaces it if it fails. Lanes call only {@link Planner#choose}. */
     volatile Planner planner;
 
