@@ -92,6 +92,14 @@ public final class Main {
                 .registerConverter(Address.class, converter(Address::parse))
                 .registerConverter(Size.class, converter(Size::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((exception, arguments) -> {
+                    // The whole usage would push the cause off the screen.
+                    CommandLine command = exception.getCommandLine();
+                    command.getErr().println("foreflow: " + exception.getMessage());
+                    CommandLine.UnmatchedArgumentException.printSuggestions(exception, command.getErr());
+                    command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+                    return BAD_INPUT;
+                })
                 .setExecutionExceptionHandler((exception, command, parsed) -> {
                     if (!(exception instanceof BadInputException)) {
                         throw exception;

@@ -40,6 +40,7 @@ public final class ClusterPlanner implements Planner {
     private final Links links;
     private final Disks disks;
     private final Supplier<List<JobRule>> jobRules;
+    private final Precedence precedence = new Precedence();
     private final Ordering ordering;
     private final Paths paths;
     private final Placer placer;
@@ -239,7 +240,7 @@ public final class ClusterPlanner implements Planner {
         if (settings.order()) {
             List<ShuffleState> active = shuffles.active(nowNanos);
             Backlog backlog = new Backlog(layout, links, disks);
-            ordering.rank(Precedence.lineUp(active, jobRules.get()), backlog, nowNanos);
+            ordering.rank(precedence.lineUp(active, jobRules.get(), backlog, nowNanos), backlog);
             Shuffles.stage(active, output);
             roundIntervalNanos = Math.max(
                     Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts),

@@ -1,6 +1,5 @@
 package io.foreflow.planner;
 
-import java.time.Duration;
 import java.util.List;
 
 /**
@@ -15,12 +14,10 @@ final class Ordering {
     private static final double JOB_MARGIN = 1.5;
 
     private static final double NIGHT_MARGIN = 2;
-    private static final double DEADLINE_MARGIN = 2;
 
     // What is late keeps a little slack, so that far smaller jobs, which cost it next to nothing, still pass it.
     private static final double JOB_SLACK_MIN = 0.1;
     private static final double NIGHT_SLACK_MIN = 0.03;
-    private static final double DEADLINE_SLACK_MIN = 0.02;
     /** How steeply that remainder falls as a reducer gets later, so that the latest of many comes first. */
     private static final double NIGHT_POWER = 4;
 
@@ -58,7 +55,7 @@ final class Ordering {
     }
 
     /** Takes the shuffles as {@link Precedence} lines them up, and fills the empty backlog as it goes. */
-    void rank(List<ShuffleState> order, Backlog backlog, long nowNanos) {
+    void rank(List<ShuffleState> order, Backlog backlog) {
         double totalBytes = 0;
         for (ShuffleState shuffle : order) {
             shuffle.finishSeconds = backlog.add(shuffle).seconds();
@@ -78,7 +75,6 @@ final class Ordering {
             // hurried.
             boolean hurried = supply.feeder() || shuffle.isMostlySmallBlocks();
             shuffle.slackSeconds = (hurried ? FEEDER_SLACK : 1) * bytesAhead / bytesPerSecond;
-            shuffle.rule.deadline().ifPresent(deadline -> meet(shuffle, deadline, backlog, nowNanos));
             for (ReducerState reducer : shuffle.reducers.values()) {
                 hurry(reducer, backlog);
             }
@@ -91,14 +87,6 @@ final class Ordering {
         }
         ranks = Ranks.of(order);
         order.forEach(ranks::apply);
-    }
-
-    private static void meet(ShuffleState shuffle, Duration deadline, Backlog backlog, long nowNanos) {
-        double leftSeconds = (double) deadline.toSeconds() - (double) (nowNanos - shuffle.jobStartNanos) / 1e9;
-        double aloneSeconds = backlog.emptyCopy().add(shuffle).seconds();
-        double slackSeconds = Math.max(
-                DEADLINE_SLACK_MIN * aloneSeconds, (leftSeconds - DEADLINE_MARGIN * aloneSeconds) / DEADLINE_MARGIN);
-        shuffle.slackSeconds = Math.min(shuffle.slackSeconds, slackSeconds);
     }
 
     private static void hurry(ReducerState reducer, Backlog backlog) {

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
 /**
- * Turns slack into a rank for the disks and one of the few classes that links have.
+ * Turns tier and slack into a rank for the disks and one of the few classes that links have.
  *
  * @param classLimits the last rank of each class but the lowest
  */
@@ -20,15 +20,19 @@ record Ranks(int[] classLimits) {
     private static final double STEPS_PER_NEPER = 8 / Math.log(2);
 
     private static final int TIE_BITS = 12;
+    /** Nine bits of steps cover any slack. */
+    private static final int TIER_SHIFT = TIE_BITS + 9;
+
+    private static final int TIER_MAX = Integer.MAX_VALUE >> TIER_SHIFT;
     private static final double CLASS_GROWTH = 2;
 
     /** Each class holds twice the reducers of the one above, since links fill up long before the last is served. */
     static Ranks of(List<ShuffleState> shuffles) {
         IntArrayList ranks = new IntArrayList();
         for (ShuffleState shuffle : shuffles) {
-            int shuffleRank = rank(shuffle.slackSeconds, shuffle.serial);
+            int shuffleRank = rank(shuffle.tier, shuffle.slackSeconds, shuffle.serial);
             for (ReducerState reducer : shuffle.reducers.values()) {
-                ranks.add(reducer.lifted ? rank(reducer.slackSeconds, reducer.index) : shuffleRank);
+                ranks.add(reducer.lifted ? rank(shuffle.tier, reducer.slackSeconds, reducer.index) : shuffleRank);
             }
         }
         ranks.unstableSort(null);
@@ -40,11 +44,11 @@ record Ranks(int[] classLimits) {
     }
 
     void apply(ShuffleState shuffle) {
-        shuffle.rank = rank(shuffle.slackSeconds, shuffle.serial);
+        shuffle.rank = rank(shuffle.tier, shuffle.slackSeconds, shuffle.serial);
         shuffle.priority = classOf(shuffle.rank);
         for (ReducerState reducer : shuffle.reducers.values()) {
             if (reducer.lifted) {
-                reducer.ownRank = rank(reducer.slackSeconds, reducer.index);
+                reducer.ownRank = rank(shuffle.tier, reducer.slackSeconds, reducer.index);
                 reducer.ownPriority = classOf(reducer.ownRank);
             }
         }
@@ -58,8 +62,9 @@ record Ranks(int[] classLimits) {
         return FIRST_CLASS + above;
     }
 
-    private static int rank(double slackSeconds, int tieBreak) {
-        return (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds)) << TIE_BITS
+    private static int rank(int tier, double slackSeconds, int tieBreak) {
+        return Math.min(tier, TIER_MAX) << TIER_SHIFT
+                | (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds)) << TIE_BITS
                 | (tieBreak & ((1 << TIE_BITS) - 1));
     }
 }

@@ -35,8 +35,10 @@ final class ShuffleState {
 
     // What Ordering has decided.
     JobRule rule = JobRule.DEFAULT;
-    /** Its own bytes and those of its tenant's shuffles ahead of it. */
-    long tenantBytes;
+    /** Every shuffle of a lower tier goes first, whatever its slack. */
+    int tier;
+    /** What remained when its tenant was last charged. */
+    long chargedRemainingBytes;
 
     double slackSeconds;
     /** When it would end if only the shuffles ahead of it went first. */

@@ -142,21 +142,30 @@ class OrderTest {
                 new JobRule("job3", "b", 0, Optional.empty()),
                 new JobRule("job*", "a", 0, Optional.empty()));
         cluster.run(2);
+        cluster.demand(0, 1, 8900 * MB);
+        cluster.run(1);
 
-        assertThat(List.of(rank(3, 0), rank(1, 0))).isSorted();
-        assertThat(rank(1, 0)).isLessThanOrEqualTo(rank(2, 0));
+        assertThat(List.of(rank(3, 0), rank(1, 0), rank(2, 0))).isSorted().doesNotHaveDuplicates();
     }
 
     @Test
-    void aFloodOfOneTenantsSmallJobsDoesNotAllPassAnothersLargeOne() {
+    void tenantsTakeTurnsByWhatTheyHaveHadAndNotByWhatTheyAskFor() {
         cluster.demand(0, 1, 1000 * MB);
         for (int shuffle = 20; shuffle < 60; shuffle++) {
             cluster.demand(shuffle % 8, shuffle, 100 * MB);
         }
         cluster.jobRules = List.of(new JobRule("job1", "b", 0, Optional.empty()));
-        cluster.run(2);
+        cluster.run(1);
 
-        assertThat(rank(1, 0)).isBetween(rank(25, 0), rank(35, 0));
+        cluster.demand(4, 20, 50 * MB);
+        cluster.run(1);
+        assertThat(rank(1, 0)).isLessThan(rank(20, 0));
+
+        cluster.demand(0, 1, 900 * MB);
+        cluster.run(1);
+        cluster.demand(0, 1, 800 * MB);
+        cluster.run(1);
+        assertThat(rank(1, 0)).isGreaterThan(rank(59, 0));
     }
 
     @Test

@@ -1,12 +1,18 @@
 package io.foreflow.sim;
 
 import io.foreflow.core.BadInputException;
+import io.foreflow.core.settings.Setting;
+import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.planner.ClusterPlanner;
+import io.foreflow.planner.JobRule;
 import io.foreflow.planner.PlannerSettings;
 import io.foreflow.scenario.SettingChanges;
 import io.foreflow.scheduler.SchedulerSettings;
 import io.foreflow.sim.policy.Tuning;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -20,17 +26,31 @@ final class TuningOptions {
             description = "From an agent's message until the controller's answer is back. Default: 10ms.")
     private Duration controllerLatency = Tuning.DEFAULT.controllerLatency();
 
+    @Option(
+            names = "--job-rules",
+            paramLabel = "FILE",
+            description =
+                    "Priorities, deadlines and tenants: a file with the planner's `jobs` key. Rules match jobs' names.")
+    private @Nullable Path jobRules;
+
     @Mixin
     private SettingChanges changes;
+
+    private record JobRules(
+            @Setting(value = "As in a controller's settings.", max = 1000)
+            List<JobRule> jobs) {}
 
     Tuning tuning() {
         if (controllerLatency.compareTo(LATENCY_MAX) > 0) {
             throw new BadInputException("--controller-latency may be an hour at most");
         }
         PlannerSettings planner = changes.planner(PlannerSettings.class);
+        List<JobRule> rules = jobRules == null
+                ? planner.jobs()
+                : SettingsFile.read(jobRules, JobRules.class).value().jobs();
         return new Tuning(
                 controllerLatency,
-                topology -> new ClusterPlanner(planner, topology),
+                topology -> new ClusterPlanner(planner, topology, () -> rules),
                 memory -> changes.scheduler(SchedulerSettings.class, memory));
     }
 }
