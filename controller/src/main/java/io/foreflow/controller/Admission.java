@@ -16,7 +16,8 @@ final class Admission {
     /** As encoded. It takes about four times as much heap, and the planner about a second. */
     private static final long UNPLANNED_MAX_BYTES = 48L << 20;
 
-    private static final long BUSY_BYTES = 128 << 10;
+    /** Only a storm leaves this much waiting. */
+    static final long BUSY_BYTES = 128 << 10;
     /** What a message costs apart from its bytes. */
     private static final int OVERHEAD_BYTES = 128;
 

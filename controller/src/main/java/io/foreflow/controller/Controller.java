@@ -67,6 +67,7 @@ public final class Controller implements StateMachine {
 
     private final Parts parts;
     private final Ledger ledger;
+    private final Deference ledgerDeference;
     private final Meters meters;
     private final List<Lane> lanes;
 
@@ -88,6 +89,7 @@ public final class Controller implements StateMachine {
                 .toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
+        this.ledgerDeference = new Deference(sweptNanos);
     }
 
     /** In the order of {@link Parts#lanes}. */
@@ -129,7 +131,10 @@ public final class Controller implements StateMachine {
 
     /** Enters what has been committed, and looks up the books of those who have joined. Call it every {@link #ROUND_NANOS}. */
     public void runLedger() {
-        ledger.catchUp();
+        boolean storming = ledger.postedBytes() > Admission.BUSY_BYTES;
+        if (!ledgerDeference.shouldWait(storming, parts.clockNanos().getAsLong())) {
+            ledger.catchUp();
+        }
         Tenure held = tenure;
         if (held == null) {
             return;

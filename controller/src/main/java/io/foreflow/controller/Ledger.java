@@ -67,6 +67,10 @@ public final class Ledger {
         return book == null ? new Book(0, new TransferTable()) : book.copy();
     }
 
+    long postedBytes() {
+        return postedBytes.get();
+    }
+
     void post(byte[] entry) {
         posted.add(entry);
         if (postedBytes.addAndGet(entry.length) > POSTED_MAX_BYTES) {

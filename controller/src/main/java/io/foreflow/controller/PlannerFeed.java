@@ -33,10 +33,10 @@ final class PlannerFeed {
     private final Term term;
     private final Supplier<Planner> planners;
     private final Meters meters;
+    private final Deference deference;
     private final Queue<Request> inbox = new ConcurrentLinkedQueue<>();
     private volatile long ranNanos;
     private long advancedNanos;
-    private long calmNanos;
 
     PlannerFeed(Term term, Roster roster, Supplier<Planner> planners, Meters meters, long nowNanos) {
         this.term = term;
@@ -45,7 +45,7 @@ final class PlannerFeed {
         this.meters = meters;
         this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
-        this.calmNanos = nowNanos;
+        this.deference = new Deference(nowNanos);
     }
 
     /** From the office. */
@@ -61,6 +61,9 @@ final class PlannerFeed {
     /** Returns whether more is ready. */
     boolean runSlice(long nowNanos) {
         ranNanos = nowNanos;
+        if (deference.shouldWait(term.admission.isBusy(), nowNanos)) {
+            return false;
+        }
         int rows = 0;
         try {
             while (rows < SLICE_ROWS && !inbox.isEmpty()) {
@@ -141,15 +144,10 @@ final class PlannerFeed {
     }
 
     /**
-     * Advice waits out the start of a storm, which needs the lanes. The planner is not asked for more while some is still
+     * The planner is not asked for more while some is still
      * to be sent, so that what piles up meanwhile leaves in fewer messages.
      */
     private void advanceIfDue(long nowNanos) {
-        if (!term.admission.isBusy()) {
-            calmNanos = nowNanos;
-        } else if (nowNanos - calmNanos < ADVICE_DELAY_MAX_NANOS) {
-            return;
-        }
         int backlog = audience.adviceBacklog();
         if (backlog == 0 || (nowNanos - advancedNanos >= ADVICE_DELAY_MAX_NANOS && backlog < ADVICE_BACKLOG_MAX)) {
             term.planner.advance(nowNanos, audience);

@@ -32,6 +32,7 @@ final class SegmentLog implements Closeable {
     private static final String SPARE = "spare";
     private static final int SPARES_MAX = 8;
     private static final int FILL_STEP_BYTES = 1 << 20;
+    private static final int LULL_BYTES = 16 << 10;
 
     /** The file being written. */
     private record Open(Segment segment, FileChannel file) {}
@@ -40,7 +41,7 @@ final class SegmentLog implements Closeable {
     private final int segmentBytes;
     private final Executor background;
     private final NavigableMap<Long, Long> highestIndexBySequence = new TreeMap<>();
-    private ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 16);
+    private ByteBuffer buffer;
     private long lastSequence;
     private int usedBytes;
     private @Nullable LogRecord ballot;
@@ -52,6 +53,7 @@ final class SegmentLog implements Closeable {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.background = background;
+        this.buffer = ByteBuffer.allocateDirect(segmentBytes / 4);
     }
 
     /**
@@ -95,6 +97,7 @@ final class SegmentLog implements Closeable {
     /** Returns once the records would survive a power cut. */
     void write(List<LogRecord> records) throws IOException {
         Open current = open == null ? roll() : open;
+        int usedBefore = usedBytes;
         for (LogRecord record : records) {
             if ((long) usedBytes + Segment.sizeBytes(record) > segmentBytes) {
                 sync(current);
@@ -103,6 +106,10 @@ final class SegmentLog implements Closeable {
             add(current, record);
         }
         sync(current);
+        // Filling a file slows the syncs of this one, so it waits for the end of a burst if it can.
+        if (usedBytes > segmentBytes / 2 || Math.abs(usedBytes - usedBefore) < LULL_BYTES) {
+            prepareNext();
+        }
     }
 
     /** Retires the files that hold no entry beyond an index. */
@@ -163,7 +170,6 @@ final class SegmentLog implements Closeable {
                 new Open(new Segment(++lastSequence, ThreadLocalRandom.current().nextLong(), usedBytes), file);
         open = begun;
         next = null;
-        prepareNext();
         begun.segment().writeHeader(buffer);
         usedBytes = Segment.HEADER_BYTES;
         // Each file repeats the ballot, so that older ones can go.

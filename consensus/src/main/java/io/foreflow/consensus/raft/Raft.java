@@ -186,6 +186,7 @@ final class Raft {
             throw new IllegalStateException("Raft has stopped; the log above says why");
         }
         store.tick();
+        snapshots.tick();
         ticksUntilMayStand = Math.max(0, ticksUntilMayStand - 1);
         if (pulse.tickFindsSilence()) {
             timeOut();

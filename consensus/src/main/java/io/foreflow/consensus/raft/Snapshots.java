@@ -19,6 +19,8 @@ final class Snapshots {
     private Position saved;
     private long savedBytes;
     private long bytesSince;
+    /** Halved at each tick. */
+    private long recentBytes;
     /** Snapshots being written or restored. */
     private int busy;
 
@@ -46,6 +48,7 @@ final class Snapshots {
 
     void applied(RaftLog log, long index, ByteString data) {
         bytesSince += data.size();
+        recentBytes += data.size();
         if (index % tuning.forcedSnapshotEveryEntries() == 0) {
             // MicroRaft is about to take one unless it finds one, and would try to keep entries that are trimmed
             // already.
@@ -53,11 +56,18 @@ final class Snapshots {
         }
     }
 
+    void tick() {
+        recentBytes /= 2;
+    }
+
     void takeIfDue(RaftState state) {
         RaftLog log = state.log();
         long index = state.lastApplied();
         // Waiting for as much log as the last snapshot took keeps the cost of snapshots in proportion.
-        boolean due = bytesSince >= Math.max(tuning.snapshotAfterBytes(), savedBytes)
+        long dueBytes = Math.max(tuning.snapshotAfterBytes(), savedBytes);
+        // The log grows in bursts, which are the worst time for one.
+        boolean bursting = recentBytes > tuning.snapshotAfterBytes() / 256;
+        boolean due = bytesSince >= (bursting ? dueBytes * 5 / 4 : dueBytes)
                 || index - saved.getIndex() >= tuning.snapshotAfterEntries()
                 // Entries have been dropped, and a follower may need what takes their place.
                 || log.snapshotIndex() > saved.getIndex();
