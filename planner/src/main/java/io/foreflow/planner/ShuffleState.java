@@ -53,8 +53,8 @@ final class ShuffleState {
         this.serial = serial;
     }
 
-    /** It is being fetched, and most of its reducers read only blocks too small to be announced. */
+    /** Most of its reducers read only blocks too small to be announced. It need not have had a byte yet. */
     boolean isMostlySmallBlocks() {
-        return remainingBytes < totalBytes && 2 * reducersAnnounced < hints.size();
+        return 2 * reducersAnnounced < hints.size();
     }
 }

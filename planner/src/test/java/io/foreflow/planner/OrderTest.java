@@ -69,7 +69,6 @@ class OrderTest {
     void aShuffleOfSmallBlocksStaysAheadOfOneThatFeedsACriticalDisk() {
         cluster.demand(0, 1, 4000 * MB);
         cluster.place(0, 1, 0, 7, 1, 10 * MB);
-        cluster.demand(1, 2, 2100 * MB);
         cluster.demand(1, 2, 2000 * MB);
         cluster.run(1);
         assertThat(rank(1, 1)).isLessThan(rank(2, 3));
