@@ -32,8 +32,29 @@ The same host now lists its outputs in 20 s without a restart.
 On [real machines](../docs/performance/real-cluster.md) whose one throttled disk held everything, an agent went silent while
 the job flushed its output. The supervisor killed it, and the replacement took 12 s to start from that same disk. The likely
 cause is a small read or write on the event loop; it was not caught in the act. A loop that Linux shows in uninterruptible
-sleep now gets 15 s. That rule has a unit test, and has not been run on those machines. Taking every file access off the
-loop is the real cure, and is not done.
+sleep now gets 15 s. That rule has a unit test, and has not been run on those machines.
+
+The real cure is to take the disk off the loop. Reading the code found six ways onto it: the adapters' lookups, the log, the
+history, the mode's `fsync`, name resolution on each reconnection to a controller, and class loading. `EventLoopIT` now runs
+an agent under the flight recorder, and fails on any file that the loop reads or writes. Two were not obvious.
+
+**Classes.** A lab agent loaded about 1,250 classes from jars on its loop, some of them eight seconds in.
+
+| Option | Verdict |
+|---|---|
+| Load everything that `Agent` can reach, at the start | 3,200 classes without Jackson or the JDK, at every restart. Counted, and not built |
+| A recorded list of classes | Goes stale with each change and each library. Not built |
+| A class loader that holds the jars | fastutil alone is 24 MB, and the JDK's own classes are not covered. Not built |
+| Keep the files in the page cache | Kept. `sendfile` to `/dev/null` touches Java and every jar for 15 ms of CPU in 5 s |
+
+Only the last also helps the replacement to start, which was the 12 s. It is not a guarantee, as `mlock` would be.
+
+**The history.** The checker relies on an agent writing `ended` before any controller hears of it, even if it is killed at
+once. A writer thread breaks that, and waiting for the thread is the stall again. So the line is written directly where that
+cannot wait, on `tmpfs`, which is where the lab keeps it, and by a thread anywhere else.
+
+One way remains: a host with more than 8 million offsets reads a page of an index when it predicts or reads ahead. The
+scheduler's accounts assume that a size never changes, so an estimate in the meantime would have leaked memory.
 
 ## Giving way
 

@@ -16,6 +16,8 @@ final class Connection implements Duplex, Outbox.Sender {
 
     static final long SILENCE_LIMIT_NANOS = 30_000_000_000L;
 
+    private static final int UNTOLD_CHUNKS_MAX = Inbox.CHUNKS_MAX / 4;
+
     final long end;
     final int remoteHost;
     long remoteEnd;
@@ -37,6 +39,11 @@ final class Connection implements Duplex, Outbox.Sender {
     private boolean wasFull;
 
     private boolean ackDue;
+    private boolean chunkArrived;
+    /** Consumed, but too little to be worth a packet. The other end hears of it with the next chunk, or at the next tick. */
+    private int untoldBytes;
+
+    private int untoldChunks;
     private long arrivedSerial;
     private long arrivedRoute;
     private long heardNanos;
@@ -150,14 +157,18 @@ final class Connection implements Duplex, Outbox.Sender {
         } else if (frame instanceof Frame.Chunk chunk) {
             if (!inbox.offer(chunk.sequence(), chunk.bytes())) {
                 tunnel.counts().droppedChunks++;
+                ackDue = true;
             }
-            arrived(chunk.serial(), route);
+            arrivedSerial = chunk.serial();
+            arrivedRoute = route;
+            chunkArrived = true;
         } else if (frame instanceof Frame.Ack ack) {
             askAtNanos = nowNanos + KEEP_ALIVE_NANOS;
             outbox.acknowledged(ack, nowNanos);
         } else if (frame instanceof Frame.Probe probe) {
             // At once, or a later arrival by another route would take its place in the answer.
             send(inbox.acknowledge(probe.serial(), route), false);
+            ackDue |= !inbox.isEmpty();
         } else if (frame instanceof Frame.Open) {
             ackDue = true;
         } else {
@@ -169,6 +180,9 @@ final class Connection implements Duplex, Outbox.Sender {
     /** Hands on what has arrived, and sends what is due. */
     void takeTurn(long nowNanos) {
         deliver();
+        // A chunk that could not be handed on may lie behind a loss, which the sender should hear of at once.
+        ackDue |= chunkArrived && !inbox.isEmpty();
+        chunkArrived = false;
         if (closed) {
             return;
         }
@@ -176,8 +190,10 @@ final class Connection implements Duplex, Outbox.Sender {
             ask(nowNanos);
             return;
         }
-        if (ackDue) {
+        if (ackDue || (untoldChunks > 0 && outbox.hasUncut())) {
             ackDue = false;
+            untoldBytes = 0;
+            untoldChunks = 0;
             send(inbox.acknowledge(arrivedSerial, arrivedRoute), false);
         }
         outbox.transmit(this, nowNanos);
@@ -198,7 +214,8 @@ final class Connection implements Duplex, Outbox.Sender {
             close();
         } else if (tunnel.canSend()) {
             ask(nowNanos);
-            if (outbox.chase(this, nowNanos)) {
+            ackDue |= untoldChunks > 0;
+            if (outbox.chase(this, nowNanos) || ackDue) {
                 tunnel.wake(this);
             }
         }
@@ -228,12 +245,6 @@ final class Connection implements Duplex, Outbox.Sender {
         tunnel.wake(this);
     }
 
-    private void arrived(long serial, long route) {
-        arrivedSerial = serial;
-        arrivedRoute = route;
-        ackDue = true;
-    }
-
     /** Asking also finds a peer that has restarted, and makes up for a lost opening of the window. */
     private void ask(long nowNanos) {
         if (nowNanos - askAtNanos < 0) {
@@ -254,7 +265,9 @@ final class Connection implements Duplex, Outbox.Sender {
             if (bytes == null) {
                 return;
             }
-            ackDue = true;
+            untoldBytes += bytes.readableBytes();
+            untoldChunks++;
+            ackDue |= !bytes.isReadable() || untoldBytes > outbox.slackBytes() || untoldChunks >= UNTOLD_CHUNKS_MAX;
             if (bytes.isReadable()) {
                 listener.received(bytes);
             } else {

@@ -18,6 +18,10 @@ final class Inbox {
         this.transit = transit;
     }
 
+    boolean isEmpty() {
+        return held == 0;
+    }
+
     boolean hasRoom() {
         return transit.admits(heldBytes);
     }
@@ -67,6 +71,6 @@ final class Inbox {
     }
 
     private static int slot(long sequence) {
-        return (int) (sequence % CHUNKS_MAX);
+        return (int) sequence & (CHUNKS_MAX - 1);
     }
 }

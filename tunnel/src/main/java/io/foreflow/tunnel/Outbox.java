@@ -84,6 +84,15 @@ final class Outbox {
         ending = true;
     }
 
+    /** How much of a window may go unacknowledged without slowing its sender. Both ends have the same sizes. */
+    int slackBytes() {
+        return Math.min(windowBytes / 4, windowBytes - chunkBytes);
+    }
+
+    boolean hasUncut() {
+        return cut < written;
+    }
+
     boolean hasRoom() {
         return written - consumed < windowBytes && transit.admits(written - consumed);
     }
@@ -98,6 +107,7 @@ final class Outbox {
         if (window.isEmpty()) {
             quietSinceNanos = nowNanos;
         }
+        long serialBefore = serial;
         cutChunks();
         for (Unconsumed chunk : window) {
             if (chunk.state == State.DUE) {
@@ -107,6 +117,10 @@ final class Outbox {
                 chunk.route = sender.routeOf(chunk.payload);
                 sender.send(new Frame.Chunk(chunk.serial, chunk.sequence, chunk.bytes), chunk.payload);
             }
+        }
+        if (serial != serialBefore && !transit.admits(written - consumed)) {
+            // Its share of the memory may be less than the other end would trouble to acknowledge.
+            probe(sender, window.getLast().payload);
         }
     }
 

@@ -13,8 +13,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -130,6 +132,26 @@ class TunnelTest {
         stalled.forEach(peer -> peer.duplex.setReading(true));
         hosts.run(ofSeconds(3));
         assertThat(stalled).allMatch(peer -> peer.received.size() == 10_000);
+        assertThat(hosts.transits).allMatch(transit -> transit.heldBytes() == 0);
+    }
+
+    @Test
+    void smallMessagesAreAcknowledgedWithTheirAnswersOrAtTheNextTick() {
+        Peer client = new Peer(hosts.open(PORT), new byte[0]);
+        Peer server = new Peer(hosts.accept(), new byte[0]);
+        hosts.run(ofMillis(5));
+        Set<Long> sendingTimes = new HashSet<>();
+        hosts.fate = packet -> {
+            sendingTimes.add(hosts.nowMillis);
+            return List.of(1);
+        };
+        for (Peer speaker : List.of(client, server, client, server)) {
+            speaker.duplex.write(Unpooled.wrappedBuffer(hosts.bytes(100)));
+            hosts.run(ofMillis(5));
+        }
+        assertThat(sendingTimes).hasSize(4);
+
+        hosts.run(ofMillis(50));
         assertThat(hosts.transits).allMatch(transit -> transit.heldBytes() == 0);
     }
 

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -59,6 +60,11 @@ public final class Network {
     public static EventLoopGroup eventLoops(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+
+    /** One daemon thread that spends no CPU on waiting. In the last half millisecond before a timer it hears nothing. */
+    public static EventLoop dataLoop(String name) {
+        return new SleepingLoop(name);
     }
 
     /** Blocks until the loops have closed their channels and ended, so never call it on one of them. */

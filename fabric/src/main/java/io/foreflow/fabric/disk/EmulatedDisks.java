@@ -12,7 +12,6 @@ import io.foreflow.fabric.admin.Reading.Usage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,8 +26,7 @@ public final class EmulatedDisks implements AutoCloseable {
     private static final int SLICES_AHEAD = 16;
 
     private final DiskConfig config;
-    private final EventLoopGroup loops = Network.eventLoops("disks", 1);
-    private final EventLoop loop = loops.next();
+    private final EventLoop loop = Network.dataLoop("disks");
     private final Adapter adapter;
     private final List<Drive> drives;
     private final Cache cache;
@@ -72,7 +70,7 @@ public final class EmulatedDisks implements AutoCloseable {
     public void close() {
         lab.close();
         loop.execute(adapter::close);
-        Network.stop(loops);
+        Network.stop(loop);
     }
 
     private void listen() {
@@ -82,9 +80,9 @@ public final class EmulatedDisks implements AutoCloseable {
         FetchProxy.Host host = new FetchProxy.Host(config.server(), adapter, drives, cache, aheadBytes);
         config.cache()
                 .ifPresent(address -> Network.PLAIN.listen(
-                        loops, address, channel -> CacheSession.serve(channel, cache, this::driveOf)));
+                        loop, address, channel -> CacheSession.serve(channel, cache, this::driveOf)));
         Channel listener = Network.bind(
-                Network.server(loops)
+                Network.server(loop)
                         .childOption(ChannelOption.AUTO_READ, false)
                         .childOption(
                                 ChannelOption.SO_SNDBUF,

@@ -15,6 +15,7 @@ final class Responses {
     private final Cache cache;
     private final Runnable onProgress;
     private final ArrayDeque<Part> parts = new ArrayDeque<>();
+    private @Nullable ChannelFuture lastUnflushed;
     private boolean socketFull;
     private long queuedBytes;
 
@@ -68,12 +69,29 @@ final class Responses {
         for (Part part = parts.peek(); part != null && part.sendFree(); part = parts.peek()) {
             parts.remove().close();
         }
+        flush();
         onProgress.run();
     }
 
     void close() {
         for (Part part = parts.poll(); part != null; part = parts.poll()) {
             part.close();
+        }
+    }
+
+    private void flush() {
+        ChannelFuture written = lastUnflushed;
+        if (written == null) {
+            return;
+        }
+        lastUnflushed = null;
+        client.flush();
+        if (!written.isDone()) {
+            socketFull = true;
+            written.addListener(done -> {
+                socketFull = false;
+                pump();
+            });
         }
     }
 
@@ -151,20 +169,16 @@ final class Responses {
         private void send(long bytes) {
             presentBytes -= bytes;
             queuedBytes -= bytes;
-            ChannelFuture written = client.newSucceededFuture();
+
             for (long left = bytes; left > 0; ) {
                 ByteBuf first = pieces.element();
                 ByteBuf piece = first.readableBytes() <= left ? pieces.remove() : first.readRetainedSlice((int) left);
                 left -= piece.readableBytes();
-                written = client.write(piece);
+                lastUnflushed = client.write(piece);
             }
-            client.flush();
-            if (!written.isDone()) {
-                socketFull = true;
-                written.addListener(done -> {
-                    socketFull = false;
-                    pump();
-                });
+            // A header goes out with whatever of its block is ready.
+            if (extent != null) {
+                flush();
             }
         }
     }

@@ -12,13 +12,13 @@ import io.foreflow.fabric.admin.Conditions;
 import io.foreflow.fabric.admin.LabLink;
 import io.foreflow.fabric.admin.Reading.Tally;
 import io.foreflow.fabric.admin.Reading.Usage;
+import io.foreflow.tunnel.Deferred;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Rules;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +35,10 @@ public final class SwitchNode implements AutoCloseable {
 
     private final SwitchConfig config;
     private final Network network;
-    private final EventLoopGroup loops = Network.eventLoops("switch", 1);
-    private final EventLoop loop = loops.next();
+    private final EventLoop loop = Network.dataLoop("switch");
+    /** Once for all the links that had something, so that each neighbour is written to once. */
+    private final Deferred sweep = new Deferred(loop, this::advance);
+
     private final StatusServer status = new StatusServer();
     private final History history;
     private final Switch plane;
@@ -87,18 +89,18 @@ public final class SwitchNode implements AutoCloseable {
         lab.close();
         status.close();
         controller.close();
-        Network.stop(loops);
+        Network.stop(loop);
         plane.ports.forEach(stopped -> stopped.evacuate(ByteBuf::release, System.nanoTime()));
     }
 
     private void open() {
         config.spines().forEach(network::requireAllowed);
-        Channel listener = network.listen(loops, config.listen(), channel -> attach(channel, null));
+        Channel listener = network.listen(loop, config.listen(), channel -> attach(channel, null));
         port = ((InetSocketAddress) listener.localAddress()).getPort();
         for (int spine = 0; spine < config.spines().size(); spine++) {
             dial(new NodeId(NodeId.Role.SPINE, spine), config.spines().get(spine));
         }
-        config.flowPort().ifPresent(address -> Network.PLAIN.listen(loops, address, this::serveFlows));
+        config.flowPort().ifPresent(address -> Network.PLAIN.listen(loop, address, this::serveFlows));
         loop.scheduleWithFixedDelay(this::beat, 0, Hello.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         loop.scheduleWithFixedDelay(this::count, 0, COUNT_MILLIS, TimeUnit.MILLISECONDS);
         status.health(loop, plane::isReady)
@@ -107,11 +109,11 @@ public final class SwitchNode implements AutoCloseable {
     }
 
     private void attach(Channel channel, @Nullable NodeId dialled) {
-        new LinkHandler(plane, dialled, this::leasedNow, this::advance).addTo(channel);
+        new LinkHandler(plane, dialled, this::leasedNow, sweep::request).addTo(channel);
     }
 
     private void dial(NodeId spine, Address address) {
-        ChannelFuture connecting = network.connect(loops, address, channel -> attach(channel, spine));
+        ChannelFuture connecting = network.connect(loop, address, channel -> attach(channel, spine));
         Channel channel = connecting.channel();
         connecting.addListener(done -> {
             if (done.isSuccess()) {

@@ -25,7 +25,10 @@ public final class Jvm {
             "-Xms32m",
             "-Xmx256m",
             "-Djava.net.preferIPv4Stack=true",
-            "-Dio.netty.leakDetection.level=disabled");
+            "-Dio.netty.leakDetection.level=disabled",
+            // As in agent/jvm.options.
+            "-Dio.netty.allocator.type=pooled",
+            "-Dio.netty.recycler.maxCapacityPerThread=0");
 
     private final String classPath;
     private final String mainClass;
