@@ -3,6 +3,7 @@ package io.foreflow.sim.policy;
 import io.foreflow.core.model.NodeId;
 import io.foreflow.core.model.NodeId.Role;
 import io.foreflow.core.plan.Reports;
+import io.foreflow.planner.AdvicePacer;
 import io.foreflow.planner.Planner;
 import io.foreflow.sim.clock.Clock;
 import io.foreflow.sim.clock.World;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
  */
 final class ControlPlane implements Controller, Planner.Output {
     private static final long ADVANCE_NANOS = 50_000_000;
+    private static final long RELEASE_NANOS = 10_000_000;
     private static final long CENSUS_NANOS = 250_000_000;
 
     private final Clock clock;
@@ -39,6 +41,7 @@ final class ControlPlane implements Controller, Planner.Output {
     private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
     private final List<Agent> agents = new ArrayList<>();
     private Planner planner;
+    private AdvicePacer pacer = new AdvicePacer(0);
     private boolean planning;
     /** As the hub knows it. */
     private boolean inOffice;
@@ -73,6 +76,7 @@ final class ControlPlane implements Controller, Planner.Output {
             sessions.put(new NodeId(Role.SPINE, spine), wiring.connect(0));
         }
         clock.every(ADVANCE_NANOS, this::advance);
+        clock.every(RELEASE_NANOS, this::releaseAdvice);
         world.hub().clock().every(CENSUS_NANOS, this::countLiveTransfers);
         new PortCounterFeed(world.hub().clock(), racks, this::counted).start();
     }
@@ -96,6 +100,7 @@ final class ControlPlane implements Controller, Planner.Output {
         toController.execute(() -> {
             planning = nowInOffice;
             planner = planning ? planner : planners.get();
+            pacer = planning ? pacer : new AdvicePacer(clock.nowNanos());
         });
     }
 
@@ -107,7 +112,7 @@ final class ControlPlane implements Controller, Planner.Output {
 
     @Override
     public void advise(int host, Advice advice) {
-        agents.get(host).session.toNode(() -> gates.get(host).advised(advice));
+        pacer.add(host, advice);
     }
 
     @Override
@@ -129,9 +134,16 @@ final class ControlPlane implements Controller, Planner.Output {
     }
 
     private void advance() {
-        if (planning) {
+        if (planning && pacer.backlog() == 0) {
             planner.advance(clock.nowNanos(), this);
         }
+        releaseAdvice();
+    }
+
+    private void releaseAdvice() {
+        pacer.release(
+                clock.nowNanos(), (host, advice) -> agents.get(host).session.toNode(() -> gates.get(host)
+                        .advised(advice)));
     }
 
     private void countLiveTransfers() {
