@@ -2,6 +2,8 @@ package io.foreflow.scheduler;
 
 import io.foreflow.scheduler.DiskMeter.Regime;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +26,8 @@ final class DiskGate {
     private static final long WAIT_MAX_NANOS = 46_000_000_000L;
 
     /**
-     * Hadoop fails a fetch after 180 s without a byte, so even a collapsed disk is better then. It would not help Spark,
-     * which needs a whole chunk within 120 s.
+     * Hadoop fails a fetch after 180 s without a byte, so even a collapsed disk is better then. Spark needs a whole
+     * chunk, which a collapsed disk delivers later still, so its fetches keep their turn.
      */
     static final long HOLD_MAX_NANOS = 160_000_000_000L;
 
@@ -128,13 +130,16 @@ final class DiskGate {
     void decide(long nowNanos) {
         dirty = false;
         meter.account(nowNanos);
-        while (mayOverfill && !waiting.isEmpty() && nowNanos - waiting.get(0).activeNanos >= HOLD_MAX_NANOS) {
-            waiting.get(0).overdue = true;
-            open(waiting.get(0), nowNanos);
+        if (mayOverfill) {
+            letGoBeforeTimeouts(nowNanos);
         }
         Read next = next(nowNanos);
         while (next != null && admits(next)) {
             open(next, nowNanos);
+            next = next(nowNanos);
+        }
+        if (next != null && mayOverfill && profile.isRoomy()) {
+            admitUrgentBeyondLimit(nowNanos);
             next = next(nowNanos);
         }
         Read blocked = next != null && room(next) <= 0 ? next : null;
@@ -142,6 +147,33 @@ final class DiskGate {
             pace(blocked, nowNanos);
         }
         meter.enter(regime(), running.size(), next != null, nowNanos);
+    }
+
+    private void letGoBeforeTimeouts(long nowNanos) {
+        for (int i = 0; i < waiting.size() && nowNanos - waiting.get(i).activeNanos >= HOLD_MAX_NANOS; ) {
+            Read read = waiting.get(i);
+            if (read.output.file.isKeptAliveByTrickle()) {
+                read.overdue = true;
+                open(read, nowNanos);
+            } else {
+                i++;
+            }
+        }
+    }
+
+    /**
+     * Streams that the network starves fill the gate and teach it nothing. On a disk that has shown no limit they do not
+     * keep out more urgent reads, which the network will carry, and which therefore test the disk as well.
+     */
+    private void admitUrgentBeyondLimit(long nowNanos) {
+        int limit = profile.limit(true);
+        while (!waiting.isEmpty() && running.size() < 2 * limit) {
+            Read best = Collections.min(waiting, Comparator.comparingLong(read -> read.rank));
+            if (running.stream().filter(read -> read.rank <= best.rank).count() >= limit) {
+                return;
+            }
+            open(best, nowNanos);
+        }
     }
 
     private void open(Read read, long nowNanos) {

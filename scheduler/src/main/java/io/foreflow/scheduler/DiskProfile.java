@@ -156,9 +156,9 @@ final class DiskProfile {
         return !widthKnown || streams > proven || streams >= limit;
     }
 
-    /** 0 until measured. */
+    /** 0 until measured. A fast disk that never sets the pace counts for what it has been seen to give. */
     double bytesPerSecond() {
-        return samples < FIRST_SAMPLES ? 0 : Math.max(usualRate, floorRate);
+        return samples < FIRST_SAMPLES && !(isRoomy() && isFast()) ? 0 : Math.max(usualRate, floorRate);
     }
 
     /** The disk gave all that it could to this many large streams. */
@@ -180,11 +180,13 @@ final class DiskProfile {
      * In one window the disk gave this rate to this many streams on average, and set the pace for this part of the time. For
      * {@code waitedNanos} of it the gate kept reads waiting.
      */
-    void window(double streams, double rate, double diskBoundShare, long waitedNanos) {
+    void window(double streams, double measuredRate, double diskBoundShare, long waitedNanos) {
         saturation += COMMON_SMOOTHING * (diskBoundShare - saturation);
         if (told || diskBoundShare > SPARE_SHARE) {
             return;
         }
+        // Fetches from its own host can pass the link's rate, and would set a mark that no others could reach.
+        double rate = Math.min(measuredRate, nicBytesPerSecond);
         boolean record = rate > RECORD_FACTOR * recordRate;
         recordRate = Math.max(recordRate, rate);
         if (record || rate >= HARMLESS_SHARE * Math.max(usualRate, floorRate)) {
@@ -215,11 +217,11 @@ final class DiskProfile {
 
     /** Streams to one busy receiver can fill any limit and show nothing, so a disk that is plainly fast needs no more proof. */
     private boolean hasEarnedMore() {
-        return limit <= Math.max(harmless, FIRST_LIMIT) || (samples == 0 && harmless > ROOMY_STREAMS && isFast());
+        return limit <= Math.max(harmless, FIRST_LIMIT) || (isRoomy() && harmless > ROOMY_STREAMS && isFast());
     }
 
     private long patienceNanos() {
-        return samples == 0 && isFast() ? SAMPLE_NANOS : PATIENCE_NANOS;
+        return (samples == 0 || isRoomy()) && isFast() ? SAMPLE_NANOS : PATIENCE_NANOS;
     }
 
     /** Streams cannot be closed early, so too many would keep a spinning disk collapsed for a long time. */
@@ -232,7 +234,8 @@ final class DiskProfile {
     }
 
     private void learn(int streams, double rate) {
-        if (samples == 0 && streams > FIRST_LIMIT && !told && rate >= COLLAPSE_SHARE * floorRate) {
+        boolean fillsLink = rate >= HARMLESS_SHARE * nicBytesPerSecond;
+        if (samples == 0 && streams > FIRST_LIMIT && !told && rate >= COLLAPSE_SHARE * floorRate && !fillsLink) {
             // Nothing shows whether fewer streams would give more, so go back and see.
             limit = FIRST_LIMIT;
             harmless = 0;

@@ -32,6 +32,11 @@ class BundlesTest implements HostScheduler.Actions {
         public boolean hasSlowStartingReducers() {
             return true;
         }
+
+        @Override
+        public boolean isKeptAliveByTrickle() {
+            return true;
+        }
     }
 
     private final List<Output> outputs = List.of(new Output(0), new Output(1), new Output(2));

@@ -4,7 +4,9 @@ import static io.foreflow.scheduler.TestHost.MB;
 import static io.foreflow.scheduler.TestHost.MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.core.model.ListedOutput;
 import io.foreflow.core.model.MapOutput;
+import io.foreflow.core.model.Shuffle;
 import io.foreflow.scheduler.TestHost.Pull;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.StandingPlan;
@@ -102,6 +104,35 @@ class DiskGateTest {
     }
 
     @Test
+    void oneOddSampleDoesNotFreezeTheLimitOfAFastDisk() {
+        host.diskRate = streams -> 1e6 * MB;
+        backlog(host, host.write(0, 2000 * MB), 30).forEach(pull -> pull.networkRate = 200 * MB);
+        host.run(20);
+        host.diskRate = streams -> 1300 * MB;
+        host.request(host.write(1, 500 * MB), 0);
+        host.run(1);
+        host.diskRate = streams -> 1e6 * MB;
+        backlog(host, host.write(2, 40 * MB), 300).forEach(pull -> pull.networkRate = 1000);
+        host.run(10);
+
+        assertThat(host.running).hasSize(300);
+    }
+
+    @Test
+    void starvedStreamsDoNotKeepAnUrgentFetchFromADiskThatHasShownNoLimit() {
+        host.diskRate = streams -> 1e6 * MB;
+        MapOutput bulk = host.write(0, 400 * MB);
+        MapOutput urgent = host.write(1, 10 * MB);
+        host.order(urgent, bulk);
+        backlog(host, bulk, 300).forEach(pull -> pull.networkRate = MB);
+        host.run(10);
+        assertThat(host.disk().waiting()).isPositive();
+
+        Pull pull = host.request(urgent, 0);
+        assertThat(host.running).contains(pull);
+    }
+
+    @Test
     void aDiskThatSlowsDownIsNoticedAndKeepsItsLimit() {
         backlog(host, host.write(0, 45 * MB), 100);
         host.run(5);
@@ -178,12 +209,26 @@ class DiskGateTest {
     @Test
     void aQueueTooLongForItsDiskIsLetGoBeforeHadoopTimesOut() {
         host.diskRate = streams -> 0.1 * TestHost.disk(4, 40).applyAsDouble(streams);
-        List<Pull> pulls = backlog(host, host.write(0, 1000 * MB), 20);
+        MapOutput output = new ListedOutput(Shuffle.of("job", 0), 0, 0, 20, partition -> 1000 * MB) {
+            @Override
+            public boolean isKeptAliveByTrickle() {
+                return true;
+            }
+        };
+        List<Pull> pulls = backlog(host, output, 20);
         host.run(159);
         assertThat(host.running).hasSizeLessThanOrEqualTo(4);
 
         host.run(3);
         assertThat(host.released).containsAll(pulls);
+    }
+
+    @Test
+    void aLongQueueDoesNotCollapseItsDiskIfATrickleWouldSaveNoFetch() {
+        backlog(host, host.write(0, 300 * MB), 120);
+        host.run(230);
+
+        assertThat(host.deliveredBytes).isGreaterThan(230 * 145 * MB);
     }
 
     @Test

@@ -41,6 +41,11 @@ final class HadoopOutput extends IndexedOutput {
         return true;
     }
 
+    @Override
+    public boolean isKeptAliveByTrickle() {
+        return true;
+    }
+
     /** Each is a new JVM. */
     @Override
     public boolean hasSlowStartingReducers() {

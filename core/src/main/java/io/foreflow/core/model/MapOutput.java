@@ -42,6 +42,11 @@ public interface MapOutput {
         return false;
     }
 
+    /** Whether any byte keeps a fetch from timing out. Otherwise only a whole chunk does. */
+    default boolean isKeptAliveByTrickle() {
+        return false;
+    }
+
     /** The size of partitions {@code [firstPartition, endPartition)}. */
     default long sizeBytes(int firstPartition, int endPartition) {
         return offsetOf(endPartition) - offsetOf(firstPartition);
