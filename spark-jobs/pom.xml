@@ -21,13 +21,13 @@
       <groupId>io.trino.tpch</groupId>
       <artifactId>tpch</artifactId>
       <version>1.2</version>
-      <exclusions>
-        <exclusion>
-          <!-- Spark brings the version that it needs. -->
-          <groupId>com.google.guava</groupId>
-          <artifactId>guava</artifactId>
-        </exclusion>
-      </exclusions>
+    </dependency>
+    <dependency>
+      <!-- Spark has its own copy under another name. The one that comes with 3.5 is too old for the generator. -->
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+      <version>32.0.0-jre</version>
+      <scope>runtime</scope>
     </dependency>
   </dependencies>
 </project>
