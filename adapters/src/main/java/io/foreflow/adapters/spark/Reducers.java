@@ -110,6 +110,9 @@ final class Reducers implements Maps {
         if (!several && stage.indexByTask.containsValue(firstPartition)) {
             stage.agreements++;
             predict(stage, nowNanos);
+        } else if (coalesces) {
+            // One split or coalesced partition shifts every later index, however many agreed before it.
+            stage.agreements = 0;
         } else {
             stage.disagreements++;
         }
@@ -132,7 +135,9 @@ final class Reducers implements Maps {
 
     private void predict(Stage stage, long nowNanos) {
         int needed = AGREEMENTS_PER_DISAGREEMENT * (stage.disagreements + (coalesces ? 1 : 0));
-        if (stage.retried || stage.agreements < needed) {
+        // A join's skewed partition may have been split on other hosts, and nothing here says so until it is too late.
+        boolean adaptiveJoin = coalesces && stage.shuffles.size() > 1;
+        if (stage.retried || adaptiveJoin || stage.agreements < needed) {
             return;
         }
         for (int shuffle : stage.shuffles) {

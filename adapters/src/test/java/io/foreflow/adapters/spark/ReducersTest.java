@@ -95,6 +95,30 @@ class ReducersTest {
     }
 
     @Test
+    void stopsBelievingASqlStageAtItsFirstShift() {
+        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
+        for (int index = 0; index < 10; index++) {
+            running(index, "1.0");
+            reducers.requested(0, index, index + 1, false, nowNanos);
+        }
+        reducers.requested(0, 14, 15, false, nowNanos);
+        running(11, "1.0");
+        assertThat(heard).endsWith("0:9-10", "0:14-15");
+    }
+
+    @Test
+    void neverBelievesTheIndexesOfASqlJoin() {
+        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
+        for (int index = 0; index < 5; index++) {
+            running(index, "2.0");
+            reducers.requested(0, index, index + 1, false, nowNanos);
+            reducers.requested(1, index, index + 1, false, nowNanos);
+        }
+        running(5, "2.0");
+        assertThat(heard).hasSize(10);
+    }
+
+    @Test
     void reportsAnotherAttemptAfterAFailure() {
         running(4, "1.0");
         needs(0);
