@@ -84,6 +84,12 @@ class ArchiveIT {
     }
 
     @Test
+    void lettersBeyondAsciiSurviveWithNoLocale() throws Exception {
+        Files.writeString(etc.resolve("night.yaml"), "été: 1\n");
+        assertThat(run(2, "simulate", "night.yaml")).contains("unknown key 'été'");
+    }
+
+    @Test
     void theExamplesFormAClusterWhoseMetricsFeedTheDashboard() throws Exception {
         Files.copy(home.resolve("examples/topology.yaml"), etc.resolve("topology.yaml"));
         Files.writeString(
@@ -119,7 +125,9 @@ class ArchiveIT {
                             "ctl0.example.com:7602", "foreflow_controller_ready 1")
                     .forEach((node, readiness) -> metrics.append(await().atMost(Duration.ofMinutes(2))
                             .ignoreExceptions()
-                            .until(() -> get(client, node, "/metrics").body(), page -> page.contains(readiness))));
+                            .until(
+                                    () -> get(client, node, "/metrics").body(),
+                                    page -> page.contains("\n" + readiness))));
             assertThat(get(client, "0.0.0.0:7612", "/health").code()).isEqualTo(Reply.OK);
 
             JsonNode dashboard =
@@ -163,6 +171,7 @@ class ArchiveIT {
     private ProcessBuilder foreflow(String... arguments) {
         ProcessBuilder builder = new ProcessBuilder(root.resolve("foreflow").toString());
         builder.command().addAll(List.of(arguments));
+        builder.environment().put("LC_ALL", "C");
         return builder.directory(etc.toFile()).redirectErrorStream(true);
     }
 }

@@ -43,7 +43,9 @@ public record Topology(
             @Setting("The IP address that its connections come from.")
             String address,
 
-            @Setting(value = "Its rack, numbered from 0.", max = 65535)
+            @Setting(
+                    value = "Its rack, numbered from 0. The planner's memory grows with the square of the highest.",
+                    max = 4095)
             int rack) {
 
         /** Spells the address as a socket does, because agents know a client's host by comparing the two. */

@@ -37,8 +37,7 @@ final class Binder {
     }
 
     BadInputException error(Node node, String cause) {
-        int line = node.getStartMark().map(mark -> mark.getLine() + 1).orElse(1);
-        return new BadInputException(file + ":" + line + ": " + cause);
+        return new BadInputException(file + ":" + YamlLimits.lineOf(node.getStartMark()) + ": " + cause);
     }
 
     Object bind(Type type, Node node, String name) {
@@ -77,7 +76,7 @@ final class Binder {
             String key = text(entry.getKeyNode(), "a key");
             int position = known.indexOf(key.toLowerCase(Locale.ROOT));
             if (position < 0) {
-                throw error(entry.getKeyNode(), "unknown key '" + key + "' in " + name + "; it takes " + known);
+                throw error(entry.getKeyNode(), "unknown key '" + key + "' in " + name + "; " + remedy(key, known));
             }
             if (given[position] != null) {
                 throw error(entry.getKeyNode(), "'" + key + "' is given twice");
@@ -90,6 +89,15 @@ final class Binder {
             values[i] = value == null ? absent(keys.get(i), node, name) : present(keys.get(i), value);
         }
         return construct(type, keys, values, node);
+    }
+
+    private static String remedy(String unknownKey, List<String> known) {
+        if (Character.isDigit(unknownKey.charAt(0))) {
+            return "a comma ends a value here, so write numbers as 1.5 or 1000";
+        } else if (unknownKey.contains(":")) {
+            return "put a space after the colon";
+        }
+        return unknownKey.equals("<<") ? "merge keys are not supported" : "it takes " + known;
     }
 
     private Object absent(Key key, Node section, String sectionName) {

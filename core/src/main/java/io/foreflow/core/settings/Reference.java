@@ -13,7 +13,8 @@ public final class Reference {
     /** What holds for every file. */
     public static final String FORMAT = """
             Files are YAML, in UTF-8 or with a byte-order mark. An unknown or repeated key is an error. Keys and choices
-            may be in any letter case. A file holds at most %,d characters, %,d aliases and %d levels of nesting.
+            may be in any letter case. A file holds at most %,d characters, %d levels of nesting, and %,d aliases
+            that expand to %,d values.
 
             | Type | Written as |
             |---|---|
@@ -23,8 +24,13 @@ public final class Reference {
             | percentage | `25%%` |
             | address | `HOST:PORT`, or a port alone for loopback |
             | path | Absolute, or relative to the file |
-            """.transform(text ->
-            String.format(Locale.ROOT, text, YamlLimits.CHARACTERS_MAX, YamlLimits.ALIASES_MAX, YamlLimits.DEPTH_MAX));
+            """.transform(text -> String.format(
+            Locale.ROOT,
+            text,
+            YamlLimits.CHARACTERS_MAX,
+            YamlLimits.DEPTH_MAX,
+            YamlLimits.ALIASES_MAX,
+            YamlLimits.VALUES_MAX));
 
     private Reference() {}
 

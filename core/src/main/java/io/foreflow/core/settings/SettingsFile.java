@@ -1,18 +1,17 @@
 package io.foreflow.core.settings;
 
 import io.foreflow.core.BadInputException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
-import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.composer.Composer;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.ReaderException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -28,6 +27,8 @@ import org.snakeyaml.engine.v2.scanner.StreamReader;
  * {@code Map} of those. An {@link IllegalArgumentException} from a record's constructor is blamed on its line.
  */
 public final class SettingsFile<T extends Record> {
+    private static final Pattern NO_BREAK_SPACE_AS_SYNTAX = Pattern.compile("(?m)(?:^ *|[-:,])\u00a0");
+
     private final Binder binder;
     private final Node root;
     private final T value;
@@ -40,8 +41,8 @@ public final class SettingsFile<T extends Record> {
 
     /** Throws {@link BadInputException}, naming the file, the line and the cause. */
     public static <T extends Record> SettingsFile<T> read(Path file, Class<T> type) {
-        try (InputStream in = Files.newInputStream(file)) {
-            return read(file, in, type);
+        try {
+            return read(file, YamlLimits.text(file), type);
         } catch (IOException e) {
             throw BadInputException.ofFile(file.toString(), e);
         }
@@ -49,19 +50,35 @@ public final class SettingsFile<T extends Record> {
 
     /** Reads text that is not in a file. {@code {}} gives a record's defaults. */
     public static <T extends Record> T parse(String yaml, Class<T> type) {
-        InputStream in = new ByteArrayInputStream(yaml.getBytes(StandardCharsets.UTF_8));
-        return read(Path.of("settings"), in, type).value();
+        return read(Path.of("settings"), yaml, type).value();
     }
 
-    private static <T extends Record> SettingsFile<T> read(Path file, InputStream in, Class<T> type) {
+    private static <T extends Record> SettingsFile<T> read(Path file, String text, Class<T> type) {
+        try {
+            return compose(file, text, type);
+        } catch (BadInputException refusal) {
+            // It cannot be seen, and YAML often stumbles over it only on a later line.
+            Matcher space = NO_BREAK_SPACE_AS_SYNTAX.matcher(text);
+            if (!space.find()) {
+                throw refusal;
+            }
+            throw new BadInputException(
+                    refusal.getMessage() + " (line " + lineAt(text, space.end() - 1)
+                            + " has a no-break space, as text from a web page may; type a plain one)",
+                    refusal);
+        }
+    }
+
+    private static <T extends Record> SettingsFile<T> compose(Path file, String text, Class<T> type) {
         LoadSettings limits = LoadSettings.builder()
                 .setCodePointLimit(YamlLimits.CHARACTERS_MAX)
                 .setMaxAliasesForCollections(YamlLimits.ALIASES_MAX)
+                // The library copies a token each time that it refills its buffer, which for a long one takes minutes.
+                .setBufferSize(text.length() + 1)
                 .build();
         try {
-            Iterator<Node> documents = new Composer(
-                    limits,
-                    new YamlLimits(new ParserImpl(limits, new StreamReader(limits, new YamlUnicodeReader(in))), file));
+            Iterator<Node> documents =
+                    new Composer(limits, new YamlLimits(new ParserImpl(limits, new StreamReader(limits, text)), file));
             if (!documents.hasNext()) {
                 throw new BadInputException(file + ":1: the file is empty");
             }
@@ -71,13 +88,24 @@ public final class SettingsFile<T extends Record> {
             }
             return settings;
         } catch (MarkedYamlEngineException e) {
-            int line = e.getProblemMark().map(mark -> mark.getLine() + 1).orElse(1);
+            int line = YamlLimits.lineOf(e.getProblemMark());
             throw new BadInputException(file + ":" + line + ": not valid YAML: " + e.getProblem(), e);
+        } catch (ReaderException e) {
+            throw new BadInputException(
+                    String.format(
+                            Locale.ROOT,
+                            "%s:%d: the control character U+%04X is not allowed",
+                            file,
+                            lineAt(text, text.indexOf(e.getCodePoint())),
+                            e.getCodePoint()),
+                    e);
         } catch (YamlEngineException e) {
-            throw e.getCause() instanceof IOException unreadable
-                    ? BadInputException.ofFile(file.toString(), unreadable)
-                    : new BadInputException(file + ": " + e.getMessage(), e);
+            throw new BadInputException(file + ": " + e.getMessage(), e);
         }
+    }
+
+    private static long lineAt(String text, int index) {
+        return 1 + text.chars().limit(Math.max(0, index)).filter(c -> c == '\n').count();
     }
 
     public T value() {

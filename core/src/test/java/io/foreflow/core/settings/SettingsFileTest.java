@@ -81,6 +81,10 @@ class SettingsFileTest {
             25% | 125% | :3: share: '125%' is not a percentage
             nuit-été | "" | :1: name has no value
             nuit-été | [[[[[[[[[[[[[[[[[a]]]]]]]]]]]]]]]]] | :1: nested more than 16 deep
+            10GB | 1,5GB | :3: unknown key '5GB' in jobs; a comma ends a value here
+            maps: 3 | maps:3 | :3: unknown key 'maps:3' in jobs; put a space after the colon
+            name: n | name:\u00a0n | (line 1 has a no-break space
+            10GB | 10\u0007GB | :3: the control character U+0007
             25%} | 25% | not valid YAML
             """)
     void errorsNameTheFileTheLineAndTheCause(String good, String bad, String message) {
@@ -88,6 +92,15 @@ class SettingsFileTest {
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("night.yaml")
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void theLimitsHoldHoweverTheSizeIsReached() throws IOException {
+        assertThat(read(CLEAN + "#" + "x".repeat(20_000_000), UTF_8).value()).isEqualTo(NIGHT);
+        assertThatThrownBy(() -> read(CLEAN + "#" + "x".repeat(32_000_000), UTF_8))
+                .hasMessageEndingWith("longer than 32000000 characters");
+        assertThatThrownBy(() -> read("jobs: [&a [" + "1,".repeat(2000) + "]" + ",*a".repeat(9000) + "]", UTF_8))
+                .hasMessageEndingWith(":1: its aliases expand to more than 16000000 values");
     }
 
     @Test
