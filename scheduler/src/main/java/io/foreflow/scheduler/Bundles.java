@@ -67,7 +67,7 @@ final class Bundles {
     private final List<Bundle> waiting = new ArrayList<>();
     private final List<Bundle> settled = new ArrayList<>();
     private final List<Part> expected = new ArrayList<>();
-    /** Blocks whose reducers are not known yet, lowest partition first. */
+    /** Blocks whose reducers are not known yet. The smallest come first, since their requests will fit and go first. */
     private final List<Part> guessed = new ArrayList<>();
 
     private final Map<Block, Part> parts = new LinkedHashMap<>();
@@ -141,7 +141,8 @@ final class Bundles {
                 guessed.add(new Part(output, block, true));
             }
         }
-        guessed.sort(Comparator.comparingInt(part -> part.block().firstPartition()));
+        guessed.sort(Comparator.comparingLong((Part part) -> part.own.sizeBytes)
+                .thenComparingInt(part -> part.block().firstPartition()));
     }
 
     /** Leaves room for the largest bundle, so that no request waits for a guess. */
