@@ -33,8 +33,41 @@ In the demo's cluster, a sort and a grouping together were predicted with a shar
 SQL join beside them the precision fell to 0.83. The join alone had 0.40. Its first wave starts before any request can
 warn that indexes are not partitions, and splitting a partition shifts every later index. Executors log `Code generated in`
 during a SQL job's maps, so that line now withdraws trust in advance, which gave 0.55 with the same share (0.90, 0.91; one run
-each). I had expected it to remove most of the error. What probably remains is that a task that reads part of a split
-partition looks like one that reads all of it. The demo's published precision was measured before this change.
+each). I had expected it to remove most of the error. Most of it had another cause: see
+[split-partitions.md](split-partitions.md).
+
+The score had a flaw of its own. Forty agreeing tasks bought twenty disagreements, but one split partition shifts every
+later index. A join of 100 partitions on three hosts had a precision of 0.73 for that reason. In a SQL application one
+disagreement now ends the trust, and a stage that reads two shuffles never gets it.
+
+## How many subdirectories?
+
+Only the registration says, and a restarted agent has missed it. A setting of our own would be one more thing to keep equal
+to Spark's, and applications may differ. Keeping each file's real path would not do either, since the data is renamed into
+place after the index is seen. But a subdirectory is a remainder of the name's hash, so the number divides (quotient -
+subdirectory) for every file, and the greatest common divisor of two or three files is usually the number itself. Until then
+a data file's path may be wrong, which costs one read-ahead.
+
+## Lookups
+
+A request can overtake the watcher, and the file was then looked for on the event loop.
+
+| Option | Verdict |
+|---|---|
+| Pass the stream ungated, and look in the background | Simplest, but the watcher is late just when the disk is saturated and the gate matters |
+| Hold the call that opens the stream | The server has not authenticated it yet, so anyone could start searches |
+| Hold the server's reply | It could be put back only between two frames, one of which may be 2 GB |
+| Hold the chunk requests (chosen) | They are small and whole. All of a connection's later requests wait behind them, because downloads must stay in order |
+
+A missing page of offsets could be answered with an estimate and loaded later. Read-ahead takes and gives back memory by
+asking for sizes twice, so an estimate that changed would leak. Instead whole indexes stay in memory while they fit, and a
+request's pages are loaded off the loop. Past 8 million offsets, prediction and read-ahead still read pages on it.
+
+## Old logs
+
+A worker keeps its executors' directories for days or for ever, and each had a watch. A cap with eviction needs a signal to
+bring back an idle executor that wakes, and there is none. So a log that has been silent for 30 minutes is let go, and all
+are looked at again every 30 s. A woken executor loses at most 30 s of hints, which its requests replace.
 
 ## Offsets
 
