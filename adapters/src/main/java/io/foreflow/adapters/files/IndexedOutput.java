@@ -46,10 +46,10 @@ public abstract class IndexedOutput implements MapOutput {
 
     public abstract Path dataFile();
 
-    /** Leaves its room in the cache to others, once it has been reported gone. */
+    /** Leaves its room in the cache to others, once it has been reported gone. Reads that are under way still ask its sizes. */
     public final void forget() {
         for (int first = 0; first < partitions; first += OffsetCache.PAGE_OFFSETS) {
-            cache.remove(owner, first / OffsetCache.PAGE_OFFSETS);
+            cache.giveUp(owner, first / OffsetCache.PAGE_OFFSETS);
         }
     }
 

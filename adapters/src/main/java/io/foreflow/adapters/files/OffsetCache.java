@@ -2,6 +2,7 @@ package io.foreflow.adapters.files;
 
 import io.foreflow.core.model.Block;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,7 @@ public final class OffsetCache {
     private record Page(IndexedOutput output, int number) {}
 
     private final Long2ObjectLinkedOpenHashMap<long[]> pages = new Long2ObjectLinkedOpenHashMap<>();
+    private final LongLinkedOpenHashSet spare = new LongLinkedOpenHashSet();
     private final int pagesMax;
     private int lastOwner;
 
@@ -62,11 +64,14 @@ public final class OffsetCache {
     }
 
     boolean hasRoomFor(int offsets) {
-        return pages.size() + offsets / PAGE_OFFSETS < pagesMax;
+        return pages.size() - spare.size() + offsets / PAGE_OFFSETS < pagesMax;
     }
 
-    void remove(int owner, int page) {
-        pages.remove(key(owner, page));
+    /** The page goes before any other when room is needed. */
+    void giveUp(int owner, int page) {
+        if (pages.containsKey(key(owner, page))) {
+            spare.add(key(owner, page));
+        }
     }
 
     int newOwner() {
@@ -80,7 +85,7 @@ public final class OffsetCache {
     void put(int owner, int page, long[] offsets) {
         pages.putAndMoveToLast(key(owner, page), offsets);
         if (pages.size() > pagesMax) {
-            pages.removeFirst();
+            pages.remove(spare.isEmpty() ? pages.firstLongKey() : spare.removeFirstLong());
         }
     }
 

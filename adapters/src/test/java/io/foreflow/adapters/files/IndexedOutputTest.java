@@ -19,21 +19,7 @@ class IndexedOutputTest {
     private int reads;
     private boolean deleted;
 
-    private final MapOutput output = new IndexedOutput(Shuffle.of("app", 0), 1, 0, OFFSETS, new OffsetCache(2)) {
-        @Override
-        protected long[] readOffsets(int firstPartition, int endPartition) throws IOException {
-            if (deleted) {
-                throw new NoSuchFileException("index");
-            }
-            reads++;
-            return Arrays.copyOfRange(OFFSETS, firstPartition, endPartition);
-        }
-
-        @Override
-        public Path dataFile() {
-            return Path.of("data");
-        }
-    };
+    private final MapOutput output = newOutput(new OffsetCache(2));
 
     @Test
     void readsAnEvictedPageOnceForAllItsPartitions() {
@@ -49,5 +35,35 @@ class IndexedOutputTest {
         assertThat(output.sizeBytes(0, 1000)).isEqualTo(1_000_000);
         assertThat(IntStream.range(0, 1000).mapToLong(p -> output.sizeBytes(p, p + 1)))
                 .allMatch(size -> size >= 0);
+    }
+
+    @Test
+    void aRemovedOutputKeepsItsSizesUntilAnotherNeedsTheRoom() {
+        OffsetCache cache = new OffsetCache(32);
+        IndexedOutput kept = newOutput(cache);
+        IndexedOutput removed = newOutput(cache);
+        removed.forget();
+        assertThat(removed.offsetOf(900)).isEqualTo(OFFSETS[900]);
+
+        assertThat(newOutput(cache).offsetOf(900)).isEqualTo(kept.offsetOf(900));
+        assertThat(reads).isZero();
+    }
+
+    private IndexedOutput newOutput(OffsetCache cache) {
+        return new IndexedOutput(Shuffle.of("app", 0), 1, 0, OFFSETS, cache) {
+            @Override
+            protected long[] readOffsets(int firstPartition, int endPartition) throws IOException {
+                if (deleted) {
+                    throw new NoSuchFileException("index");
+                }
+                reads++;
+                return Arrays.copyOfRange(OFFSETS, firstPartition, endPartition);
+            }
+
+            @Override
+            public Path dataFile() {
+                return Path.of("data");
+            }
+        };
     }
 }
