@@ -51,7 +51,7 @@ public final class LoadCommand implements Callable<Integer> {
             throw settings.errorAt("racks must name at least one rack, and only the topology's", "racks");
         }
         rehearse(config, topology);
-        groups = connect(Network.eventLoops("load", threadsOf(config)), config, topology);
+        groups = connect(Network.crowdedLoops("load", threadsOf(config)), config, topology);
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
@@ -69,7 +69,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
     private void rehearse(LoadConfig config, Topology topology) throws InterruptedException {
-        EventLoopGroup loops = Network.eventLoops("rehearsal", threadsOf(config));
+        EventLoopGroup loops = Network.crowdedLoops("rehearsal", threadsOf(config));
         int hosts = topology.hosts().size();
         long deadlineNanos = System.nanoTime() + REHEARSAL_PATIENCE.toNanos();
         try (Stage stage = new Stage(topology, PlannerSettings.DEFAULT)) {
@@ -121,7 +121,8 @@ public final class LoadCommand implements Callable<Integer> {
 
     private Reply prepare(Map<String, String> query, Topology topology) {
         Storm storm = new Storm(StormSpec.parse(query), topology.hosts().size());
-        preparing = all(group -> group.prepare(storm));
+        // Real agents share no heap, so no pause stops thousands of them. This one has room for a storm afterwards.
+        preparing = all(group -> group.prepare(storm)).thenRunAsync(System::gc);
         return Reply.json(true);
     }
 

@@ -36,7 +36,7 @@ public final class ControllerServer implements AutoCloseable {
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
         int cores = Runtime.getRuntime().availableProcessors();
         int lanes = Math.min(topology.hosts().size() / HOSTS_PER_LANE, Math.min(cores / 2, LANES_MAX));
-        this.loops = Network.eventLoops("lane", Math.max(1, lanes));
+        this.loops = lanes > 1 ? Network.crowdedLoops("lane", lanes) : Network.eventLoops("lane", 1);
         loops.forEach(threads::add);
         this.controller = new Controller(new Controller.Parts(
                 topology,

@@ -11,6 +11,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -20,11 +22,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -64,7 +68,21 @@ public final class Network {
 
     /** One daemon thread that spends no CPU on waiting. In the last half millisecond before a timer it hears nothing. */
     public static EventLoop dataLoop(String name) {
-        return new SleepingLoop(name);
+        return new SleepingLoop(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), 0);
+    }
+
+    /**
+     * For loops with hundreds of sockets each, where waking for every message would cost as much as handling it. They
+     * let a millisecond's messages gather, as a network card moderates its interrupts.
+     */
+    public static EventLoopGroup crowdedLoops(String name, int threads) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory unused, Object... arguments) {
+                return new SleepingLoop(this, executor, TimeUnit.MILLISECONDS.toNanos(1));
+            }
+        };
     }
 
     /** Blocks until the loops have closed their channels and ended, so never call it on one of them. */
