@@ -3,6 +3,7 @@ package io.foreflow.check;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /** Measures the predictions. They are hints, so nothing here is a broken promise. */
@@ -28,7 +29,7 @@ final class PredictionCheck {
             return;
         }
         compareSizes(served);
-        countUnfetched(served.size());
+        countUnfetched(served);
         served.stream()
                 .collect(Collectors.groupingBy(fetch -> new Reader(fetch.text("shuffle"), fetch.number("destination"))))
                 .values()
@@ -49,7 +50,7 @@ final class PredictionCheck {
                         .count());
     }
 
-    private void countUnfetched(int fetched) {
+    private void countUnfetched(List<Event> served) {
         List<Transfers.Life> announced = new ArrayList<>();
         for (Event event : recording.all("announced")) {
             transfers.update(Transfers.Source.ofAgent(event), event, announced::add);
@@ -58,7 +59,14 @@ final class PredictionCheck {
                 .filter(life -> life.endedUs == Transfers.NEVER && life.cancelledUs == Transfers.NEVER)
                 .count();
         findings.counted("predictions_pending", pending);
-        findings.counted("predictions_cancelled", Math.max(0, announced.size() - fetched - pending));
+        // A fetch that was given up ends its transfer as a cancellation does.
+        long abandoned =
+                served.stream().filter(fetch -> !fetch.flag("complete")).count();
+        LongAdder unfinished = new LongAdder();
+        recording.all("ended").stream()
+                .filter(ending -> !ending.text("cause").equals("completed"))
+                .forEach(ending -> ending.forEachSequence(sequence -> unfinished.increment()));
+        findings.counted("predictions_cancelled", Math.max(0, unfinished.sum() - abandoned));
     }
 
     /**

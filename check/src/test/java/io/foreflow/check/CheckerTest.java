@@ -139,7 +139,8 @@ class CheckerTest {
                 3300 agent1 served 'destination':2,'first_partition':1,'end_partition':2,'predicted':true,'lasted_us':90000,%1$s10
                 3400 agent1 served 'destination':2,'first_partition':2,'end_partition':3,'predicted':false,'lasted_us':90000,%1$s10
                 3500 agent1 served 'destination':2,'first_partition':3,'end_partition':4,'predicted':true,'lasted_us':90000,%1$s11
-                3600 agent1 ended 'incarnation':9,'sequences':[[0,7]]
+                3600 agent1 ended 'incarnation':9,'cause':'completed','sequences':[[0,5]]
+                3600 agent1 ended 'incarnation':9,'cause':'mispredicted','sequences':[[5,7]]
                 """.formatted("'shuffle':'s','complete':true,'size_bytes':10,'sent_bytes':");
         assertThat(judge(fetches).evidence())
                 .containsEntry("beyond_first_requests_share", 0.4)

@@ -36,6 +36,15 @@ final class LocalOutput {
         return awaited == null ? Read.UNANNOUNCED : awaited.get(firstPartition);
     }
 
+    /** Where the nearest prediction starts, among {@code reach} partitions up to this one. Failing that, the furthest of them. */
+    int awaitedUpTo(int partition, int reach) {
+        int start = partition;
+        while (awaited != null && start > partition - reach + 1 && !awaited.containsKey(start)) {
+            start--;
+        }
+        return start;
+    }
+
     /** Returns the prediction that is no longer awaited, if there was one. */
     long stopAwaiting(int firstPartition) {
         return awaited == null ? Read.UNANNOUNCED : awaited.remove(firstPartition);
@@ -56,6 +65,10 @@ final class LocalOutput {
         if (fetched != null) {
             fetched.clear(firstPartition, endPartition);
         }
+    }
+
+    boolean hasNothingLeftAt(int partition) {
+        return wasFetched(partition) || file.sizeBytes(partition, partition + 1) == 0;
     }
 
     boolean wasFetched(int partition) {

@@ -24,6 +24,8 @@ final class LocalShuffle {
 
     /** The shuffle has at least this many maps. */
     int maps;
+    /** No reducer of an adaptive shuffle is known to read more. */
+    int rangeMaxPartitions = 1;
 
     long[] remainingBytesByDisk = new long[0];
     long remainingBytes;
@@ -47,14 +49,18 @@ final class LocalShuffle {
         medianBytes = UNMEASURED;
     }
 
-    boolean mayHaveSplitPartitions() {
-        return !outputs.isEmpty() && outputs.first().file.mayHaveSplitPartitions();
+    int partitions() {
+        return outputs.first().file.partitions();
+    }
+
+    boolean isAdaptive() {
+        return !outputs.isEmpty() && outputs.first().file.isAdaptive();
     }
 
     /** How much larger a partition is than most, going by this host's outputs. */
     double timesMedian(int partition) {
         if (medianBytes == UNMEASURED) {
-            long[] sample = IntStream.range(0, Math.min(outputs.first().file.partitions(), MEDIAN_SAMPLE_PARTITIONS))
+            long[] sample = IntStream.range(0, Math.min(partitions(), MEDIAN_SAMPLE_PARTITIONS))
                     .mapToLong(this::sizeBytes)
                     .sorted()
                     .toArray();

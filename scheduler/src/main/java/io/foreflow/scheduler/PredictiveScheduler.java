@@ -281,6 +281,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (ticking && nowNanos - tickedNanos >= tickNanos) {
             tick(nowNanos);
         }
+        predictor.settle(nowNanos);
         bundles.admit(nowNanos);
         walks.admit();
         stager.advance(nowNanos);

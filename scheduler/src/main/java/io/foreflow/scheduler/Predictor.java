@@ -2,25 +2,28 @@ package io.foreflow.scheduler;
 
 import io.foreflow.core.history.History;
 import io.foreflow.core.model.Block;
-import io.foreflow.core.model.MapOutput;
 import io.foreflow.scheduler.SchedulerSettings.Announce;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Reducer;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Joins map outputs, which give sizes, with reducers, which give destinations, into announced transfers. Reducers are
  * hints and requests are the truth: a request cancels whatever was predicted otherwise for its partitions.
  */
 final class Predictor {
-    /** Spark splits a partition of five times the median. One host sees only a sample of the sizes. */
-    private static final int HOT_TIMES_MEDIAN = 4;
+    /** A transfer of several partitions that is being asked for in pieces. It ends with the last of them. */
+    private static final class Pieces {
+        long unaskedBytes;
+        int running;
+        Cause cause = Cause.COMPLETED;
+    }
 
-    private static final int CONTRADICTIONS_MAX = 2;
-
+    private final Readers readers = new Readers(this::predict);
+    private final Long2ObjectMap<Pieces> piecesBySequence = new Long2ObjectOpenHashMap<>();
     private final Announcements announcements;
     private final History history;
     private final Announce announce;
@@ -53,10 +56,7 @@ final class Predictor {
         servesOwnHost |= output.file.isFetchedByOwnHost();
         LocalShuffle shuffle = output.shuffle;
         shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes(output));
-        for (Int2LongMap.Entry reducer : shuffle.reducers.int2LongEntrySet()) {
-            long where = reducer.getLongValue();
-            predict(output, reducer.getIntKey(), (int) (where >>> 32), (int) where, nowNanos);
-        }
+        readers.outputWritten(output, nowNanos);
     }
 
     void outputRemoved(LocalOutput output) {
@@ -67,17 +67,14 @@ final class Predictor {
 
     /** A reducer reads these partitions, by the planner's word. */
     void reducerKnown(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
-        int first = reducer.getFirstPartition();
-        if (!isWorthPredicting(shuffle, first, reducer.getEndPartition())) {
-            return;
+        if (isWorthPredicting(shuffle, reducer.getFirstPartition(), reducer.getEndPartition())) {
+            readers.sighted(shuffle, reducer, nowNanos);
         }
-        SplitPartition split = splitOf(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
-        if (split == null) {
-            predictWhole(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
-        } else if (split.askedFor(
-                reducer.hasAskedMap() ? reducer.getAskedMap() : MapOutput.NO_PLACE, reducer.getHost(), nowNanos)) {
-            predictByMap(shuffle, first, split, nowNanos);
-        }
+    }
+
+    /** Call after each batch of events, before the announcements are sent. */
+    void settle(long nowNanos) {
+        readers.settle(nowNanos);
     }
 
     void reducerGone(LocalShuffle shuffle, int firstPartition) {
@@ -101,23 +98,34 @@ final class Predictor {
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
             return false;
         }
-        if (read.large) {
-            read.requestedNanos = nowNanos;
-            read.sequence = claim(read, nowNanos);
-            newestArrival = Math.max(newestArrival, read.sequence);
-            fetchedBytes += read.sizeBytes;
-            read.output.markFetched(block.firstPartition(), block.endPartition());
+        int first = block.firstPartition();
+        int end = block.endPartition();
+        boolean matters = isWorthPredicting(read.output.shuffle, first, end);
+        if (!(read.output.shuffle.isAdaptive() && claimPiece(read, nowNanos))) {
+            if (read.large) {
+                claim(read, nowNanos);
+            }
+            cancel(read.output, first, end, Cause.MISPREDICTED);
+        }
+        if (read.large || read.output.shuffle.rangeMaxPartitions > 1) {
+            read.output.markFetched(first, end);
         }
         servesOwnHost |= destination == host;
-        cancel(read.output, block.firstPartition(), block.endPartition(), Cause.MISPREDICTED);
-        return learnFrom(read.output, block.firstPartition(), block.endPartition(), destination, nowNanos);
+        return matters && readers.requested(read.output, first, end, destination, nowNanos);
     }
 
     void ended(Read read, boolean complete, long nowNanos) {
         if (read.sequence == Read.UNANNOUNCED) {
             return;
         }
-        announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
+        Pieces pieces = piecesBySequence.get(read.sequence);
+        if (pieces == null) {
+            announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
+        } else {
+            pieces.running--;
+            pieces.cause = complete ? pieces.cause : Cause.REDUCER_GONE;
+            endIfDone(read.sequence, pieces);
+        }
         if (history.isKept()) {
             history.record(
                     "served",
@@ -179,88 +187,67 @@ final class Predictor {
                 holdMaxNanos);
     }
 
-    private boolean learnFrom(LocalOutput output, int first, int end, int destination, long nowNanos) {
-        LocalShuffle shuffle = output.shuffle;
-        if (!isWorthPredicting(shuffle, first, end)) {
-            return false;
-        }
-        SplitPartition split = splitOf(shuffle, first, end, destination, nowNanos);
-        if (split == null) {
-            // Two attempts at one task would otherwise take its blocks from each other at every request.
-            if (!hasOtherReader(shuffle, first, destination)
-                    || shuffle.contradictions.addTo(first, 1) < CONTRADICTIONS_MAX) {
-                predictWhole(shuffle, first, end, destination, nowNanos);
-            }
-            return false;
-        }
-        boolean news = split.askedFor(output.file.place(), destination, nowNanos);
-        if (news) {
-            predictByMap(shuffle, first, split, nowNanos);
-        }
-        return news && output.file.place() != MapOutput.NO_PLACE;
-    }
-
     private boolean isWorthPredicting(LocalShuffle shuffle, int first, int end) {
         return announce == Announce.PREDICTIONS
                 && first >= 0
                 && (double) shuffle.partitionMaxBytes * (end - first) >= largeBytes;
     }
 
-    private static boolean hasOtherReader(LocalShuffle shuffle, int first, int destination) {
-        return shuffle.reducers.containsKey(first) && (int) shuffle.reducers.get(first) != destination;
-    }
-
-    /** A partition counts as split from its first reader if it is hot, and otherwise from its second. */
-    private static @Nullable SplitPartition splitOf(
-            LocalShuffle shuffle, int first, int end, int destination, long nowNanos) {
-        if (end != first + 1 || !shuffle.mayHaveSplitPartitions()) {
-            return null;
-        }
-        SplitPartition split = shuffle.split.get(first);
-        if (split == null
-                && (shuffle.reducers.containsKey(first)
-                        ? hasOtherReader(shuffle, first, destination)
-                        : shuffle.timesMedian(first) > HOT_TIMES_MEDIAN)) {
-            split = new SplitPartition(
-                    shuffle.maps,
-                    shuffle.timesMedian(first),
-                    (int) shuffle.reducers.getOrDefault(first, destination),
-                    nowNanos);
-            shuffle.reducers.remove(first);
-            shuffle.split.put(first, split);
-        }
-        return split;
-    }
-
-    private void predictWhole(LocalShuffle shuffle, int first, int end, int destination, long nowNanos) {
-        long where = (long) end << 32 | destination;
-        if (shuffle.reducers.put(first, where) != where) {
-            for (LocalOutput output : shuffle.outputs) {
-                predict(output, first, end, destination, nowNanos);
-            }
-        }
-    }
-
-    private void predictByMap(LocalShuffle shuffle, int partition, SplitPartition split, long nowNanos) {
-        for (LocalOutput output : shuffle.outputs) {
-            int reader = split.readerOf(output.file.place());
-            if (reader == Fetch.UNKNOWN_HOST) {
-                cancel(output, partition, partition + 1, Cause.MISPREDICTED);
-            } else {
-                predict(output, partition, partition + 1, reader, nowNanos);
-            }
-        }
-    }
-
-    private long claim(Read read, long nowNanos) {
+    private void claim(Read read, long nowNanos) {
         int first = read.block().firstPartition();
         int end = read.block().endPartition();
         long sequence = read.output.awaitedAt(first);
-        if (sequence == Read.UNANNOUNCED || !announcements.matches(sequence, end - first, read.fetch.destination())) {
+        if (sequence == Read.UNANNOUNCED
+                || !announcements.matches(sequence, end - first, read.fetch.destination())
+                || piecesBySequence.containsKey(sequence)) {
             announcedBytes += read.sizeBytes;
-            return announcements.announce(read.output, first, end, read.fetch.destination(), nowNanos);
+            sequence = announcements.announce(read.output, first, end, read.fetch.destination(), nowNanos);
+        } else {
+            read.output.stopAwaiting(first);
         }
-        read.output.stopAwaiting(first);
+        fetchedBytes += read.sizeBytes;
+        assign(read, sequence, nowNanos);
+    }
+
+    /** Spark cuts a task's blocks into requests by size, often in the middle of one map's range. */
+    private boolean claimPiece(Read read, long nowNanos) {
+        LocalOutput output = read.output;
+        int first = read.block().firstPartition();
+        int end = read.block().endPartition();
+        int start = output.awaitedUpTo(first, output.shuffle.rangeMaxPartitions);
+        long sequence = output.awaitedAt(start);
+        if (sequence == Read.UNANNOUNCED || output.wasFetched(first)) {
+            return false;
+        }
+        int partitions = announcements.partitions(sequence);
+        if (end - first >= partitions
+                || end > start + partitions
+                || !announcements.matches(sequence, partitions, read.fetch.destination())) {
+            return false;
+        }
+        Pieces pieces = piecesBySequence.get(sequence);
+        if (pieces == null) {
+            pieces = new Pieces();
+            pieces.unaskedBytes = output.file.sizeBytes(start, start + partitions);
+            piecesBySequence.put(sequence, pieces);
+        }
+        pieces.unaskedBytes -= read.sizeBytes;
+        fetchedBytes += read.sizeBytes;
+        if (read.large) {
+            pieces.running++;
+            assign(read, sequence, nowNanos);
+        }
+        if (pieces.unaskedBytes <= 0) {
+            output.stopAwaiting(start);
+            endIfDone(sequence, pieces);
+        }
+        return true;
+    }
+
+    private void assign(Read read, long sequence, long nowNanos) {
+        read.sequence = sequence;
+        read.requestedNanos = nowNanos;
+        newestArrival = Math.max(newestArrival, sequence);
         if (announcements.isSent(sequence)) {
             read.predicted = true;
             predictedBytes += read.sizeBytes;
@@ -268,20 +255,29 @@ final class Predictor {
             fetchesByLead[LeadTimes.bucketOf(lead)]++;
             leadNanos += (double) lead;
         }
-        return sequence;
+    }
+
+    private void endIfDone(long sequence, Pieces pieces) {
+        if (pieces.running == 0 && pieces.unaskedBytes <= 0) {
+            piecesBySequence.remove(sequence);
+            announcements.end(sequence, pieces.cause);
+        }
     }
 
     private void predict(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
-        if (endPartition > output.file.partitions() || (destination == host && !servesOwnHost)) {
+        if (destination == Fetch.UNKNOWN_HOST) {
+            cancel(output, firstPartition, endPartition, Cause.MISPREDICTED);
+            return;
+        } else if (endPartition > output.file.partitions() || (destination == host && !servesOwnHost)) {
             return;
         }
         // A request for several partitions leaves out the empty ones at either end.
         int first = firstPartition;
         int end = endPartition;
-        while (end - first > 1 && output.file.sizeBytes(first, first + 1) == 0) {
+        while (end - first > 1 && output.hasNothingLeftAt(first)) {
             first++;
         }
-        while (end - first > 1 && output.file.sizeBytes(end - 1, end) == 0) {
+        while (end - first > 1 && output.hasNothingLeftAt(end - 1)) {
             end--;
         }
         if (output.wasFetched(first)) {
@@ -301,7 +297,13 @@ final class Predictor {
     private void cancel(LocalOutput output, int first, int end, Cause cause) {
         for (int partition = first; partition < end; partition++) {
             long sequence = output.stopAwaiting(partition);
-            if (sequence != Read.UNANNOUNCED) {
+            Pieces pieces = sequence == Read.UNANNOUNCED ? null : piecesBySequence.get(sequence);
+            if (pieces != null) {
+                cancelledBytes += pieces.unaskedBytes;
+                pieces.unaskedBytes = 0;
+                pieces.cause = cause;
+                endIfDone(sequence, pieces);
+            } else if (sequence != Read.UNANNOUNCED) {
                 cancelledBytes += output.file.sizeBytes(partition, partition + announcements.partitions(sequence));
                 announcements.end(sequence, cause);
             }

@@ -49,7 +49,7 @@ class SplitPredictionTest {
         }
 
         @Override
-        public boolean mayHaveSplitPartitions() {
+        public boolean isAdaptive() {
             return true;
         }
     }
@@ -127,6 +127,41 @@ class SplitPredictionTest {
         host.request(new Block(outputs.get(0), 6, EMPTY), 1);
 
         assertThat(host.scheduler.counts().predictedShare()).isEqualTo(1);
+        assertThat(host.endings).isEmpty();
+    }
+
+    @Test
+    void aRangeThatIsAskedForInPiecesIsOneTransferAndEndsWithTheLast() {
+        relay(reducer(2, 1).setEndPartition(6));
+        host.request(new Block(outputs.get(0), 3, 6), 1);
+        host.run(2);
+        assertThat(host.endings).isEmpty();
+
+        host.request(new Block(outputs.get(0), 2, 3), 1);
+        host.run(2);
+        assertThat(announced()).hasSize(10).containsOnly("80 MB to 1");
+        assertThat(host.endings).singleElement().returns(Cause.COMPLETED, Endings::getCause);
+        assertThat(host.scheduler.counts().predictedShare()).isEqualTo(1);
+    }
+
+    @Test
+    void thePieceThatNeverComesIsCancelledOnceTheOtherHasEnded() {
+        relay(reducer(2, 1).setEndPartition(6));
+        host.request(new Block(outputs.get(0), 2, 3), 1);
+        host.scheduler.outputRemoved(outputs.get(0), host.nowNanos);
+        host.run(0.01);
+        assertThat(host.endings).isEmpty();
+
+        host.run(2);
+        assertThat(host.endings).singleElement().returns(Cause.OUTPUT_REMOVED, Endings::getCause);
+    }
+
+    @Test
+    void aPieceDoesNotHideTheWholeRangeThatFollowsIt() {
+        host.scheduler.requested(new Fetch(new Block(outputs.get(0), 4, 6), 1), 0);
+        host.request(new Block(outputs.get(1), 2, 6), 1);
+
+        assertThat(announced()).hasSize(11).containsOnly("40 MB to 1", "80 MB to 1");
         assertThat(host.endings).isEmpty();
     }
 

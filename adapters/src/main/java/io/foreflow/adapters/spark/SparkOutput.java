@@ -30,7 +30,7 @@ final class SparkOutput extends IndexedOutput {
     }
 
     @Override
-    public boolean mayHaveSplitPartitions() {
+    public boolean isAdaptive() {
         return store.maps.isAdaptive();
     }
 

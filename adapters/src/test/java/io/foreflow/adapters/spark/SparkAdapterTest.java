@@ -194,7 +194,7 @@ class SparkAdapterTest implements Observer {
                 "Running task 4.0 in stage 1.0 (TID 9)",
                 "Running task 0.0 in stage 0.1 (TID 10)",
                 "Code generated in 1 ms");
-        await().until(() -> loop.submit(() -> outputs.values().stream().allMatch(MapOutput::mayHaveSplitPartitions))
+        await().until(() -> loop.submit(() -> outputs.values().stream().allMatch(MapOutput::isAdaptive))
                 .get());
         write(directories, 9, 10);
         write(directories, 10, 10);

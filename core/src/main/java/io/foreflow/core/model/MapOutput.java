@@ -27,8 +27,11 @@ public interface MapOutput {
         return false;
     }
 
-    /** Whether the framework may share a large partition among tasks, each of which reads a run of consecutive maps. */
-    default boolean mayHaveSplitPartitions() {
+    /**
+     * Whether the framework may give one task several partitions, which it may ask for in pieces, or share a large
+     * partition among tasks that each read a run of consecutive maps.
+     */
+    default boolean isAdaptive() {
         return false;
     }
 
