@@ -87,7 +87,13 @@ class PagesIT {
                     .contains(NAME, "the disk h7/disk1", "served it");
             assertThat(Browser.render("http://" + address, directory))
                     .contains(
-                            "controller1", "<b class=\"bad\">2</b>", "<td>h7/disk1</td>", "disk h7/disk1", NAME_AS_TEXT)
+                            "controller1",
+                            "not connected: h2398, h2399<",
+                            "rack0/spine0, ",
+                            "<b class=\"bad\">2</b>",
+                            "<td>h7/disk1</td>",
+                            "disk h7/disk1",
+                            NAME_AS_TEXT)
                     .doesNotContain("<img", "NaN", "undefined");
         }
     }
@@ -100,7 +106,9 @@ class PagesIT {
                     .setShuffle(shuffle.key())
                     .setName(shuffle.name())
                     .addAllBytesByDisk(List.of(0L, host == 7 ? 9_000_000_000L : 1_000_000L));
-            planner.joined(new NodeId(NodeId.Role.AGENT, host), 0);
+            if (host < 2398) {
+                planner.joined(new NodeId(NodeId.Role.AGENT, host), 0);
+            }
             planner.observed(host, Observation.newBuilder().addDemands(demand).build(), 0);
         }
         return planner.view(0);

@@ -197,7 +197,7 @@ public final class ClusterPlanner implements Planner {
     @Override
     public PlanView view(long nowNanos) {
         return new Viewer(layout, links, disks, weights, rules, accuracy)
-                .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves());
+                .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves(), agents);
     }
 
     private void rankIfNew(ShuffleState shuffle) {

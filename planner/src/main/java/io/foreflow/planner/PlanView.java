@@ -11,6 +11,7 @@ import java.util.List;
  * @param predictedPrecision of announced bytes that have been either fetched or called off
  * @param shuffles most urgent first
  * @param disks those with the most work left, a few for each rack
+ * @param absentHosts those whose agents are not connected
  */
 public record PlanView(
         long liveTransfers,
@@ -20,7 +21,8 @@ public record PlanView(
         double predictedPrecision,
         List<RackView> racks,
         List<ShuffleView> shuffles,
-        List<DiskView> disks) {
+        List<DiskView> disks,
+        List<Integer> absentHosts) {
 
     /** One rack's links by spine, and its disks' reads added up. */
     public record RackView(int rules, int streams, int waiting, List<LinkView> up, List<LinkView> down) {}
@@ -42,6 +44,7 @@ public record PlanView(
      */
     public record ShuffleView(
             String name,
+            String tenant,
             int priority,
             long totalBytes,
             long remainingBytes,

@@ -9,6 +9,7 @@ import io.foreflow.wire.DiskState;
 import io.foreflow.wire.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 record Viewer(Layout layout, Links links, Disks disks, SpineWeights weights, Rules[] rules, Accuracy[] accuracy) {
     private static final int DISKS_PER_RACK = 24;
 
-    PlanView view(List<ShuffleState> active, long liveTransfers, long reassigned) {
+    PlanView view(List<ShuffleState> active, long liveTransfers, long reassigned, BitSet agents) {
         Backlog backlog = new Backlog(layout, links, disks);
         List<ShuffleView> shuffles = new ArrayList<>();
         active.sort(Comparator.comparingInt(shuffle -> shuffle.rank));
@@ -27,6 +28,7 @@ record Viewer(Layout layout, Links links, Disks disks, SpineWeights weights, Rul
                     .count();
             shuffles.add(new ShuffleView(
                     shuffle.name,
+                    shuffle.rule.tenant(),
                     shuffle.priority,
                     shuffle.totalBytes,
                     shuffle.remainingBytes,
@@ -62,7 +64,11 @@ record Viewer(Layout layout, Links links, Disks disks, SpineWeights weights, Rul
                 arrived / Math.max(1, arrived + cancelled),
                 racks,
                 shuffles,
-                busiest);
+                busiest,
+                IntStream.range(0, layout.hosts)
+                        .filter(host -> !agents.get(host))
+                        .boxed()
+                        .toList());
     }
 
     private List<List<DiskView>> disksByRack(Backlog backlog) {

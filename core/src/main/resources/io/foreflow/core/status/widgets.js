@@ -54,8 +54,25 @@ function grid(rows, columns, heightPx, cell, describe) {
     }
   }
   const at = (offset, size, cells) => Math.min(cells - 1, Math.max(0, Math.floor(offset / size * cells)));
-  canvas.onmousemove = event => {
-    canvas.title = describe(at(event.offsetY, canvas.clientHeight, rows), at(event.offsetX, canvas.clientWidth, columns));
+  canvas.describe = ({ x, y }) => {
+    const box = canvas.getBoundingClientRect();
+    return describe(at(y - box.top, box.height, rows), at(x - box.left, box.width, columns));
   };
   return canvas;
 }
+
+// The browser's own tooltip takes longer to appear than the live page keeps a canvas.
+const tip = document.body.appendChild(el('div', 'tip'));
+let pointer = { x: -1, y: -1 };
+
+function showTip() {
+  tip.textContent = document.elementFromPoint(pointer.x, pointer.y)?.describe?.(pointer) ?? '';
+  tip.style.left = `${Math.min(pointer.x + 12, innerWidth - tip.offsetWidth - 20)}px`;
+  tip.style.top = `${pointer.y + 16}px`;
+}
+
+onmousemove = ({ x, y }) => {
+  pointer = { x, y };
+  showTip();
+};
+onscroll = showTip;
