@@ -61,6 +61,49 @@ class ControllerTest {
     }
 
     @Test
+    void aCommitRenewsTheNoncesThatCameBeforeItsReportAndNoLaterOne() {
+        rig.confirming = false;
+        announceEvery20Millis(0, 20);
+        assertThat(agent.lapses).isZero();
+
+        rig.committing = false;
+        agent.announce(20, 1);
+        rig.pass(100);
+        rig.committing = true;
+        rig.pass(61);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(21);
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void commitsRenewNothingOnceThePlannerIsStuck() {
+        rig.planning = false;
+        announceEvery20Millis(0, 58);
+
+        assertThat(agent.receiver.counts().refusals()).isZero();
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void anAgentThatLapsedAnnouncesAgainBeforeThePlannerHasReplayedIt() {
+        agent.announce(0, 2);
+        rig.pass(10);
+        agent.running = false;
+        rig.pass(200);
+        rig.planning = false;
+        agent.running = true;
+        rig.pass(200);
+        agent.announce(2, 1);
+        rig.pass(3);
+        assertThat(agent.lapses).isOne();
+        assertThat(agent.assigned).containsExactly(2L);
+
+        rig.planning = true;
+        rig.pass(3);
+        assertThat(agent.assigned).containsExactlyInAnyOrder(0L, 1L, 2L);
+    }
+
+    @Test
     void aStuckOfficeRenewsNothing() {
         rig.officeRunning = false;
         rig.pass(160);
@@ -197,6 +240,14 @@ class ControllerTest {
 
         assertThat(agent.lapses).isEqualTo(1);
         assertThat(agent.assigned).containsExactly(0L, 1L);
+    }
+
+    private void announceEvery20Millis(int first, int count) {
+        for (int sequence = first; sequence < first + count; sequence++) {
+            agent.announce(sequence, 1);
+            rig.pass(20);
+            agent.receiver.ended(Fixtures.completed((long) sequence));
+        }
     }
 
     private Planner breakablePlanner() {
