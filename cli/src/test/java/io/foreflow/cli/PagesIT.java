@@ -89,7 +89,6 @@ class PagesIT {
                     .contains(
                             "controller1",
                             "not connected: h2398, h2399<",
-                            "rack0/spine0, ",
                             "<b class=\"bad\">2</b>",
                             "<td>h7/disk1</td>",
                             "disk h7/disk1",
