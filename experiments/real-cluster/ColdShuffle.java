@@ -1,16 +1,23 @@
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerStageSubmitted;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import scala.Tuple2;
 import scala.concurrent.Await;
 import scala.concurrent.duration.Duration;
@@ -22,20 +29,60 @@ import scala.concurrent.duration.Duration;
 public final class ColdShuffle {
     private static final int VALUE_BYTES = 4000;
 
-    /** Takes the number of workers, a label, and shuffles as {@code MAPS:REDUCERS:MEGABYTES}. */
-    public static void main(String[] args) throws Exception {
-        try (JavaSparkContext spark = new JavaSparkContext(new SparkConf().setAppName("cold-shuffle"))) {
-            int workers = Integer.parseInt(args[0]);
-            shuffle(spark, workers, 24, 24, 100);
-            for (int i = 2; i < args.length; i++) {
-                int[] shape = List.of(args[i].split(":")).stream().mapToInt(Integer::parseInt).toArray();
-                double seconds = shuffle(spark, workers, shape[0], shape[1], shape[2]);
-                System.out.printf("%s %s %.1f s%n", args[1], args[i], seconds);
+    /** Counts what a fetch that failed for good would cause. */
+    private static final class Trouble extends SparkListener {
+        final AtomicInteger tasksFailed = new AtomicInteger();
+        final AtomicInteger stagesRerun = new AtomicInteger();
+
+        @Override
+        public void onTaskEnd(SparkListenerTaskEnd end) {
+            tasksFailed.addAndGet(end.taskInfo().successful() ? 0 : 1);
+        }
+
+        @Override
+        public void onStageSubmitted(SparkListenerStageSubmitted stage) {
+            stagesRerun.addAndGet(stage.stageInfo().attemptNumber() == 0 ? 0 : 1);
+        }
+    }
+
+    /** Keeps applications in step through a directory, so that their reduce stages start together. */
+    private record Meeting(Path directory, int parties, AtomicInteger round) {
+        void awaitAll() throws IOException, InterruptedException {
+            Path place = Files.createDirectories(directory.resolve("round" + round.incrementAndGet()));
+            Files.createTempFile(place, "", "");
+            while (true) {
+                try (Stream<Path> present = Files.list(place)) {
+                    if (present.count() == parties) {
+                        return;
+                    }
+                }
+                Thread.sleep(10);
             }
         }
     }
 
-    private static double shuffle(JavaSparkContext spark, int workers, int maps, int reducers, int megabytes)
+    /**
+     * Takes the number of workers, a label, an empty directory and the number of applications that meet there, and
+     * shuffles as {@code MAPS:REDUCERS:MEGABYTES} with commas between them.
+     */
+    public static void main(String[] args) throws Exception {
+        int workers = Integer.parseInt(args[0]);
+        Meeting meeting = new Meeting(Path.of(args[2]), Integer.parseInt(args[3]), new AtomicInteger());
+        Trouble trouble = new Trouble();
+        try (JavaSparkContext spark = new JavaSparkContext(new SparkConf().setAppName("cold-shuffle"))) {
+            spark.sc().addSparkListener(trouble);
+            shuffle(spark, workers, meeting, 24, 24, 100);
+            for (String shuffle : args[4].split(",")) {
+                int[] shape = Stream.of(shuffle.split(":")).mapToInt(Integer::parseInt).toArray();
+                double seconds = shuffle(spark, workers, meeting, shape[0], shape[1], shape[2]);
+                System.out.printf("%s %s %.1f s%n", args[1], shuffle, seconds);
+            }
+        }
+        System.out.printf("%s: %s tasks failed, %s stages rerun%n", args[1], trouble.tasksFailed, trouble.stagesRerun);
+    }
+
+    private static double shuffle(
+            JavaSparkContext spark, int workers, Meeting meeting, int maps, int reducers, int megabytes)
             throws Exception {
         int recordsPerMap = (int) (megabytes * 1_000_000L / VALUE_BYTES / maps);
         JavaPairRDD<Integer, byte[]> records = spark.parallelize(IntStream.range(0, maps).boxed().toList(), maps)
@@ -54,7 +101,9 @@ public final class ColdShuffle {
         JavaPairRDD<Integer, byte[]> shuffled = records.partitionBy(new HashPartitioner(reducers));
         var mapStage = (ShuffleDependency<?, ?, ?>) shuffled.rdd().dependencies().head();
         Await.result(spark.sc().submitMapStage(mapStage), Duration.Inf());
+        meeting.awaitAll();
         evictEverywhere(spark, workers);
+        meeting.awaitAll();
 
         long startedNanos = System.nanoTime();
         if (checksum(shuffled) != expected) {
