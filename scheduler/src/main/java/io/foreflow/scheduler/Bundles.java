@@ -172,6 +172,15 @@ final class Bundles {
         }
     }
 
+    /** Nobody will come for what was read of it. */
+    void outputRemoved(LocalOutput output) {
+        for (Part part : parts.isEmpty() ? List.<Part>of() : List.copyOf(parts.values())) {
+            if (part.own.output == output && part.cached && part.claimant == null) {
+                drop(part);
+            }
+        }
+    }
+
     /** A bundle's read needs its disk. */
     void stage(Read read, long nowNanos) {
         Part part = parts.get(read.block());

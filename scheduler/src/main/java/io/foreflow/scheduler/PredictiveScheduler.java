@@ -80,7 +80,10 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void outputWritten(MapOutput output, long nowNanos) {
         LocalOutput local = track(output, nowNanos);
-        if (output.hasSlowStartingReducers() && settings.readAhead() && settings.announce() == Announce.PREDICTIONS) {
+        if (output.hasSlowStartingReducers()
+                && !output.isOlderThanWatch()
+                && settings.readAhead()
+                && settings.announce() == Announce.PREDICTIONS) {
             bundles.guess(local, settings.largeFetch().bytes());
         }
     }
@@ -91,6 +94,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (local != null) {
             predictor.outputRemoved(local);
             readAhead.outputRemoved(output);
+            bundles.outputRemoved(local);
             inventory.remove(local);
         }
     }

@@ -113,6 +113,16 @@ class BundlesTest implements HostScheduler.Actions {
     }
 
     @Test
+    void whatWasReadOfADeletedOutputIsDroppedAtOnce() {
+        scheduler.outputWritten(outputs.get(0), nowNanos);
+        scheduler.advance(nowNanos);
+        assertThat(finishReads()).isEqualTo(5);
+
+        scheduler.outputRemoved(outputs.get(0), nowNanos);
+        assertThat(scheduler.cachedBytes()).isZero();
+    }
+
+    @Test
     void bytesInTransitLeaveLessToReadInto() {
         transitBytes = 400 * MB;
         IntStream.range(0, 3).forEach(reducer -> request(reducer, outputs));

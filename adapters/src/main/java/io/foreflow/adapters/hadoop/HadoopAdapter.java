@@ -92,7 +92,7 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
                         .toList(),
                 List.<LocalDirs.Finished>of(),
                 found -> {
-                    found.forEach(this::add);
+                    found.forEach(map -> add(map, false));
                     label(query, then);
                 });
     }
@@ -138,9 +138,9 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
         });
     }
 
-    private void add(LocalDirs.Finished map) {
+    private void add(LocalDirs.Finished map, boolean old) {
         if (!outputsByAttempt.containsKey(map.attempt().name())) {
-            HadoopOutput output = new HadoopOutput(map, offsets);
+            HadoopOutput output = new HadoopOutput(map, old, offsets);
             outputsByAttempt.put(map.attempt().name(), output);
             observer.outputWritten(output, System.nanoTime());
         }
@@ -177,16 +177,20 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
 
         @Override
         public void appeared(Path file, boolean old) {
-            written(file);
+            read(file, old);
         }
 
         @Override
         public void written(Path file) {
+            read(file, false);
+        }
+
+        private void read(Path file, boolean old) {
             Attempt map = LocalDirs.attemptOf(file);
             LocalDirs.Finished finished = map == null ? null : dirs.read(map, file);
             Attempt launched = file.endsWith(LocalDirs.LAUNCH_SCRIPT) ? LaunchScript.read(file) : null;
             if (finished != null) {
-                fromWatcher.execute(() -> add(finished));
+                fromWatcher.execute(() -> add(finished, old));
             } else if (launched != null && !launched.isMap()) {
                 fromWatcher.execute(() -> reducerSeen(launched, launched.task()));
             }

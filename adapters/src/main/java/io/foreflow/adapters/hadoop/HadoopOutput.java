@@ -10,8 +10,9 @@ import java.util.Arrays;
 final class HadoopOutput extends IndexedOutput {
     private final Path index;
     private final Path data;
+    private final boolean old;
 
-    HadoopOutput(LocalDirs.Finished map, OffsetCache cache) {
+    HadoopOutput(LocalDirs.Finished map, boolean old, OffsetCache cache) {
         super(
                 map.attempt().shuffle(),
                 (long) map.attempt().task() << Integer.SIZE | map.attempt().number(),
@@ -20,6 +21,7 @@ final class HadoopOutput extends IndexedOutput {
                 cache);
         index = map.index();
         data = map.data();
+        this.old = old;
     }
 
     @Override
@@ -44,6 +46,11 @@ final class HadoopOutput extends IndexedOutput {
     @Override
     public boolean isKeptAliveByTrickle() {
         return true;
+    }
+
+    @Override
+    public boolean isOlderThanWatch() {
+        return old;
     }
 
     /** Each is a new JVM. */

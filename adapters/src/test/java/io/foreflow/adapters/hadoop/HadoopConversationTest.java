@@ -115,7 +115,7 @@ class HadoopConversationTest implements HadoopConversation.Host {
     public void resolve(Query query, Consumer<List<Block>> then) {
         List<Block> blocks = query.maps().stream()
                 .map(map -> new LocalDirs.Finished(map, Path.of(""), Path.of(""), 0, new long[] {0, 100L * map.task()}))
-                .map(map -> new Block(new HadoopOutput(map, new OffsetCache()), 0, 1))
+                .map(map -> new Block(new HadoopOutput(map, false, new OffsetCache()), 0, 1))
                 .toList();
         lookups.execute(() -> then.accept(blocks));
     }

@@ -50,6 +50,11 @@ public interface MapOutput {
         return false;
     }
 
+    /** Whether it is known to have been there before the agent began to watch, so that its reducers may be long done. */
+    default boolean isOlderThanWatch() {
+        return false;
+    }
+
     /** The size of partitions {@code [firstPartition, endPartition)}. */
     default long sizeBytes(int firstPartition, int endPartition) {
         return offsetOf(endPartition) - offsetOf(firstPartition);
