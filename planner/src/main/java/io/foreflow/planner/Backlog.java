@@ -15,7 +15,7 @@ final class Backlog {
     final double[] upSeconds;
     final double[] downSeconds;
     private final double[] sendSeconds;
-    final double[] receiveSeconds;
+    private final double[] receiveSeconds;
     private final Layout layout;
     private final Links links;
     private final Disks disks;

@@ -19,6 +19,8 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
     private static final double CRITICAL_SHARE = 0.6;
 
     private static final double HUNGRY_SECONDS = 5;
+    /** A disk with more streams open is waiting for the network, not for requests. */
+    private static final int HUNGRY_STREAMS_MAX = 8;
     /** Of the hungry disk's backlog. */
     private static final double FEEDER_SHARE = 0.25;
 
@@ -27,7 +29,7 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
 
     private static final double STOP_SECONDS = 42;
     /** The shuffle that has all of a disk's work brakes this much sooner, so that those with little of it run on. */
-    private static final double OWNER_LEAD_SECONDS = 16;
+    private static final double OWNER_LEAD_SECONDS = 10;
     /** A shuffle with less than this on a disk is no cause of its queue. */
     private static final double OWN_MIN_SECONDS = 3;
 
@@ -46,6 +48,7 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
                 double allSeconds = backlog.diskSeconds[host][disk];
                 double queued = disks.queuedSeconds(host, disk);
                 feeder |= queued < HUNGRY_SECONDS
+ && disks.state(host, disk).getStreams() <= HUNGRY_STREAMS_MAX
                         && allSeconds > CRITICAL_SHARE * backlog.longestSeconds()
                         && ownSeconds > FEEDER_SHARE * allSeconds;
                 if (ownSeconds > OWN_MIN_SECONDS) {

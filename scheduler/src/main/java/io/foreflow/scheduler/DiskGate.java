@@ -19,7 +19,10 @@ final class DiskGate {
         /** The read's effective priority, or whether it yields, may have changed. */
         void adjust(Read read);
 
-        void open(Read read, long heldNanos);
+        /** The stream that serves a waiter whose turn has come. Any but itself has had it {@linkplain #passOver passed over}. */
+        Read streamFor(Read read, long nowNanos);
+
+        void open(Read read);
     }
 
     /** Well inside frameworks' timeouts, with time left for the streams in the way to finish. */
@@ -57,6 +60,7 @@ final class DiskGate {
     private final boolean mayOverfill;
 
     long waitingBytes;
+    long holdMaxNanos;
     /** This disk's part of the host's link, if every disk's queue were to drain together. */
     double linkBytesPerSecond = Double.POSITIVE_INFINITY;
     /** Something has happened since the last decision. */
@@ -115,6 +119,18 @@ final class DiskGate {
             stopWaiting(read);
         } else if (running.remove(read)) {
             meter.readEnded();
+        }
+    }
+
+    /** Takes out a waiter that will not need a stream of its own. */
+    void passOver(Read read, long nowNanos) {
+        noteHold(read, nowNanos);
+        stopWaiting(read);
+    }
+
+    void noteHold(Read read, long nowNanos) {
+        if (!read.isStaging()) {
+            holdMaxNanos = Math.max(holdMaxNanos, nowNanos - read.activeNanos);
         }
     }
 
@@ -177,9 +193,10 @@ final class DiskGate {
     }
 
     private void open(Read read, long nowNanos) {
-        long heldNanos = nowNanos - read.activeNanos;
-        run(read, nowNanos);
-        valve.open(read, heldNanos);
+        noteHold(read, nowNanos);
+        Read stream = valve.streamFor(read, nowNanos);
+        run(stream, nowNanos);
+        valve.open(stream);
     }
 
     /** The most urgent waiter, or the oldest if otherwise one that came earlier could not start in time. */

@@ -19,11 +19,12 @@ final class Gates implements DiskGate.Valve {
     private final SchedulerSettings settings;
     private final double nicBytesPerSecond;
     private final Guide guide;
+    private final Runs runs;
     private final HostScheduler.Actions actions;
     private long moves;
-    private long holdMaxNanos;
 
-    Gates(SchedulerSettings settings, double nicBytesPerSecond, Guide guide, HostScheduler.Actions actions) {
+    Gates(SchedulerSettings settings, double nicBytesPerSecond, Guide guide, Runs runs, HostScheduler.Actions actions) {
+        this.runs = runs;
         this.settings = settings;
         this.nicBytesPerSecond = nicBytesPerSecond;
         this.guide = guide;
@@ -51,7 +52,7 @@ final class Gates implements DiskGate.Valve {
     void ended(Read read, long nowNanos) {
         // The longest holds are those that the client gave up on.
         if (read.stage == Read.Stage.WAITING) {
-            holdMaxNanos = Math.max(holdMaxNanos, nowNanos - read.activeNanos);
+            changing(read).noteHold(read, nowNanos);
         }
         changing(read).remove(read);
         cached.remove(read);
@@ -129,7 +130,7 @@ final class Gates implements DiskGate.Valve {
     }
 
     long holdMaxNanos() {
-        return holdMaxNanos;
+        return all.stream().mapToLong(gate -> gate.holdMaxNanos).max().orElse(0);
     }
 
     List<DiskStatus> statuses() {
@@ -143,11 +144,15 @@ final class Gates implements DiskGate.Valve {
     }
 
     @Override
-    public void open(Read read, long heldNanos) {
+    public Read streamFor(Read read, long nowNanos) {
+        return settings.readAhead() ? runs.streamFor(read, all.get(read.output.disk), nowNanos) : read;
+    }
+
+    @Override
+    public void open(Read read) {
         if (read.isStaging()) {
             actions.readAhead(read.block());
         } else {
-            holdMaxNanos = Math.max(holdMaxNanos, heldNanos);
             actions.release(read.fetch);
         }
     }

@@ -72,6 +72,14 @@ final class Inventory {
         }
     }
 
+    long remainingBytes(int disk) {
+        long bytes = 0;
+        for (LocalShuffle shuffle : shuffles.values()) {
+            bytes += disk < shuffle.remainingBytesByDisk.length ? shuffle.remainingBytesByDisk[disk] : 0;
+        }
+        return bytes;
+    }
+
     boolean hasNews() {
         return !unreported.isEmpty();
     }

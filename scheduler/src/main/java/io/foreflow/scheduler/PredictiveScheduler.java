@@ -37,6 +37,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Valves valves = new Valves();
     private final Memory memory;
     private final Stager stager;
+    private final Runs runs;
     private final Bundles bundles;
     private final Walks walks;
     private final SmallReads smallReads;
@@ -67,11 +68,12 @@ public final class PredictiveScheduler implements HostScheduler {
         announcements = new Announcements(reports);
         predictor = new Predictor(settings, host, announcements, history);
         guide = new Guide(announcements, topology, host);
-        gates = new Gates(settings, (double) topology.nic().bytesPerSecond(), guide, actions);
-        observations = new Observations(reports, inventory, predictor, gates.all);
-        walks = new Walks(disk -> gates.all.get(disk).profile.limit(true), this::admit);
         memory = new Memory(settings.memory().bytes(), actions::transitBytes);
         stager = new Stager(memory, valves);
+        runs = new Runs(stager, settings.largeFetch().bytes());
+        gates = new Gates(settings, (double) topology.nic().bytesPerSecond(), guide, runs, actions);
+        observations = new Observations(reports, inventory, predictor, gates.all);
+        walks = new Walks(disk -> gates.all.get(disk).profile.limit(true), this::admit);
         smallReads = new SmallReads(settings, memory, inventory, gates.all, valves);
         readAhead = smallReads.readAhead;
         bundles = new Bundles(memory, valves, this::admit);
@@ -274,7 +276,10 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void readAheadEnded(Block range, boolean complete, long nowNanos) {
-        if (!smallReads.readEnded(range, complete, nowNanos) && !bundles.readEnded(range, complete)) {
+        Read run = runs.readEnded(range, complete, nowNanos);
+        if (run != null) {
+            valves.dequeue(run);
+        } else if (!smallReads.readEnded(range, complete, nowNanos) && !bundles.readEnded(range, complete)) {
             stager.readEnded(range, complete, nowNanos);
         }
     }
@@ -373,6 +378,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     private void tick(long nowNanos) {
         stager.sweep();
+        runs.findBusiest(inventory, gates.all);
         bundles.sweep(nowNanos);
         if (settings.streamsPerDisk().isEmpty()) {
             walks.releaseOverdue(valves::serveFromCache, nowNanos);

@@ -32,6 +32,8 @@ final class Read {
     Bundles.@Nullable Bundle bundle;
     /** Its request is one of the {@link Walks}. */
     boolean walks;
+    /** It has waited for one of the {@link Runs}. If that failed, it now goes alone. */
+    boolean joinedRun;
 
     // What Guide has decided.
     long rank;
@@ -77,7 +79,10 @@ final class Read {
 
     /** It reads into the cache, so it reports no progress and takes no steering. */
     boolean isStaging() {
-        return fetch instanceof Stager.Staging || fetch instanceof SmallReads.Range || fetch instanceof Bundles.Part;
+        return fetch instanceof Stager.Staging
+                || fetch instanceof SmallReads.Range
+                || fetch instanceof Bundles.Part
+                || fetch instanceof Runs.Run;
     }
 
     Block block() {

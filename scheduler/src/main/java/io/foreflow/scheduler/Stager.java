@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a critical reducer's blocks into the cache before it asks for them. A reducer keeps only a few fetches open, so
  * it can draw on only a few disks at once; staged blocks come from all of its hosts' disks at once, and then as fast as
- * its link takes them.
+ * its link takes them. It also keeps the blocks of {@link Runs} until they are sent.
  */
 final class Stager {
     /** The rest is for bytes on their way. */
     private static final double MEMORY_SHARE = 0.95;
+
+    /** The most for blocks that merely might as well be read now. They can wait long for their fetches. */
+    private static final double SPARE_SHARE = 0.5;
 
     private static final int WANTED_MAX = 256;
 
@@ -57,6 +60,7 @@ final class Stager {
 
     private final Memory memory;
     private final long memoryBytes;
+    private long begunBytes;
     private boolean changed;
 
     Stager(Memory memory, Host host) {
@@ -76,6 +80,32 @@ final class Stager {
                     changed = true;
                 }
             }
+        }
+    }
+
+    boolean hasBegun(Block block) {
+        return find(begun, block) != null;
+    }
+
+    boolean fits(long bytes) {
+        return memory.usedBytes() + bytes <= memoryBytes && bytes <= memory.freeBytes();
+    }
+
+    /** Whether these bytes may lie in the cache, with no better use in sight for the memory. */
+    boolean canSpare(long bytes) {
+        return wanted.isEmpty()
+                && begun.size() < WANTED_MAX
+                && memory.usedBytes() == begunBytes
+                && (double) (begunBytes + bytes) <= SPARE_SHARE * (double) memoryBytes;
+    }
+
+    /** Takes charge of a block that {@link #fits}, and that some longer stream reads. Call {@link #readEnded} for it. */
+    void include(LocalOutput output, Block block, @Nullable Read claimant) {
+        Staging staging = new Staging(output, block);
+        begin(staging);
+        staging.claimant = claimant;
+        if (claimant != null) {
+            claimant.stage = Read.Stage.STAGING;
         }
     }
 
@@ -154,17 +184,22 @@ final class Stager {
         wanted.forEach(staging -> host.guide(staging.own));
         wanted.sort(Comparator.comparingLong(staging -> staging.own.rank));
         for (Staging staging : List.copyOf(wanted)) {
-            if (memory.usedBytes() + staging.own.sizeBytes <= memoryBytes
-                    && staging.own.sizeBytes <= memory.freeBytes()) {
-                memory.take(staging.own.sizeBytes);
+            if (fits(staging.own.sizeBytes)) {
                 wanted.remove(staging);
-                begun.add(staging);
+                begin(staging);
                 host.enqueue(staging.own, nowNanos);
             }
         }
     }
 
+    private void begin(Staging staging) {
+        memory.take(staging.own.sizeBytes);
+        begunBytes += staging.own.sizeBytes;
+        begun.add(staging);
+    }
+
     private void free(Staging staging) {
+        begunBytes -= staging.own.sizeBytes;
         begun.remove(staging);
         memory.giveBack(staging.own.sizeBytes);
         changed = true;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WaveReadAhead implements ReadAhead {
     /** A block that takes as long as this many seeks gains too little. */
-    private static final int BLOCK_SEEKS_MAX = 6;
+    public static final int BLOCK_SEEKS_MAX = 6;
     /** A read that takes as long as this many seeks loses little to its own, and holds nobody up for long. */
     private static final int READ_SEEKS_MAX = 16;
     /** The second is there for when the first ends. */
