@@ -1,5 +1,7 @@
 package io.foreflow.planner;
 
+import static io.foreflow.core.plan.StandingPlans.TIER_SHIFT;
+
 import io.foreflow.core.model.Steering;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
@@ -19,9 +21,8 @@ record Ranks(int[] classLimits) {
     /** Ranks move in steps of 9% of the slack, so that they change seldom. */
     private static final double STEPS_PER_NEPER = 8 / Math.log(2);
 
-    private static final int TIE_BITS = 12;
     /** Nine bits of steps cover any slack. */
-    private static final int TIER_SHIFT = TIE_BITS + 9;
+    private static final int TIE_BITS = TIER_SHIFT - 9;
 
     private static final int TIER_MAX = Integer.MAX_VALUE >> TIER_SHIFT;
     private static final double CLASS_GROWTH = 2;

@@ -45,6 +45,12 @@ final class DiskGate {
     /** Stopping and starting a stream takes a moment, which only a long block repays. */
     private static final double WORTH_YIELDING_NANOS = 500_000_000;
 
+    /**
+     * A whole tier that is shut out falls overdue at once, and then shuts out the others for as long as its queue. So it
+     * gets one turn in this many, from when it has less than twice the queue's time left.
+     */
+    private static final int LOWER_TIER_TURNS = 3;
+
     private static final long OVERDUE_RANK = -1;
 
     /** In order of arrival. */
@@ -58,6 +64,8 @@ final class DiskGate {
     private final boolean firstCome;
     /** A limit that was told is never exceeded. */
     private final boolean mayOverfill;
+
+    private long turns;
 
     long waitingBytes;
     long holdMaxNanos;
@@ -194,6 +202,7 @@ final class DiskGate {
 
     private void open(Read read, long nowNanos) {
         noteHold(read, nowNanos);
+        turns++;
         Read stream = valve.streamFor(read, nowNanos);
         run(stream, nowNanos);
         valve.open(stream);
@@ -224,7 +233,11 @@ final class DiskGate {
             bytesAhead += read.sizeBytes;
         }
         oldest.overdue = bestOvertakenNanos > WAIT_MAX_NANOS || (best == oldest && waitNanos > WAIT_MAX_NANOS);
-        return oldest.overdue ? oldest : best;
+        boolean lowerTiersTurn = best != null
+                && oldest.tier() > best.tier()
+                && turns % LOWER_TIER_TURNS == 0
+                && (double) (nowNanos - oldest.activeNanos) + 2 * queuedNanos() > WAIT_MAX_NANOS;
+        return oldest.overdue || lowerTiersTurn ? oldest : best;
     }
 
     /** The time that the waiters need. */

@@ -2,6 +2,7 @@ package io.foreflow.scheduler;
 
 import io.foreflow.core.model.Block;
 import io.foreflow.core.model.Steering;
+import io.foreflow.core.plan.StandingPlans;
 import org.jspecify.annotations.Nullable;
 
 /** One stream that wants a disk, or has it. */
@@ -83,6 +84,10 @@ final class Read {
                 || fetch instanceof SmallReads.Range
                 || fetch instanceof Bundles.Part
                 || fetch instanceof Runs.Run;
+    }
+
+    long tier() {
+        return basis == Steering.Basis.DEFAULT ? 0 : rank >>> StandingPlans.TIER_SHIFT;
     }
 
     Block block() {

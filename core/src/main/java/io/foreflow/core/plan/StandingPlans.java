@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 /** Reads a {@link StandingPlan} in place. */
 public final class StandingPlans {
     public static final int ABSENT = -1;
+    /** From this bit up, a rank is the tier that the operator's rules give. With no rules it is 0. */
+    public static final int TIER_SHIFT = 21;
 
     private StandingPlans() {}
 
