@@ -18,7 +18,7 @@ in two ways: [a more urgent stream overtook](shared-connections.md), and a reque
 ones, even in `observe` mode. Two tasks then got each other's blocks, each whole and well formed.
 
 No run had shown it. The replay gives each fetch a connection of its own and fetches to memory, and the demo's scale keeps
-blocks far below 200 MB. `DownloadOrderTest` puts an agent between Spark's own client and service, and got a wrong block
+blocks far below 200 MB. `SharedConnectionTest` puts an agent between Spark's own client and service, and got a wrong block
 on its first run.
 
 | Option | Verdict |

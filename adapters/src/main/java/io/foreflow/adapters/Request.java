@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** A message that makes the server read from disk, and so may be held. Identity is equality. */
-public final class Request {
+public class Request {
     private final ByteBuf bytes;
     private final long stream;
     private final List<Block> blocks;
@@ -16,7 +16,7 @@ public final class Request {
         this.blocks = blocks;
     }
 
-    /** What to send to the server. The listener that got the request owns these bytes. */
+    /** What to send to the server, so ask only when sending it. The listener that got the request owns these bytes. */
     public ByteBuf bytes() {
         return bytes;
     }

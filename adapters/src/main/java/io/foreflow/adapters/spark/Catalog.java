@@ -111,9 +111,16 @@ final class Catalog implements SparkConversation.Blocks {
         }
     }
 
-    void remove(Store store, OutputId id) {
+    @Override
+    public boolean wasDeleted(MapOutput output) {
+        return ((SparkOutput) output).deleted;
+    }
+
+    /** Unless it is certainly {@code deleted}, the output may only have been lost sight of. */
+    void remove(Store store, OutputId id, boolean deleted) {
         SparkOutput output = store.outputs.remove(id);
         if (output != null) {
+            output.deleted = deleted;
             observer.outputRemoved(output, System.nanoTime());
             output.forget();
         }
@@ -122,7 +129,7 @@ final class Catalog implements SparkConversation.Blocks {
     void drop(Store store) {
         if (stores.remove(store.executor, store)) {
             store.directories.values().forEach(claimed::remove);
-            List.copyOf(store.outputs.keySet()).forEach(id -> remove(store, id));
+            List.copyOf(store.outputs.keySet()).forEach(id -> remove(store, id, false));
         }
     }
 

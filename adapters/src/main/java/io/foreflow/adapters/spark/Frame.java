@@ -69,6 +69,10 @@ final class Frame {
         return head.getLong(head.readerIndex() + FIELDS);
     }
 
+    static void setId(ByteBuf head, long id) {
+        head.setLong(head.readerIndex() + FIELDS, id);
+    }
+
     static int chunk(ByteBuf head) {
         return head.getInt(head.readerIndex() + FIELDS + Long.BYTES);
     }

@@ -1,6 +1,7 @@
 package io.foreflow.adapters.spark;
 
 import io.foreflow.adapters.files.TreeWatcher;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 
@@ -30,7 +31,8 @@ final class IndexWatch implements TreeWatcher.Listener {
     public void removed(Path file) {
         OutputId id = OutputId.ofIndex(file);
         if (id != null) {
-            loop.execute(() -> catalog.remove(store, id));
+            boolean deleted = Files.notExists(file);
+            loop.execute(() -> catalog.remove(store, id, deleted));
         }
     }
 

@@ -3,6 +3,7 @@ package io.foreflow.adapters.spark;
 import io.foreflow.adapters.Conversation;
 import io.foreflow.adapters.Request;
 import io.foreflow.core.model.Block;
+import io.foreflow.core.model.MapOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Blocks that are too large for memory are downloaded to files instead. Spark's client gives each download's reply
  * to its oldest open download without looking at the reply's name, so no download may overtake another, of whatever
  * stream: their tasks would silently get each other's blocks.
+ *
+ * <p>Bytes are changed in one case: see {@link ChunkRequest}.
  */
 final class SparkConversation implements Conversation {
     /** Blocks that one connection may have open. Streams beyond it pass unlabelled. */
@@ -43,6 +46,8 @@ final class SparkConversation implements Conversation {
 
         /** Gives all of the call's blocks or none, at once or after looking for their files. */
         void resolve(Call.Open open, Consumer<List<Block>> then);
+
+        boolean wasDeleted(MapOutput output);
     }
 
     /** What all of an adapter's conversations could not label. */
@@ -57,6 +62,8 @@ final class SparkConversation implements Conversation {
         final List<Block> blocks;
         final Deque<Asked> asked = new ArrayDeque<>(2);
         int nextChunk;
+        /** Its requests now go under an id that the server does not know. */
+        boolean voided;
 
         OpenStream(List<Block> blocks) {
             this.blocks = blocks;
@@ -254,10 +261,10 @@ final class SparkConversation implements Conversation {
             deferred.addFirst(copyOf(frame));
             becomeOpaque();
         } else {
-            Request request = new Request(
-                    copyOf(frame),
-                    isDownload(frame) ? DOWNLOADS : name.stream(),
-                    List.of(stream.blocks.get(stream.nextChunk++)));
+            List<Block> block = List.of(stream.blocks.get(stream.nextChunk++));
+            Request request = isDownload(frame)
+                    ? new Request(copyOf(frame), DOWNLOADS, block)
+                    : new ChunkRequest(copyOf(frame), stream, block);
             stream.asked.add(new Asked(name.chunk(), request));
             listener.requested(request);
         }
@@ -307,6 +314,31 @@ final class SparkConversation implements Conversation {
         }
     }
 
+    /**
+     * A task may end with fetches unread, and its shuffle be deleted while those are held. A server that then finds no file
+     * closes the connection, which other tasks share, and the dead task's retries close it again each time that theirs
+     * come. So such a request is sent for a stream that does not exist. The server refuses just that, and Spark does not
+     * retry a refusal.
+     */
+    private final class ChunkRequest extends Request {
+        private final OpenStream open;
+
+        ChunkRequest(ByteBuf frame, OpenStream open, List<Block> block) {
+            super(frame, Frame.id(frame), block);
+            this.open = open;
+        }
+
+        @Override
+        public ByteBuf bytes() {
+            // The refusal needs its id put back, which cannot be done once the connection is opaque.
+            open.voided |= host.wasDeleted(blocks().get(0).output());
+            if (open.voided && !opaque) {
+                Frame.setId(super.bytes(), ~stream());
+            }
+            return super.bytes();
+        }
+    }
+
     private final class FromClient implements FrameReader.Sink {
         @Override
         public void head(ByteBuf frame, long bodyBytes) {
@@ -340,8 +372,13 @@ final class SparkConversation implements Conversation {
             switch (type) {
                 case Frame.RPC_RESPONSE -> accepted(takeCall(Frame.id(head)), Frame.from(head, Frame.BODY));
                 case Frame.RPC_FAILURE -> takeCall(Frame.id(head));
-                case Frame.CHUNK_SUCCESS, Frame.CHUNK_FAILURE ->
+                case Frame.CHUNK_SUCCESS, Frame.CHUNK_FAILURE -> {
+                    OpenStream renamed = Frame.id(head) < 0 ? streams.get(~Frame.id(head)) : null;
+                    if (renamed != null && renamed.voided) {
+                        Frame.setId(head, ~Frame.id(head));
+                    }
                     answering = takeAsked(Frame.id(head), Frame.chunk(head));
+                }
                 case Frame.STREAM_RESPONSE, Frame.STREAM_FAILURE -> {
                     Messages.ChunkName name = Messages.chunkName(Frame.from(head, Frame.FIELDS));
                     answering = name == null ? null : takeAsked(name.stream(), name.chunk());

@@ -14,6 +14,8 @@ final class SparkOutput extends IndexedOutput {
     private final Path dataDirectory;
     private final int place;
 
+    boolean deleted;
+
     SparkOutput(
             Shuffle shuffle,
             IndexFile index,

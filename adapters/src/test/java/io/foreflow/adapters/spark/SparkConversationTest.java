@@ -53,6 +53,11 @@ class SparkConversationTest {
         }
 
         @Override
+        public boolean wasDeleted(MapOutput output) {
+            return false;
+        }
+
+        @Override
         public void resolve(Call.Open open, Consumer<List<Block>> then) {
             long map = open.chunks().get(0).output().map();
             List<Block> blocks = open.chunks().stream()

@@ -1,14 +1,18 @@
 package io.foreflow.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.foreflow.agent.Agent;
 import io.foreflow.agent.AgentConfig;
 import io.foreflow.core.model.Topology;
+import io.foreflow.core.net.Network;
 import io.foreflow.core.settings.Address;
 import io.foreflow.core.settings.Rate;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.settings.SettingsWriter;
+import io.foreflow.core.status.StatusClient;
+import io.foreflow.lab.launch.FileTrees;
 import io.foreflow.lab.launch.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.network.TransportContext;
 import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.client.ChunkFetchFailureException;
+import org.apache.spark.network.client.ChunkReceivedCallback;
 import org.apache.spark.network.client.TransportClient;
 import org.apache.spark.network.client.TransportClientFactory;
 import org.apache.spark.network.server.NoOpRpcHandler;
@@ -28,19 +34,23 @@ import org.apache.spark.network.shuffle.DownloadFile;
 import org.apache.spark.network.shuffle.DownloadFileManager;
 import org.apache.spark.network.shuffle.OneForOneBlockFetcher;
 import org.apache.spark.network.shuffle.SimpleDownloadFile;
+import org.apache.spark.network.shuffle.protocol.BlockTransferMessage;
+import org.apache.spark.network.shuffle.protocol.OpenBlocks;
+import org.apache.spark.network.shuffle.protocol.StreamHandle;
 import org.apache.spark.network.util.MapConfigProvider;
 import org.apache.spark.network.util.TransportConf;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Spark's own client and service, with an agent between them, and tasks that fetch to disk over one connection. */
-class DownloadOrderTest {
+/** Spark's own client and service, with an agent between them, and tasks that fetch over one connection. */
+class SharedConnectionTest {
     private static final long BLOCK_BYTES = 8 << 20;
 
     @AutoClose
     private final Ports freePorts = new Ports();
 
+    private final int statusPort = freePorts.next();
     private final TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(Map.of()));
 
     @TempDir
@@ -71,6 +81,59 @@ class DownloadOrderTest {
         }
     }
 
+    @Test
+    void aRequestWhoseShuffleHasBeenDeletedIsRefusedWithoutClosingTheConnection() throws Exception {
+        int servicePort = freePorts.next();
+        ShuffleService service = new ShuffleService(conf);
+        Path disk = directory.resolve("managed");
+        ExecutorFiles files = writeOutput(0, disk);
+        service.register(files);
+        service.listen(Address.loopback(servicePort));
+        int agentPort = startAgent(servicePort);
+
+        try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler(), true, true);
+                TransportClientFactory factory = context.createClientFactory()) {
+            TransportClient client = factory.createClient("127.0.0.1", agentPort);
+            // The service remembers the index, and so will fail only when it comes to send the data.
+            assertThat(new Download(client, 0, 0).isRight.get(60, TimeUnit.SECONDS))
+                    .isTrue();
+            OpenBlocks open = new OpenBlocks("app", "0", new String[] {ExecutorFiles.blockId(0, 1)});
+            StreamHandle stream = (StreamHandle)
+                    BlockTransferMessage.Decoder.fromByteBuffer(client.sendRpcSync(open.toByteBuffer(), 60_000));
+            // Only the watcher can find this one.
+            MapOutputFiles another = new MapOutputFiles(files, 9, new long[] {BLOCK_BYTES});
+            another.writeData(partition -> BlockContents.of(0, 9, partition));
+            another.commit();
+            awaitOutputs(2);
+            FileTrees.delete(disk);
+            awaitOutputs(0);
+
+            CompletableFuture<Throwable> failure = new CompletableFuture<>();
+            client.fetchChunk(stream.streamId, 0, new ChunkReceivedCallback() {
+                @Override
+                public void onSuccess(int chunk, ManagedBuffer data) {
+                    failure.cancel(false);
+                }
+
+                @Override
+                public void onFailure(int chunk, Throwable cause) {
+                    failure.complete(cause);
+                }
+            });
+            assertThat(failure.get(60, TimeUnit.SECONDS)).isInstanceOf(ChunkFetchFailureException.class);
+            assertThat(client.sendRpcSync(open.toByteBuffer(), 60_000)).isNotNull();
+        }
+    }
+
+    private void awaitOutputs(int count) {
+        try (StatusClient status = new StatusClient(Network.PLAIN)) {
+            await().until(() -> status.get(Address.loopback(statusPort), "/api/status")
+                    .join()
+                    .body()
+                    .contains("\"outputs\":" + count + ","));
+        }
+    }
+
     private static ExecutorFiles writeOutput(int executor, Path disk) throws IOException {
         ExecutorFiles files = new ExecutorFiles("app", executor, List.of(disk));
         MapOutputFiles output = new MapOutputFiles(files, executor, new long[] {BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES});
@@ -83,12 +146,14 @@ class DownloadOrderTest {
         int port = freePorts.next();
         SettingsWriter.write(
                 directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
-        Path config = Files.writeString(directory.resolve("agent.yaml"), """
+        Path config =
+                Files.writeString(directory.resolve("agent.yaml"), """
                 host: 0
                 topology: topology.yaml
                 framework: {name: spark, disks: [managed]}
                 gateway: {services: [{port: %d, listen: %d, server: %d}]}
-                """.formatted(port, port, servicePort));
+                status: %d
+                """.formatted(port, port, servicePort, statusPort));
         new Agent(SettingsFile.read(config, AgentConfig.class).value()).start();
         return port;
     }
