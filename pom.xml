@@ -48,6 +48,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Long suites run with -Dgroups=long -Dexcluded=none. -->
     <excluded>long</excluded>
+    <!-- Quick tests end before the optimising compiler repays its work, which on two cores is taken from theirs. -->
+    <test.compiler>-XX:TieredStopAtLevel=1</test.compiler>
     <hadoop.version>3.5.0</hadoop.version>
     <netty.version>4.2.13.Final</netty.version>
     <protobuf.version>4.33.5</protobuf.version>
@@ -123,7 +125,7 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedGroups>${excluded}</excludedGroups>
-          <argLine>-Xmx2g</argLine>
+          <argLine>-Xmx2g ${test.compiler}</argLine>
         </configuration>
       </plugin>
       <plugin>
@@ -134,6 +136,10 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedGroups>${excluded}</excludedGroups>
+          <environmentVariables>
+            <!-- Unlike an argument, it reaches every node that a test starts, and overrides the node's own options. -->
+            <_JAVA_OPTIONS>${test.compiler}</_JAVA_OPTIONS>
+          </environmentVariables>
           <systemPropertyVariables>
             <foreflow.home>${maven.multiModuleProjectDirectory}</foreflow.home>
           </systemPropertyVariables>
@@ -179,6 +185,17 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>long</id>
+      <activation>
+        <property>
+          <name>groups</name>
+        </property>
+      </activation>
+      <properties>
+        <test.compiler/>
+      </properties>
+    </profile>
     <profile>
       <!-- On unless -Dquick is given, as ./foreflow does when it builds. -->
       <id>lint</id>

@@ -3,7 +3,7 @@
 The first run on separate machines gained nothing. I blamed three things: one job at a time, small files, and a kernel that
 read 8 MB ahead. The second run changed the first and the last, one at a time, and it was nearly all the kernel:
 [the figures](../docs/performance/real-cluster.md). At 150 operations a second, reads of 128 kB give 19 MB/s. The agent's
-read-ahead asks for 1 MB at a time, which the kernel passes on whole. So does a larger `read_ahead_kb`, for free, as long
+read-ahead asks for 1 MB at a time, and so needs fewer. A larger `read_ahead_kb` does the same for free, as long
 as memory holds what it reads.
 
 ## The smallest job ended last
@@ -23,6 +23,6 @@ but its blocks are read ahead too, and a disk takes shuffles for that in an orde
 there, its starved reads held both places.
 
 The planner now recognises small blocks by their reducers alone. In the simulator the three jobs' mean went from 30-35 s to
-24-28 s over eight seeds, and five other nights moved by 0.4% at worst. On the machines it went from 27-42 s to 22-25 s.
+24-28 s over eight seeds, and five other nights were at most 0.4% worse. On the machines it went from 27-42 s to 22-25 s.
 
 Read-ahead still ignores the plan's order, which is probably why the smallest job takes anything from 3 to 13 s.

@@ -90,6 +90,7 @@ record FrameworkLab(Path directory, String framework) {
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
-        return new Ended(process.onExit().join().exitValue(), Files.readString(output));
+        int status = process.onExit().join().exitValue();
+        return new Ended(status, Files.readString(output).replaceFirst("^Picked up _JAVA_OPTIONS.*\n", ""));
     }
 }
