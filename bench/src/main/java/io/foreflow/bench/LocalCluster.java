@@ -20,6 +20,10 @@ final class LocalCluster {
     private static final int CONTROLLERS = 3;
     private static final int HOSTS_PER_LOAD = 2500;
     private static final int SPARE_FILES = 1000;
+    /** What a played agent allocates from one storm to the next, with room to spare. */
+    private static final int YOUNG_MEGABYTES_PER_HOST = 1;
+
+    private static final int YOUNG_MIN_MEGABYTES = 128;
 
     private final Path directory;
     private final List<Child> controllers = new ArrayList<>();
@@ -47,7 +51,11 @@ final class LocalCluster {
         children.addAll(controllers);
         for (int index = 0; index < loads; index++) {
             Jvm jvm = Jvm.foreflow("bench", "load", "--config", directory.resolve(Layout.loadFile(index)));
-            children.add(sandbox.start("load" + index, forLatency(jvm, "bench", cores)));
+            int youngMegabytes = Math.max(YOUNG_MIN_MEGABYTES, hosts / loads * YOUNG_MEGABYTES_PER_HOST);
+            children.add(sandbox.start(
+                    "load" + index,
+                    forLatency(jvm, "bench", cores)
+                            .options("-Xmn" + youngMegabytes + "m", "-Xms" + youngMegabytes * 3 / 2 + "m")));
         }
     }
 
