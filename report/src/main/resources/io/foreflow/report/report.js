@@ -15,7 +15,7 @@ function figure(key, value) {
 function bars(runs, key, withBound) {
   const longest = Math.max(...runs.map(run => run[key]));
   const local = runs.find(run => run.policy === 'local');
-  return table(['Policy', 'Time', 'Against local', ''], runs.map(run => [
+  return table(['Policy', 'Time', 'Speed-up over local', ''], runs.map(run => [
     run.policy,
     seconds(run[key]),
     local ? `${(local[key] / run[key]).toFixed(2)}×` : '–',
@@ -86,7 +86,7 @@ function comparison({ runs, loads, job_times: jobTimes, all_runs: allRuns }) {
     ...run.bytes_verified === run.bytes_expected ? [] : ['not every byte was verified'],
     ...run.emulation_valid ? [] : ['the machine, not the model, set the pace'],
   ].map(problem => el('p', 'bad', `${run.policy}: ${problem}`)));
-  const jobTime = (run, name) => run.jobs.filter(job => job.name === name).map(job => seconds(job.end_s - job.start_s)).join();
+  const timesByName = runs.map(run => new Map(run.jobs.map(job => [job.name, seconds(job.end_s - job.start_s)])));
   return [
     ...problems,
     el('div', 'columns',
@@ -96,13 +96,13 @@ function comparison({ runs, loads, job_times: jobTimes, all_runs: allRuns }) {
     ...jobTimes ? [repeatedJobs(runs, jobTimes, allRuns.length / runs.length)] : [],
     ...runs.filter(run => run.predicted_share > 0).map(prediction),
     section('Jobs', 'One row for each job. Point at a row for its name.', sideBySide(run => timeline(run, order, spanS))),
-    section('Links', 'Darker is nearer the nominal rate.', sideBySide((run, load) => heatMap(load.links, load.step_s, spanS))),
+    section('Links', 'Point at a row for its name. Darker is nearer the nominal rate.', sideBySide((run, load) => heatMap(load.links, load.step_s, spanS))),
     section('Disks', 'Darker is nearer the nominal rate. A collapsed disk is busy but pale.',
       sideBySide((run, load) => heatMap(load.disks, load.step_s, spanS))),
     section('Figures', 'As in report.json.',
       table(['', ...runs.map(run => run.policy)], keys.map(key => [key, ...runs.map(run => figure(key, run[key]))]))),
     el('section', '', el('details', '', el('summary', '', 'Time of each job'),
-      table(['Job', ...runs.map(run => run.policy)], order.map(name => [name, ...runs.map(run => jobTime(run, name))])))),
+      table(['Job', ...runs.map(run => run.policy)], order.map(name => [name, ...timesByName.map(times => times.get(name) ?? '')])))),
   ];
 }
 

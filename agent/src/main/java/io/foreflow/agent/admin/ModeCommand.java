@@ -5,9 +5,11 @@ import io.foreflow.core.BadInputException;
 import io.foreflow.core.settings.Scalars;
 import io.foreflow.core.status.Reply;
 import io.foreflow.core.status.StatusClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,21 +27,27 @@ public final class ModeCommand implements Callable<Integer> {
     private Targets targets;
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         String uri = "/api/mode?mode=" + Scalars.format(parseMode());
-        boolean allSet = true;
         try (StatusClient client = targets.newClient()) {
             List<RemoteAgent> agents = targets.resolve(client);
-            for (int first = 0; first < agents.size(); first += AT_ONCE) {
-                List<RemoteAgent> batch = agents.subList(first, Math.min(agents.size(), first + AT_ONCE));
-                List<CompletableFuture<Reply>> replies =
-                        batch.stream().map(agent -> agent.post(uri)).toList();
-                for (int i = 0; i < batch.size(); i++) {
-                    allSet &= batch.get(i).report(replies.get(i).join());
-                }
+            // A silent agent keeps one place, and holds up nobody else.
+            Semaphore places = new Semaphore(AT_ONCE);
+            List<CompletableFuture<Reply>> replies = new ArrayList<>();
+            for (RemoteAgent agent : agents) {
+                places.acquire();
+                replies.add(agent.post(uri).whenComplete((reply, failure) -> places.release()));
             }
+            int unchanged = 0;
+            for (int i = 0; i < agents.size(); i++) {
+                unchanged += agents.get(i).report(replies.get(i).join()) ? 0 : 1;
+            }
+            if (unchanged > 0) {
+                System.err.println(
+                        "foreflow: " + unchanged + " of " + agents.size() + " agents did not confirm the change");
+            }
+            return unchanged == 0 ? 0 : 1;
         }
-        return allSet ? 0 : 1;
     }
 
     private Object parseMode() {
