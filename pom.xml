@@ -136,10 +136,6 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedGroups>${excluded}</excludedGroups>
-          <environmentVariables>
-            <!-- Unlike an argument, it reaches every node that a test starts, and overrides the node's own options. -->
-            <_JAVA_OPTIONS>${test.compiler}</_JAVA_OPTIONS>
-          </environmentVariables>
           <systemPropertyVariables>
             <foreflow.home>${maven.multiModuleProjectDirectory}</foreflow.home>
           </systemPropertyVariables>
