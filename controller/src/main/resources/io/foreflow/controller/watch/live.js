@@ -49,7 +49,7 @@ function fabric(status, plan) {
   const uplinks = plan.racks.flatMap(({ up, down }, rack) => up.map((link, spine) =>
     ({ name: `rack${rack}/spine${spine}`, ...!down[spine].up || down[spine].capacity < link.capacity ? down[spine] : link })));
   const fullest = Math.max(...plan.racks.map(rack => rack.rules));
-  return section('Fabric', 'A row for each spine and a column for each rack. Darker is busier, amber has lost capacity, red is down or unheard.',
+  return section('Fabric', 'A row for each spine and a column for each rack. Darker is busier, amber has lost capacity, red is down.',
     el('div', 'columns', links(plan.racks, 'up'), links(plan.racks, 'down')),
     warning('Down', uplinks.filter(link => !link.up).map(link => link.name)),
     warning('Weak', uplinks.filter(link => link.up && isWeak(link)).map(link => `${link.name} at ${percent(link.capacity / link.nominal)}`)),
