@@ -25,6 +25,12 @@ final class FairQueue {
         classes[Packet.priority(packet)].add(packet);
     }
 
+    /** Whether packets of its flow and class are waiting. */
+    boolean holdsFlowOf(ByteBuf packet) {
+        Flow flow = classes[Packet.priority(packet)].flows.get(FlowKey.of(packet));
+        return flow != null && !flow.packets.isEmpty();
+    }
+
     /** Takes the packet whose turn it is. */
     @Nullable
     ByteBuf poll() {

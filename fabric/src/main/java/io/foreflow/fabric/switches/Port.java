@@ -1,5 +1,6 @@
 package io.foreflow.fabric.switches;
 
+import io.foreflow.core.net.Packet;
 import io.foreflow.fabric.admin.Conditions;
 import io.foreflow.fabric.admin.Reading;
 import io.foreflow.fabric.pacing.Pacer;
@@ -8,6 +9,11 @@ import java.util.function.Consumer;
 
 /** One direction of one link: a bounded fair queue, drained at the rate that background traffic leaves. Pure. */
 final class Port {
+    /** A request or an acknowledgement. */
+    private static final int SLIGHT_BYTES = 256;
+    /** How far slight packets together may run ahead of the link. */
+    private static final int AHEAD_MAX_BYTES = 4096;
+
     /** What is at the far end. */
     interface Sink {
         /** False pushes back: the port keeps its packets until a later {@link #advance}. */
@@ -29,6 +35,7 @@ final class Port {
     private double backgroundBytesPerNano;
     private double backgroundBytes;
     private long backgroundCountedNanos;
+    private int aheadBytes;
     private long sentBytes;
     private long meteredBytes;
     private long droppedPackets;
@@ -46,7 +53,13 @@ final class Port {
 
     /** Takes ownership. The packet leaves at once if the link is free. */
     void offer(ByteBuf packet, long nowNanos) {
-        queue.add(packet);
+        pacer.settle(nowNanos);
+        if (mayGoAhead(packet)) {
+            aheadBytes += packet.readableBytes();
+            send(packet, nowNanos);
+        } else {
+            queue.add(packet);
+        }
         advance(nowNanos);
         while (queue.queuedBytes() > bufferBytes) {
             queue.dropOne();
@@ -57,12 +70,13 @@ final class Port {
     /** Sends what is due. Returns whether packets are waiting for time to pass. */
     boolean advance(long nowNanos) {
         pacer.settle(nowNanos);
+        if (pacer.debtNanos() == 0) {
+            aheadBytes = 0;
+        }
         while (pacer.debtNanos() == 0 && canSend()) {
             ByteBuf packet = queue.poll();
             if (packet != null) {
-                sentBytes += packet.readableBytes();
-                pacer.spend((long) Math.ceil(packet.readableBytes() / freeBytesPerNano));
-                sink.accept(packet, nowNanos);
+                send(packet, nowNanos);
             }
         }
         boolean waiting = canSend();
@@ -106,6 +120,25 @@ final class Port {
         double loadSeconds = (sentBytes - meteredBytes) / nominalBytesPerNano / 1e9;
         meteredBytes = sentBytes;
         return pacer.takeUsage(kind, name, loadSeconds);
+    }
+
+    /**
+     * One packet here stands for hundreds of frames, and a real request would slip in between them. So does max-min
+     * sharing, which gives a flow that asks for next to nothing all of it at once. The link's time is still charged.
+     */
+    private boolean mayGoAhead(ByteBuf packet) {
+        return packet.readableBytes() <= SLIGHT_BYTES
+                && Packet.priority(packet) == 0
+                && aheadBytes + packet.readableBytes() <= AHEAD_MAX_BYTES
+                && freeBytesPerNano > 0
+                && sink.isReady()
+                && !queue.holdsFlowOf(packet);
+    }
+
+    private void send(ByteBuf packet, long nowNanos) {
+        sentBytes += packet.readableBytes();
+        pacer.spend((long) Math.ceil(packet.readableBytes() / freeBytesPerNano));
+        sink.accept(packet, nowNanos);
     }
 
     private boolean canSend() {

@@ -83,6 +83,25 @@ class PortTest implements Port.Sink {
     }
 
     @Test
+    void aRequestDoesNotWaitForOtherFlowsBlocksButDoesForItsOwn() {
+        offer(0, 0, 10_000, 100_000);
+        offer(1, 0, 100, 100);
+        offer(0, 0, 100, 100);
+        assertThat(sentByFlow).containsExactly(10_000, 100, 0, 0);
+    }
+
+    @Test
+    void requestsAreChargedAndAFloodOfThemTakesOnlyItsShare() {
+        offer(0, 0, 1000, 1_000_000);
+        for (int i = 0; i < 1000; i++) {
+            offer(1, 0, 100, 1000);
+            run(1, 1);
+        }
+        assertThat(sentByFlow[0] + sentByFlow[1]).isCloseTo(RATE, withinPercentage(1));
+        assertThat(sentByFlow[1]).isCloseTo(RATE / 2, withinPercentage(3));
+    }
+
+    @Test
     void idleTimeEarnsNoBurst() {
         run(1000, 1);
         offer(0, 0, 1000, 100_000);
