@@ -22,12 +22,12 @@ public final class Front implements AutoCloseable {
     private final EventLoop loop = Network.eventLoops("front", 1).next();
     private final Sockets sockets;
     private final InetSocketAddress proxy;
-    private final long patienceNanos;
+    private final long retriesMax;
 
     /** Blocks until bound. After trying for {@code patience}, it lets the client see the failure. */
     public Front(GatewayConfig config, Address listen, Address proxy, Duration patience) {
         this.proxy = proxy.resolve();
-        patienceNanos = patience.toNanos();
+        retriesMax = patience.toMillis() / RETRY_MILLIS;
         sockets = new Sockets(config, Transit.unlimited(), loop);
         sockets.listen(listen, channel -> new Relay(sockets.on(channel), new Upstream()).start(() -> {}));
     }
@@ -40,8 +40,9 @@ public final class Front implements AutoCloseable {
     /** One client's way to the proxy, over as many connections as it takes. */
     private final class Upstream extends Layer {
         private final Unanswered unanswered = new Unanswered();
-        private boolean retrying;
-        private long firstRetryNanos;
+        /** Counted and not timed, because the time that a request is held between two failures is no sign of an outage. */
+        private long retries;
+
         private boolean outputEnded;
 
         @Override
@@ -73,7 +74,7 @@ public final class Front implements AutoCloseable {
 
         @Override
         public void received(ByteBuf bytes) {
-            retrying = false;
+            retries = 0;
             unanswered.received(bytes);
             super.received(bytes);
         }
@@ -121,11 +122,7 @@ public final class Front implements AutoCloseable {
                 socket.abort();
                 socket = null;
             }
-            if (!retrying) {
-                retrying = true;
-                firstRetryNanos = System.nanoTime();
-            }
-            if (System.nanoTime() - firstRetryNanos < patienceNanos) {
+            if (retries++ < retriesMax) {
                 loop.schedule(this::connect, RETRY_MILLIS, TimeUnit.MILLISECONDS);
             } else {
                 super.closed();

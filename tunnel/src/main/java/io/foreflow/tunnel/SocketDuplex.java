@@ -70,6 +70,10 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
         heldBytes += size;
         transit.add(size);
         lastUnflushed = channel.write(bytes);
+        if (lastUnflushed.cause() != null) {
+            // As when no memory is left to copy it into. Later writes must not close the gap.
+            reset();
+        }
         if (unflushedBytes >= BATCH_MAX_BYTES) {
             sendBatch();
         }
@@ -91,6 +95,10 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     @Override
     public void abort() {
         listener = null;
+        reset();
+    }
+
+    private void reset() {
         if (channel.isActive()) {
             // A reset and not a plain close, which would pass for the end of the data.
             channel.config().setSoLinger(0);

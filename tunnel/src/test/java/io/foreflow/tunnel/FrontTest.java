@@ -69,6 +69,21 @@ class FrontTest {
     }
 
     @Test
+    void theTimeThatARequestIsHeldDoesNotUseUpItsPatience() throws IOException, InterruptedException {
+        try (ServerSocket proxy = listen(0);
+                Front front = start(proxy.getLocalPort(), Duration.ofMillis(300));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream().write(1);
+            for (int heldMillis : new int[] {0, 400, 0}) {
+                try (Socket dying = proxy.accept()) {
+                    assertThat(dying.getInputStream().read()).isEqualTo(1);
+                    Thread.sleep(heldMillis);
+                }
+            }
+        }
+    }
+
+    @Test
     void showsTheFailureWhenItsPatienceEnds() throws IOException {
         ServerSocket proxy = listen(0);
         try (Front front = start(proxy.getLocalPort(), Duration.ofMillis(300));
