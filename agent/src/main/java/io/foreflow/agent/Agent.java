@@ -24,6 +24,7 @@ import io.foreflow.wire.Assignments;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.ProxySelector;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -66,6 +67,8 @@ public final class Agent {
 
     public Agent(AgentConfig config) {
         Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        // Java reads its network settings at their first use, which would otherwise be on the loop.
+        ProxySelector.getDefault();
         this.config = config;
         this.state = config.state().map(StateDirectory::new);
         this.framework = config.findFramework();

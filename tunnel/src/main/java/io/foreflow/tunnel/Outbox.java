@@ -107,7 +107,7 @@ final class Outbox {
         if (window.isEmpty()) {
             quietSinceNanos = nowNanos;
         }
-        long serialBefore = serial;
+        long sequenceBefore = nextSequence;
         cutChunks();
         for (Unconsumed chunk : window) {
             if (chunk.state == State.DUE) {
@@ -118,8 +118,9 @@ final class Outbox {
                 sender.send(new Frame.Chunk(chunk.serial, chunk.sequence, chunk.bytes), chunk.payload);
             }
         }
-        if (serial != serialBefore && !transit.admits(written - consumed)) {
-            // Its share of the memory may be less than the other end would trouble to acknowledge.
+        if (nextSequence != sequenceBefore && !transit.admits(written - consumed)) {
+            // Its share of the memory may be less than the other end would trouble to acknowledge. Never after
+            // a mere repeat: a receiver that has no memory would drop it, report the loss, and get it again at once.
             probe(sender, window.getLast().payload);
         }
     }

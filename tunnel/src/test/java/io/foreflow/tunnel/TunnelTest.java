@@ -136,6 +136,23 @@ class TunnelTest {
     }
 
     @Test
+    void stalledReadersAreNotFloodedWhenBothHostsAreShortOfMemory() {
+        for (int i = 0; i < 4; i++) {
+            new Peer(hosts.open(PORT), new byte[0]).duplex.setReading(false);
+            new Peer(hosts.accept(), hosts.bytes(10_000));
+        }
+        hosts.memoryBytes = 2 * WINDOW_BYTES;
+        hosts.run(ofSeconds(2));
+        int[] packets = {0};
+        hosts.fate = packet -> {
+            packets[0]++;
+            return List.of(1);
+        };
+        hosts.run(ofSeconds(5));
+        assertThat(packets[0]).isLessThan(1000);
+    }
+
+    @Test
     void smallMessagesAreAcknowledgedWithTheirAnswersOrAtTheNextTick() {
         Peer client = new Peer(hosts.open(PORT), new byte[0]);
         Peer server = new Peer(hosts.accept(), new byte[0]);
