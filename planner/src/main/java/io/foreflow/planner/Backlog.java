@@ -15,7 +15,8 @@ final class Backlog {
     final double[] upSeconds;
     final double[] downSeconds;
     private final double[] sendSeconds;
-    private final double[] receiveSeconds;
+    final double[] receiveSeconds;
+    double meanReceiveSeconds;
     private final Layout layout;
     private final Links links;
     private final Disks disks;
@@ -63,6 +64,7 @@ final class Backlog {
                     reducer.host,
                     0,
                     receiveSeconds[reducer.host] += bytes / layout.nicBytesPerSecond);
+            meanReceiveSeconds += bytes / layout.nicBytesPerSecond / layout.hosts;
             note(Resource.DOWNLINKS, rack, 0, downSeconds[rack] += bytes * downSecondsPerByte[rack]);
             note(Resource.REDUCER, reducer.host, reducer.partition, seconds(reducer));
         }

@@ -11,7 +11,9 @@ import java.util.List;
  */
 final class Ordering {
     /** Reducers seldom get their best rate, so they are hurried before they are strictly late. */
-    private static final double MARGIN = 2;
+    private static final double JOB_MARGIN = 1.5;
+
+    private static final double NIGHT_MARGIN = 2;
 
     // What is late keeps a little slack, so that far smaller jobs, which cost it next to nothing, still pass it.
     private static final double JOB_SLACK_MIN = 0.1;
@@ -19,6 +21,10 @@ final class Ordering {
     /** How steeply that remainder falls as a reducer gets later, so that the latest of many comes first. */
     private static final double NIGHT_POWER = 4;
 
+    /** A reducer counts as up to this many times longer for sharing its host's link. */
+    private static final double SHARED_MAX = 4;
+    /** Of the average host's load. Where all links are alike, hurrying their reducers would only undo the order. */
+    private static final double CROWDED_FACTOR = 1.75;
     /** Of the length of a reducer that would free a slot. */
     private static final double SLOT_SLACK = 0.1;
     /** Of the slack that a shuffle would have if no disk were idling for it. */
@@ -88,9 +94,13 @@ final class Ordering {
     private static void hurry(ReducerState reducer, Backlog backlog) {
         double seconds = backlog.seconds(reducer);
         double nightSeconds = backlog.longestSeconds();
+        double linkSeconds = backlog.receiveSeconds[reducer.host];
+        double sharedSeconds = linkSeconds < CROWDED_FACTOR * backlog.meanReceiveSeconds
+                ? seconds
+                : Math.max(seconds, Math.min(SHARED_MAX * seconds, linkSeconds));
         ShuffleState shuffle = reducer.shuffle;
-        double ofJob = MARGIN * seconds / shuffle.finishSeconds;
-        double ofNight = MARGIN * seconds / nightSeconds;
+        double ofJob = JOB_MARGIN * seconds / shuffle.finishSeconds;
+        double ofNight = NIGHT_MARGIN * sharedSeconds / nightSeconds;
         reducer.slackSeconds = Math.min(
                 shuffle.slackSeconds * Math.max(JOB_SLACK_MIN / (1 + ofJob), 1 - ofJob),
                 nightSeconds * Math.max(NIGHT_SLACK_MIN / Math.pow(Math.max(1, ofNight), NIGHT_POWER), 1 - ofNight));

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OrderTest {
     private static final Reducer REDUCER = Reducer.newBuilder()
@@ -63,6 +65,22 @@ class OrderTest {
         PlanView.ShuffleView large =
                 cluster.planner.view(cluster.nowNanos).shuffles().get(1);
         assertThat(large.holdup().where()).isEqualTo("partition 0 on h7");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "8, false"})
+    void reducersAreHurriedForSharingALinkOnlyIfItIsBusierThanMost(int receivers, boolean hurried) {
+        // The last reducer on each host is short, and takes the hurrying that frees a slot.
+        for (int partition = 0; partition < 9 * receivers; partition++) {
+            cluster.place(0, 1, partition, partition % receivers, 1, (partition < 8 * receivers ? 1000 : 1) * MB);
+        }
+        for (int host = 0; host < 8; host++) {
+            cluster.demand(host, 1, 200 * MB, 200 * MB, 200 * MB, 200 * MB);
+        }
+        cluster.demand(0, 2, 500 * MB);
+        cluster.run(1);
+
+        assertThat(rank(1, 0) < rank(2, 0)).isEqualTo(hurried);
     }
 
     @Test
