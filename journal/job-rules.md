@@ -32,6 +32,9 @@ The makespan moved by under 0.2% in each.
 A deadline used to lower the slack by degrees. But by the time that it pressed, the job's rivals had waited long enough at
 the gates to be overdue, and overdue fetches go first. So a deadline now presses 46 s early, and all at once.
 
+Small blocks were a third cause. Read-ahead takes shuffles in its own order, so a priority changed nothing: 96 s either
+way. It now follows the tiers, four times a second, and the job ends at 28 s.
+
 ## What is left
 
 The first and last rows are held up by that same rule: their queues are near 46 s long. With blocks a quarter of the size

@@ -25,4 +25,4 @@ there, its starved reads held both places.
 The planner now recognises small blocks by their reducers alone. In the simulator the three jobs' mean went from 30-35 s to
 24-28 s over eight seeds, and five other nights were at most 0.4% worse. On the machines it went from 27-42 s to 22-25 s.
 
-Read-ahead still ignores the plan's order, which is probably why the smallest job takes anything from 3 to 13 s.
+Read-ahead follows only the plan's tiers and not its order within one, which is probably why the smallest job takes anything from 3 to 13 s.

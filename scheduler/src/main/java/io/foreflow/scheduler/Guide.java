@@ -33,6 +33,12 @@ final class Guide {
         return plan == null;
     }
 
+    /** As the operator's rules place a shuffle. With no plan all are equal. */
+    int tierOf(long shuffle) {
+        int row = plan == null ? StandingPlans.ABSENT : StandingPlans.rowOf(plan, shuffle, 0);
+        return plan == null || row == StandingPlans.ABSENT ? 0 : plan.getRank(row) >>> StandingPlans.TIER_SHIFT;
+    }
+
     boolean crossesRacks(Read read) {
         int destination = read.fetch.destination();
         return destination != Fetch.UNKNOWN_HOST && topology.rackOf(destination) != rack;

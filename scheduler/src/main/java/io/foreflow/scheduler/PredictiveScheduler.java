@@ -74,7 +74,7 @@ public final class PredictiveScheduler implements HostScheduler {
         gates = new Gates(settings, (double) topology.nic().bytesPerSecond(), guide, runs, actions);
         observations = new Observations(reports, inventory, predictor, gates.all);
         walks = new Walks(disk -> gates.all.get(disk).profile.limit(true), this::admit);
-        smallReads = new SmallReads(settings, memory, inventory, gates.all, valves);
+        smallReads = new SmallReads(settings, memory, inventory, gates.all, guide, valves);
         readAhead = smallReads.readAhead;
         bundles = new Bundles(memory, valves, this::admit);
     }

@@ -24,6 +24,7 @@ final class SmallReads implements ReadAhead.Host {
 
     private final Inventory inventory;
     private final List<DiskGate> gates;
+    private final Guide guide;
     private final Stager.Host scheduler;
     private final Map<Block, Read> ranges = new HashMap<>();
 
@@ -32,9 +33,11 @@ final class SmallReads implements ReadAhead.Host {
             Memory memory,
             Inventory inventory,
             List<DiskGate> gates,
+            Guide guide,
             Stager.Host scheduler) {
         this.inventory = inventory;
         this.gates = gates;
+        this.guide = guide;
         this.scheduler = scheduler;
         if (settings.fixedReadAhead().isPresent()) {
             readAhead =
@@ -95,6 +98,11 @@ final class SmallReads implements ReadAhead.Host {
         return local == null
                 ? List.of()
                 : local.outputs.stream().map(output -> output.file).toList();
+    }
+
+    @Override
+    public int tierOf(long shuffle) {
+        return guide.tierOf(shuffle);
     }
 
     @Override

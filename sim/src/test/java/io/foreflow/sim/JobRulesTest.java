@@ -37,6 +37,18 @@ class JobRulesTest {
     }
 
     @Test
+    void aPriorityAlsoDecidesWhoseSmallBlocksAreReadAhead() throws Exception {
+        String night = """
+                cluster: {racks: 1, hosts_per_rack: 2, disks_per_host: 1, map_slots: 400, reduce_slots: 200}
+                jobs:
+                  - {name: big, maps: 60, reducers: 40, shuffle: 1GB, map_time: 1s, reduce_time: 0s, submit: 1s}
+                  - {name: other, count: 8, maps: 60, reducers: 40, shuffle: 900MB, map_time: 1s, reduce_time: 0s}
+                """;
+
+        assertThat(endOfBig(night, "{match: big, priority: 1}")).isLessThan(endOfBig(night, "") / 2);
+    }
+
+    @Test
     void aDeadlineIsMetAndADistantOneCostsOthersNothing() throws Exception {
         double unruledS = endOfBig(RIVALS, "");
 

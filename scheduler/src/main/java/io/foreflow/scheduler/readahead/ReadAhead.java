@@ -28,6 +28,9 @@ public interface ReadAhead {
 
         List<MapOutput> outputsOf(long shuffle);
 
+        /** Lower goes first. All hosts have it from the same plan. */
+        int tierOf(long shuffle);
+
         /** Whether any read is waiting at this disk's gate. */
         boolean isContended(int disk);
     }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Reference2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The shuffles of small blocks that are being fetched from this host, and which of their partitions get memory.
  *
  * <p>A reducer needs its blocks from every host, so it gains only if all hosts favour it at once. They agree without
- * talking, because each admits in the same order: older shuffles first unless they are far larger, and lower partitions first.
+ * talking, because each admits in the same order: by the operator's rules, then older shuffles first unless they are far
+ * larger, and lower partitions first.
  */
 final class Waves {
     private static final int WAVES_MAX = 32;
@@ -142,8 +144,9 @@ final class Waves {
         return unreservedBytes() < before;
     }
 
-    /** Frees what idle reducers and abandoned shuffles hold. */
+    /** Follows the plan's tiers, and frees what idle reducers and abandoned shuffles hold. */
     void sweep(long nowNanos) {
+        inOrder.sort(Comparator.comparingInt(wave -> host.tierOf(wave.shuffle)));
         boolean needed = inOrder.stream().anyMatch(wave -> nextToAdmit(wave, true) != Wave.NONE);
         for (Wave wave : List.copyOf(inOrder)) {
             if (nowNanos - wave.activeNanos > IDLE_MAX_NANOS) {

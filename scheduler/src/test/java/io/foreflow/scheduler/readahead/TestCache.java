@@ -151,6 +151,11 @@ final class TestCache implements ReadAhead.Host {
     }
 
     @Override
+    public int tierOf(long shuffle) {
+        return 0;
+    }
+
+    @Override
     public boolean isContended(int disk) {
         return contended;
     }
