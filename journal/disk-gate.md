@@ -36,8 +36,31 @@ to be safe on spinning disks. An operator who knows better sets `streams_per_dis
 
 Over the trace's whole hour the mean was then 72 s, worse than the 58 s of no gate. Limits had stuck at about 56, because
 streams to one busy receiver fill any limit without showing that it is harmless. A disk that has taken more than 16
-streams at speed, and has never set the pace, now needs no further proof: 42 s. Some fetch there still
-waits the full 160 s, and we have not found out why.
+streams at speed, and has never set the pace, now needs no further proof: 42 s. Some fetches there still
+waited the full 160 s.
+
+Printing the gate's state at every long hold found three causes.
+
+- **One odd sample froze a limit.** "Has never set the pace" meant no sample at all. One host took a single sample, of
+  138 MB/s on a 131 MB/s link, and stayed at 40 streams with 208 waiting. It now means seldom, as it does elsewhere.
+- **The mark to beat was above the link's rate,** 228 MB/s, which only fetches from the host itself can give. No later
+  window could reach 80% of it, so no more streams were ever found harmless. The mark now stops at the link's rate.
+- **Starved streams filled the gate** in the first large shuffle, before any limit had grown. The queue fell overdue, and
+  fetches of 1 MB stood in it for 90 s. On a disk that has shown no limit, more urgent fetches now pass. The mean of the
+  first 40 shuffles went from 30.4 to 9.7 s, against 5.3 s for `varys`.
+
+I suspected arrival order too, since every host hears from the same reducers first. Shuffling equal ranks gave 30.3 s.
+
+## Letting go never recovers
+
+A copy of Harrow's night on a sixth of the hosts, with blocks six times as large, was meant as a cheap stand-in. It ended
+at 6,269 s against `local`'s 3,595 s. I blamed the brake, and without it the night took 7,719 s. The planner's view showed
+healthy disks with 200 to 500 streams. Their queues had reached 160 s, the gate had let fetches go, and at 40 MB/s every
+later fetch then waited 160 s too. Without letting go the night took 3,555 s, with a longest wait of 312 s (`local`: 397 s).
+
+Letting go [had been measured](auditing-the-promises.md#holds-one-promise-that-did-not-hold) to save Hadoop's fetches and none of
+Spark's, so it is now done for Hadoop alone. A Hadoop cluster that is overloaded like this can still collapse. That is
+what it would do without Foreflow, and the other choice is failed fetches.
 
 ## Rate caps: a wrong guess
 

@@ -86,8 +86,51 @@ gave the same figures as before on all three seeds; Harrow's was not run again. 
 | More even link classes (each 1.5 times the one above, not 2) | Within 3% |
 | Brake the owner of a queue before the shuffles that merely touch it | Kept for its logic, but Harrow's backlog at 200 s fell only from 221 to 218 TB. With no brake it is 202 TB |
 
+## A second search
+
+We were at 1.14 to 1.52 times the bound, and I expected a better order to close much of that. It does not. Figures here are
+at `--tolerance 20ms`, from [experiments/night-tuning](../experiments/night-tuning).
+
+**Where the time goes.** I plotted each night's hottest disks and last jobs. There are two kinds of night.
+
+- *A hot disk.* On seed 1 of `sim-240` it is busy from 150 s to the end. All that it loses, it loses before then, when
+  it is one warm disk among dozens: 175 s of its 383 s of work belong to two jobs that appear at 149 and 179 s. Given
+  when the jobs really appeared, no order could end the three seeds before 416, 428 and 386 s. Saving 12% means 428 s.
+- *A chain.* Harrow's seed 1 ends with a job that waits for another until 3,041 s, and then takes 691 s where it needs 617 s
+  alone. Its bound is 2,999 s. `flash` and most random nights end likewise. Which job has a successor cannot be seen, so
+  the best guess is to finish many jobs early, which smallest first already does.
+
+**The ceiling.** With no brake and no limit on waits, 43 runs of 28 nights ended 1.1% sooner on average. The mean job was 8%
+shorter, and fetches waited up to 589 s. So the limit on waits costs job time, and little makespan.
+
+**Ideas.** One run is chaotic by 2 to 3%, which hides most effects. So each of 1,936 runs, in three batches, drew every
+knob at random, and a linear fit gave each knob's effect to about 0.25%. Negative is better.
+
+| Idea | Makespan | Mean job | Kept |
+|---|---|---|---|
+| An idle disk reads ahead, if it is its host's busiest | -0.3 to -0.8% | 0% | No. 1 GB is 7 s of one disk, and waves need that memory. With 8 GB it gave 2%, and 4% on `sim-240` |
+| Lift a shuffle whose own bottleneck nears the night's | -0.6% | +1.3% | No. It trades as feeders do (-0.8%, +1.9%), and cost `lab-degraded` 7% |
+| Feeders by degrees, as prices on disks | 0% | 0% | No |
+| Each disk prefers shuffles that have least on it | -0.4 to +0.1% | +0.2% | No |
+| Line up by the fullest disk | +0.6% | -0.5% | No |
+| Keep job order on a shared link | +0.8% | -0.7% | No |
+| Brake the least urgent first | +0.2% | +0.4% | No |
+| Urgent classes may overtake for 2 s longer each | +0.4% | -1.9% | No. Waits grew 11% |
+| Brake 8 s sooner | +1.9% | -0.7% | No |
+| Brake a queue's owner 8 to 10 s later | -0.3 to -0.9% | -0.8 to +0.4% | Yes, by 6 s |
+
+**A rule that I removed and had to put back.** Counting a reducer as longer for sharing its link showed no effect in the
+fit, and on the Facebook trace it lifted the reducers of every large shuffle, which then all shared the network. Without
+it the mean of the first 260 shuffles went from 46 to 33 s (`varys`: 24 s). But no night in the fit had a crowded
+receiver, and `sim-storm` went from 96 to 109 s. It now applies where a link has 1.75 times the average load. That keeps
+the storm, and gives up part of the trace's gain, since makespan comes first.
+
+**A tenant's burst** aged together and fell overdue together, and another tenant's job then ended at 26 or 50 s by the
+seed. Giving old fetches one turn in three before that point cured it on six seeds of six, but cost ordinary nights 1.2% in
+job time. So it applies only between the tiers that rules make, and starts later, so as not to slow a priority job. One
+seed of the six still ends at 50 s.
+
 ## What is left
 
-The brake is on or off, and a shuffle that touches several long queues runs only when all are short. Setting rates from a
-small linear program should get back most of what it costs. Seeing which jobs wait for which would be worth more, and
-cannot be had from outside the framework.
+Seeing which jobs wait for which would be worth most, and cannot be had from outside the framework. Hot disks could also
+work further ahead if their blocks could wait in other hosts' memory, which the agents have no way to do.

@@ -72,3 +72,21 @@ Huge pages, and Netty's pooled allocator without its checks, each saved about 5%
 more inlining cost a third more. None was adopted, since a fifth was needed. Delayed acknowledgements in the tunnel gave
 nothing. Slowing the night to half speed should have taken the machine out of the picture, but the best run was still 58 s
 against 46 s simulated, with 14% of the time spent waiting for a core. I did not find the rest of that gap.
+
+## Blocks of middling size
+
+`lab-night` gained nothing over `local`. Its hottest disk is busy from start to end under any gate, and its 12 MB blocks
+lose a tenth of that to seeks: with `seek: 0ms` the night ends 8% sooner. Order cannot get that back. Makespans are
+geometric means over seeds 1 to 9, at `--tolerance 20ms`:
+
+| Design | `lab-night` | Elsewhere |
+|---|---|---|
+| Nothing | 89 to 90 | |
+| Waves for these blocks too (six seeds) | 91 | Mean job 19% worse: too few of them fit in memory |
+| Read waiting neighbours in one stream | 87 to 88 | |
+| And predicted ones, on any disk | 87 | |
+| **And predicted ones, on the host's busiest disks (kept)** | 85 | Eight nights of 10 to 18 MB blocks were level |
+| The same for blocks of 40 MB | 86 | `sim-240` level, `knee-2`'s mean job 7% worse, and waits of up to 119 s |
+
+A run delays those whose turn it was, so none starts while the queue is overdue. That took the longest wait on the eight
+nights from 53 to 47 s and cost nothing.
