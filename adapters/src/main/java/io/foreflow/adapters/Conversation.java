@@ -3,7 +3,7 @@ package io.foreflow.adapters;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Cuts both directions of a connection to a shuffle server into labelled pieces, without changing a byte. It takes
+ * Cuts both directions of a connection to a shuffle server into labelled pieces, without changing a block. It takes
  * ownership of the buffers it is given, and the listener takes ownership of the pieces. Whatever it cannot parse, it
  * passes on.
  */

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -66,9 +67,13 @@ class SparkIT {
                 .as("coalesced partitions were fetched in batches")
                 .anyMatch(fetch -> fetch.path("end_partition").asInt()
                         > fetch.path("first_partition").asInt() + 1);
-        assertThat(served.stream().map(fetch -> fetch.path("shuffle")).distinct())
-                .as("both sides of the join were fetched")
-                .hasSizeGreaterThan(1);
+        assertThat(Pattern.compile("Don't have map outputs for shuffle (\\d+)")
+                        .matcher(lab.executorLogs())
+                        .results()
+                        .map(found -> found.group(1))
+                        .distinct())
+                .as("both sides of the join and its sums were shuffled, in the warm-up and again")
+                .hasSize(6);
         assertThat(served.stream()
                         .collect(groupingBy(
                                 fetch -> List.of(fetch.path("shuffle"), fetch.path("first_partition")),

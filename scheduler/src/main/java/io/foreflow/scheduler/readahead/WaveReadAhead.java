@@ -103,7 +103,7 @@ public final class WaveReadAhead implements ReadAhead {
 
     @Override
     public void reducerSeen(long shuffle, int firstPartition, int endPartition, long nowNanos) {
-        Wave wave = waves.follow(shuffle, nowNanos);
+        Wave wave = waves.follow(shuffle, endPartition - firstPartition, nowNanos);
         if (wave != null && firstPartition >= 0) {
             wave.see(firstPartition, endPartition, nowNanos);
         }

@@ -77,13 +77,16 @@ final class Waves {
 
     /** Starts a wave if there is none and one could pay. */
     @Nullable
-    Wave follow(long shuffle, long nowNanos) {
+    Wave follow(long shuffle, int reducerPartitions, long nowNanos) {
         Wave known = find(shuffle);
         if (known != null || inOrder.size() == WAVES_MAX || ignored.contains(shuffle)) {
             return known;
         }
         List<MapOutput> files = host.outputsOf(shuffle);
-        if (files.isEmpty()) {
+        // A reducer that takes most of each file at once leaves few seeks to save.
+        if (files.isEmpty()
+                || (reducerPartitions > 1
+                        && 2L * reducerPartitions > files.get(0).partitions())) {
             return null;
         }
         if (!couldPay(files)) {

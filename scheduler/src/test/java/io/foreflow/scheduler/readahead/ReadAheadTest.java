@@ -47,6 +47,15 @@ class ReadAheadTest {
     }
 
     @Test
+    void aReducerThatTakesMostOfEachFileStartsNoReads() {
+        TestCache host = TestCache.waves(100_000);
+        write(host, 0).forEach(file -> host.request(file, 0, 21));
+        host.settle();
+
+        assertThat(List.of(host.reads, host.misses)).containsExactly(0, 4);
+    }
+
+    @Test
     void shortMemoryGoesToTheLowestPartitionsAndSpareTimeToTheOthers() {
         TestCache host = TestCache.waves(2000);
         List<MapOutput> files = write(host, 0);
