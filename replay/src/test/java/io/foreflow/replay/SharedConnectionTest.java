@@ -12,7 +12,6 @@ import io.foreflow.core.settings.Rate;
 import io.foreflow.core.settings.SettingsFile;
 import io.foreflow.core.settings.SettingsWriter;
 import io.foreflow.core.status.StatusClient;
-import io.foreflow.lab.launch.FileTrees;
 import io.foreflow.lab.launch.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.spark.network.TransportContext;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.client.ChunkFetchFailureException;
@@ -97,32 +97,45 @@ class SharedConnectionTest {
             // The service remembers the index, and so will fail only when it comes to send the data.
             assertThat(new Download(client, 0, 0).isRight.get(60, TimeUnit.SECONDS))
                     .isTrue();
-            OpenBlocks open = new OpenBlocks("app", "0", new String[] {ExecutorFiles.blockId(0, 1)});
-            StreamHandle stream = (StreamHandle)
-                    BlockTransferMessage.Decoder.fromByteBuffer(client.sendRpcSync(open.toByteBuffer(), 60_000));
+            long stream = open(client);
             // Only the watcher can find this one.
             MapOutputFiles another = new MapOutputFiles(files, 9, new long[] {BLOCK_BYTES});
             another.writeData(partition -> BlockContents.of(0, 9, partition));
             another.commit();
             awaitOutputs(2);
-            FileTrees.delete(disk);
+            try (Stream<Path> tree = Files.walk(disk)) {
+                tree.filter(Files::isRegularFile).forEach(file -> file.toFile().delete());
+            }
             awaitOutputs(0);
 
-            CompletableFuture<Throwable> failure = new CompletableFuture<>();
-            client.fetchChunk(stream.streamId, 0, new ChunkReceivedCallback() {
-                @Override
-                public void onSuccess(int chunk, ManagedBuffer data) {
-                    failure.cancel(false);
-                }
-
-                @Override
-                public void onFailure(int chunk, Throwable cause) {
-                    failure.complete(cause);
-                }
-            });
-            assertThat(failure.get(60, TimeUnit.SECONDS)).isInstanceOf(ChunkFetchFailureException.class);
-            assertThat(client.sendRpcSync(open.toByteBuffer(), 60_000)).isNotNull();
+            assertRefused(client, stream);
+            // As when Spark retries.
+            assertRefused(client, open(client));
+            assertThat(client.isActive()).isTrue();
         }
+    }
+
+    private static long open(TransportClient client) {
+        OpenBlocks open = new OpenBlocks("app", "0", new String[] {ExecutorFiles.blockId(0, 1)});
+        return ((StreamHandle)
+                        BlockTransferMessage.Decoder.fromByteBuffer(client.sendRpcSync(open.toByteBuffer(), 60_000)))
+                .streamId;
+    }
+
+    private static void assertRefused(TransportClient client, long stream) throws Exception {
+        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        client.fetchChunk(stream, 0, new ChunkReceivedCallback() {
+            @Override
+            public void onSuccess(int chunk, ManagedBuffer data) {
+                failure.cancel(false);
+            }
+
+            @Override
+            public void onFailure(int chunk, Throwable cause) {
+                failure.complete(cause);
+            }
+        });
+        assertThat(failure.get(60, TimeUnit.SECONDS)).isInstanceOf(ChunkFetchFailureException.class);
     }
 
     private void awaitOutputs(int count) {

@@ -116,11 +116,22 @@ final class Catalog implements SparkConversation.Blocks {
         return ((SparkOutput) output).deleted;
     }
 
+    @Override
+    public boolean namesDeleted(Call.Open open) {
+        Store store = storeOf(open.writer());
+        return open.chunks().stream()
+                .map(Call.Chunk::output)
+                .anyMatch(id -> store.deleted.contains(id) && !store.outputs.containsKey(id));
+    }
+
     /** Unless it is certainly {@code deleted}, the output may only have been lost sight of. */
     void remove(Store store, OutputId id, boolean deleted) {
         SparkOutput output = store.outputs.remove(id);
         if (output != null) {
             output.deleted = deleted;
+            if (deleted) {
+                store.deleted.add(id);
+            }
             observer.outputRemoved(output, System.nanoTime());
             output.forget();
         }

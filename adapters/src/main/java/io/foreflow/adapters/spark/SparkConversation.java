@@ -7,6 +7,7 @@ import io.foreflow.core.model.MapOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -48,6 +49,9 @@ final class SparkConversation implements Conversation {
         void resolve(Call.Open open, Consumer<List<Block>> then);
 
         boolean wasDeleted(MapOutput output);
+
+        /** Whether the call names an output that was deleted lately. */
+        boolean namesDeleted(Call.Open open);
     }
 
     /** What all of an adapter's conversations could not label. */
@@ -84,6 +88,9 @@ final class SparkConversation implements Conversation {
 
     /** A request of such a stream, and every request since, so that none overtakes another. */
     private final Deque<ByteBuf> deferred = new ArrayDeque<>(2);
+
+    /** By stream, for those opened after their files had gone. They are renamed as a {@link ChunkRequest} is. */
+    private final Long2IntOpenHashMap refusalsDue = new Long2IntOpenHashMap(0);
 
     private int deferredBytes;
     private int openBlocks;
@@ -143,6 +150,7 @@ final class SparkConversation implements Conversation {
             listener.becameOpaque();
         }
         resolving.clear();
+        refusalsDue.clear();
         askDeferred();
         client.giveUp();
         server.giveUp();
@@ -195,18 +203,22 @@ final class SparkConversation implements Conversation {
                 return;
             }
             openBlocks += handle.chunks();
-            host.resolve(open, blocks -> resolved(handle, blocks));
+            host.resolve(open, blocks -> resolved(open, handle, blocks));
         }
     }
 
     /** A stream is labelled whole or not at all: a chunk that overtook a held one would fail the fetch. */
-    private void resolved(Messages.StreamHandle handle, List<Block> blocks) {
+    private void resolved(Call.Open open, Messages.StreamHandle handle, List<Block> blocks) {
         if (!resolving.remove(handle.stream())) {
             return;
         }
         if (blocks.isEmpty()) {
             openBlocks -= handle.chunks();
-            misses.blocks += handle.chunks();
+            if (host.namesDeleted(open) && refusalsDue.size() < OPEN_CALLS_MAX) {
+                refusalsDue.put(handle.stream(), handle.chunks());
+            } else {
+                misses.blocks += handle.chunks();
+            }
         } else {
             streams.put(handle.stream(), new OpenStream(blocks));
         }
@@ -255,6 +267,9 @@ final class SparkConversation implements Conversation {
         Messages.ChunkName name = nameOf(frame);
         OpenStream stream = name == null ? null : streams.get(name.stream());
         if (name == null || stream == null) {
+            if (!isDownload(frame) && refusalsDue.containsKey(Frame.id(frame))) {
+                Frame.setId(frame, ~Frame.id(frame));
+            }
             passUnlabelled(frame);
         } else if (name.chunk() != stream.nextChunk || name.chunk() == stream.blocks.size()) {
             // Spark's client never does this, and only the server can say what it means.
@@ -304,6 +319,17 @@ final class SparkConversation implements Conversation {
             }
         }
         return null;
+    }
+
+    /** Whether this stream's requests went under another id. Counts one of them as answered. */
+    private boolean takeRenamed(long streamId) {
+        if (!refusalsDue.containsKey(streamId)) {
+            OpenStream stream = streams.get(streamId);
+            return stream != null && stream.voided;
+        } else if (refusalsDue.addTo(streamId, -1) == 1) {
+            refusalsDue.remove(streamId);
+        }
+        return true;
     }
 
     private void finishAnswer(boolean complete) {
@@ -373,8 +399,7 @@ final class SparkConversation implements Conversation {
                 case Frame.RPC_RESPONSE -> accepted(takeCall(Frame.id(head)), Frame.from(head, Frame.BODY));
                 case Frame.RPC_FAILURE -> takeCall(Frame.id(head));
                 case Frame.CHUNK_SUCCESS, Frame.CHUNK_FAILURE -> {
-                    OpenStream renamed = Frame.id(head) < 0 ? streams.get(~Frame.id(head)) : null;
-                    if (renamed != null && renamed.voided) {
+                    if (Frame.id(head) < 0 && takeRenamed(~Frame.id(head))) {
                         Frame.setId(head, ~Frame.id(head));
                     }
                     answering = takeAsked(Frame.id(head), Frame.chunk(head));

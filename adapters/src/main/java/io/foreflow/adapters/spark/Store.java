@@ -1,10 +1,13 @@
 package io.foreflow.adapters.spark;
 
+import io.foreflow.adapters.Recent;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One executor's directories, and the outputs in them. The event loop owns it. */
@@ -14,6 +17,7 @@ final class Store {
 
     final ExecutorId executor;
     final Map<OutputId, SparkOutput> outputs = new HashMap<>();
+    final Set<OutputId> deleted = Collections.newSetFromMap(new Recent<>(1024));
 
     /** By position in the executor's own order. There are gaps while they are being searched for. */
     final Map<Integer, Directory> directories = new HashMap<>();

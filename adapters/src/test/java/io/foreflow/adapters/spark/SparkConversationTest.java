@@ -58,6 +58,11 @@ class SparkConversationTest {
         }
 
         @Override
+        public boolean namesDeleted(Call.Open open) {
+            return false;
+        }
+
+        @Override
         public void resolve(Call.Open open, Consumer<List<Block>> then) {
             long map = open.chunks().get(0).output().map();
             List<Block> blocks = open.chunks().stream()
