@@ -37,8 +37,8 @@ each). I had expected it to remove most of the error. Most of it had another cau
 [split-partitions.md](split-partitions.md).
 
 The score had a flaw of its own. Forty agreeing tasks bought twenty disagreements, but one split partition shifts every
-later index. A join of 100 partitions on three hosts had a precision of 0.73 for that reason. In a SQL application one
-disagreement now ends the trust, and a stage that reads two shuffles never gets it.
+later index. I found this by reading, and have not measured its cost. In a SQL application one disagreement now ends the
+trust, and a stage that reads two shuffles never gets it.
 
 ## How many subdirectories?
 
