@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -29,27 +30,32 @@ public final class StatusCommand implements Callable<Integer> {
             System.out.println("No cluster is up. Start one with 'foreflow up'.");
             return 1;
         }
+        // Most of this command's time is spent loading the JSON and network libraries, so they load side by side.
+        CompletableFuture<Statuses> opening = CompletableFuture.supplyAsync(() -> new Statuses(Network.PLAIN));
         Optional<StateDirectory.Description> description = state.description();
-        if (description.isEmpty()) {
-            System.out.println("The cluster is starting.");
-            return 1;
+        try (Statuses statuses = opening.join()) {
+            if (description.isEmpty()) {
+                System.out.println("The cluster is starting.");
+                return 1;
+            }
+            return show(description.get(), statuses) ? 0 : 1;
         }
-        return show(description.get()) ? 0 : 1;
     }
 
-    private static boolean show(StateDirectory.Description cluster) {
+    private static boolean show(StateDirectory.Description cluster, Statuses statuses) {
+        List<CompletableFuture<JsonNode>> answers = cluster.nodes().stream()
+                .map(member -> statuses.of(new Node(member.name(), member.kind(), Map.of(), member.status())))
+                .toList();
         System.out.println(cluster.title() + "\n");
         boolean allAnswer = true;
         Set<String> blindSpots = new LinkedHashSet<>();
-        try (Statuses statuses = new Statuses(Network.PLAIN)) {
-            for (StateDirectory.Member member : cluster.nodes()) {
-                JsonNode status = statuses.of(new Node(member.name(), member.kind(), Map.of(), member.status()))
-                        .join();
-                allAnswer &= !status.isMissingNode();
-                String summary = status.isMissingNode() ? "DOES NOT ANSWER" : summary(member.kind(), status);
-                System.out.printf("%-12s %-24s %s%n", member.name(), "http://" + member.status(), summary);
-                blindSpots.addAll(blindSpots(member.name(), status.path("sight")));
-            }
+        for (int i = 0; i < answers.size(); i++) {
+            StateDirectory.Member member = cluster.nodes().get(i);
+            JsonNode status = answers.get(i).join();
+            allAnswer &= !status.isMissingNode();
+            String summary = status.isMissingNode() ? "DOES NOT ANSWER" : summary(member.kind(), status);
+            System.out.printf("%-12s %-24s %s%n", member.name(), "http://" + member.status(), summary);
+            blindSpots.addAll(blindSpots(member.name(), status.path("sight")));
         }
         System.out.println();
         blindSpots.forEach(System.out::println);
