@@ -63,6 +63,36 @@ dead agent's host failed most of their maps within 15 ms, and five is a limit th
 | The supervisor listens on the wildcard address behind the agent's exact one | No extra hop, but it exposes the port on every interface. Not built |
 | The supervisor holds the port, relays, and asks again | Chosen. The same run then had no failed fetch and no lost task |
 
-It costs one more loopback copy on the reducer's host, which I have not measured at real rates, so `front` is optional. It
-asks again only on a connection that has never had a reply: after that, a repeated request's reply could land in the middle
-of an earlier one.
+It costs one more loopback copy on the reducer's host, which I have not measured at real rates, so `front` is optional. At
+first it asked again only on a connection that had never had a reply, since a repeated request's reply could land in the
+middle of an earlier one. It now follows replies by their lengths, and gives up for good if requests ever overlap. Its
+patience is a count of attempts. I tried a clock, and a request that had been held for 15 s was then not repeated.
+
+## One per cent behind `local`
+
+On `hadoop-mix` each disk has 34.7 s of reading, and `local` ends 35.5 s after the first request, so only an earlier start can
+win. Reading on a reducer's launch gave about 1 s, and one trial of a fifth stream could cost half of that. The logs showed
+1.5 s more in which maps had ended and YARN had launched no reducer yet. So the disks now start on a guess.
+
+| Guess | First request to last byte, s | Makespans, `foreflow` against `local` |
+|---|---|---|
+| None | 34.4 | 46.9 against 47.3 |
+| The lowest partitions | 34.3, 33.9 | 45.3, 44.4 against 46.5, 44.8 |
+| The smallest of the first eight blocks | 37.7, 33.6 | 47.0, 44.2 against 45.9, 44.1 |
+| And not in outputs older than the agent | 33.3, 33.0 | 45.6, 43.9 against 46.5, 45.6 |
+
+The middle rows read up to 0.8 GB for nothing. I blamed partition 0, whose request is too large to be a bundle, and changed
+the order, but the waste stayed. The previous policy's outputs were still on disk when the agents started; they guessed on
+those, and the memory was taken until the real maps had ended. A restarted agent would have done the same. The 37.7 s is
+YARN putting a map on the wrong host.
+
+## Abandoned replies
+
+A reducer that is short of memory closes the connection and asks again, which counted as unpredicted: a share of 0.67. The
+closing is now itself the prediction, and the share is 1.00. It is an honest figure and a small gain, as the lead is a few
+milliseconds. Spark does not get the same rule, because there a closed connection usually means a lost executor.
+
+## Encryption
+
+An encrypted shuffle uses the HTTPS proxy, which was not set, so it went around the agent unnoticed. The proxy now takes
+CONNECT, to shuffle ports only. Decrypting would need the cluster's keys in every agent, and was not considered.

@@ -71,7 +71,8 @@ Profiles of the replay, the agent and the disk proxy were flat.
 Huge pages, and Netty's pooled allocator without its checks, each saved about 5% of the CPU in one side-by-side run, and
 more inlining cost a third more. None was adopted, since a fifth was needed. Delayed acknowledgements in the tunnel gave
 nothing. Slowing the night to half speed should have taken the machine out of the picture, but the best run was still 58 s
-against 46 s simulated, with 14% of the time spent waiting for a core. I did not find the rest of that gap.
+against 46 s simulated, with 14% of the time spent waiting for a core. [Later work](data-path-speed.md#a-night-of-small-fetches) adopted two of
+these, and found more of that gap.
 
 ## Blocks of middling size
 
