@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 final class Pulse {
     private static final int NOT_TAKING_PART = -1;
     /** A leader outwaits its followers, so that a hiccup which they forgive does not depose it. */
-    private static final int LEADER_PATIENCE_TICKS = 2 * Tuning.TICKS_PER_TIMEOUT;
+    private static final int LEADER_PATIENCE_TICKS = 3 * Tuning.TICKS_PER_TIMEOUT / 2;
 
     private record Confirmation(long ping, CompletableFuture<Void> done) {}
 

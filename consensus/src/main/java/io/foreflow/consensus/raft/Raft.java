@@ -218,6 +218,11 @@ final class Raft {
             case APPENDED -> node.handle(messages.decode(from, term, message.getAppended()));
             case REFUSED -> onRefused(from, term, message.getRefused());
             case VOTE_REQUEST -> {
+                if (term >= term() && leader().equals(OptionalInt.of(from))) {
+                    // It has stepped down. If it is deaf, its pings have already put off the election for over a
+                    // timeout.
+                    timeOut();
+                }
                 if (floor.admits(message.getVoteRequest().getLast())) {
                     node.handle(messages.decode(from, term, message.getVoteRequest()));
                 }
