@@ -62,10 +62,11 @@ A reducer makes about 106 fetches in turn and a slot runs seven reducers, so eac
 night. Timed in the client, on four hosts, the round trip that opens a stream took 5 to 8 ms, though nothing holds it.
 
 My guess was the emulated ports. A block is one packet there, 0.9 ms on an uplink, and a 100-byte request waited behind
-such packets at every port, as it would in neither a real switch nor the model. Small packets now slip past. That is the
-truer emulation, but it did not show in this night: 35.3, 35.3 and 34.9 s for the old commit against 34.5, 31.3 and 32.5 s,
+such packets at every port, as it would in neither a real switch nor the model. Small packets now slip past. On the four
+hosts the round trip fell to 3.5-5.6 ms, and the night from 28.9 to 27.5 s (22.9 simulated; one run each). It did not show in
+the full night: 35.3, 35.3 and 34.9 s for the old commit against 34.5, 31.3 and 32.5 s,
 the same 8% as without it, on a host that withheld some CPU. `lab-degraded` went from 79.3 to 75.1 s, together with a change to
-read-ahead. So the 5 to 8 ms are not fully explained.
+read-ahead. The remaining 4 ms, about 0.3 ms a hop, are not broken down further.
 
 The replay opens a stream for every block, where Spark opens one for many. Doing as Spark does would halve the wake-ups, but
 would tie a reducer's fetches to a connection and change the workload, so it was left.
