@@ -83,7 +83,7 @@ geometric means over seeds 1 to 9, at `--tolerance 20ms`:
 | Design | `lab-night` | Elsewhere |
 |---|---|---|
 | Nothing | 89 to 90 | |
-| Waves for these blocks too (six seeds) | 91 | Mean job 19% worse: too few of them fit in memory |
+| Waves for these blocks too (six seeds) | 91 | Its mean job was 19% worse |
 | Read waiting neighbours in one stream | 87 to 88 | |
 | And predicted ones, on any disk | 87 | |
 | **And predicted ones, on the host's busiest disks (kept)** | 85 | Eight nights of 10 to 18 MB blocks were level |
