@@ -39,4 +39,6 @@ race can still close a connection once, which costs its other fetches one retry 
 
 With the fair method, queries 8, 14 and 20 were still 9-15% slower, by 0.05 to 0.15 s, on the quiet machine. On another
 machine they were level. 28% of what these queries read ahead was never fetched, so a reducer that takes most of each file
-now starts no read-ahead. [The figures](../docs/performance/spark.md#tpc-h) say where that leaves them.
+now starts no read-ahead. That took the unused share to 1% and did not close [the gap](../docs/performance/spark.md#tpc-h), so it
+was a wrong guess at the cause. The next test is `local` beside them, which has the agent but no controller or read-ahead, and a
+longer warm-up: the gap was widest in each run's first queries.
