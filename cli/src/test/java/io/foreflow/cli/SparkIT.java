@@ -54,9 +54,7 @@ class SparkIT {
     @Test
     @Tag("long")
     void predictsCoalescedAndSplitPartitions() throws IOException {
-        JsonNode run = lab.demo(lab.scenario(FrameworkLab.SMALL_CLUSTER + """
-                jobs: [{name: join, maps: 12, reducers: 100, shuffle: 3GB, partition_skew: 1.5}]
-                """), "foreflow");
+        JsonNode run = lab.demo(FrameworkLab.shipped("spark-joins.yaml"), "foreflow");
         assertNothingRefetched(run);
         assertPredictedExactSizes(run);
         assertThat(run.path("predicted_precision").asDouble()).isGreaterThan(0.9);
@@ -72,8 +70,8 @@ class SparkIT {
                         .results()
                         .map(found -> found.group(1))
                         .distinct())
-                .as("both sides of the join and its sums were shuffled, in the warm-up and again")
-                .hasSize(6);
+                .as("each join shuffled two sides and its sums, and the grouping once, in the warm-up and again")
+                .hasSize(14);
         assertThat(served.stream()
                         .collect(groupingBy(
                                 fetch -> List.of(fetch.path("shuffle"), fetch.path("first_partition")),
