@@ -8,7 +8,7 @@ as memory holds what it reads.
 
 ## The smallest job ended last
 
-With three jobs at once, version 0.1.0 ended the night sooner but twice in three runs ended the jobs in the wrong order.
+With three jobs at once, commit 22b2b21 ended the night sooner but twice in three runs ended the jobs in the wrong order.
 
 | Seconds | Direct | Through Foreflow |
 |---|---|---|
