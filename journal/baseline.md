@@ -7,3 +7,6 @@ It was not yet a good product. One run of its demo gave 34.1 s for `stock`, 19.7
 `foreflow`, so the controller made things worse than the gate alone. All tasks of a Spark executor share one connection
 to a server, and the agent offered the gate only the oldest request on it: an unurgent fetch blocked urgent ones for up to
 13 s.
+
+On `mixed-night`, run alternately, it took 40.3, 39.7 and 39.5 s against d050ea0's 38.4, 38.2 and 38.6. A rule of the planner
+was then corrected on that night, so [the current comparison](../docs/performance/replay.md#against-v010) uses a new one.

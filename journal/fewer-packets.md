@@ -54,3 +54,21 @@ All on 14 cores beside other work, so differences under 10 ms mean nothing.
 | Netty's native epoll | The leader's lanes used 2.59 cores against 2.65. The load saved a fifth, which turned out to be the spin |
 | Yielding the processor after each report, since commits stalled in steps of 4 ms | p99 68 ms against 62 |
 | Fewer threads: 4 lanes and 6 for the load, in place of 7 and 7 | p99 59 ms against 62. On 32 cores, 8 and 10 in place of 12 and 16 gave 47 to 78 against 51 to 55 |
+
+## The heap
+
+With 1 GB before a collection and 500 MB live, ZGC's workers took two cores at 10,000 hosts, and the p99 of three runs was 50,
+1,067 and 214 ms. With 2 GB, and the load's collections moved between storms, it was 107, 25 and 32. The two changes were not
+measured apart.
+
+## Separate machines
+
+Behind a user-space tunnel, 2,400 agents still fail: a p99 of 1,100 to 2,900 ms. The controller had cores to spare, and the
+tunnel was dropping its packets. We tried what could be turned down, all at once: renewals every 80 ms in place of 61, no
+bursts of spare packets, and advice at 8 MB/s in place of 64. That gave 995 ms with the storm spread over a second, and 614
+at one instant. It is better, and nowhere near, and it would make every plan eight times staler on a sound network. The
+defaults stayed.
+
+A third of the packets are bare TCP acknowledgements, because an agent's next nonce comes just after Linux's 40 ms delay for
+them. A shorter period would carry them, and would save nothing in all. Only a relay would take these packets off the leader.
+It is the next thing to build if a real network turns out to behave like this one.

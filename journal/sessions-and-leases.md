@@ -17,7 +17,7 @@ session, and a new session always starts from nothing. The code for a failover i
 
 It has a price. A lapse of one agent replays all that agent's live transfers, so a leader that is slow enough to cause
 lapses gets more work. On a starved machine, with 2,400 agents, replay took up to 64% of the planning thread, and a run of 20
-storms saw 109,150 lapses. Replay yields to everything else and a joining agent announces nothing, so that run
+storms saw 109,150 lapses. Replay then yielded to everything else and a joining agent announced nothing, so that run
 recovered after each storm. Another, starved and with 10,000,000 live transfers, twice failed to settle within a minute. The
 answers were a faster leader ([storm.md](storm.md)) and a backoff between failing sessions, not a second way to recover.
 
@@ -38,7 +38,8 @@ second for any number of agents, and adds up to 10 ms to a renewal.
 Assignments wait for no round. They echo the last confirmed nonce, and so are good for as long as the lease that it gave.
 
 Renewals still cost a read and a write for each agent every 50 ms: about half a core on the leader at 2,400 agents, nearly
-all of it in the kernel. Relaying them through followers or racks was not built, and [storm.md](storm.md) shows where that hurts.
+all of it in the kernel. Relaying them through followers or racks was not built, and [fewer-packets.md](fewer-packets.md) shows where
+that hurts, and what was done in its place.
 
 The lease is 160 ms. Agents check it before each steered chunk, so the other 40 ms are needed only for switches' timers.
 

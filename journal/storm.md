@@ -51,16 +51,14 @@ latency of 29 to 70. Real agents would each have a machine. The lag is counted a
 Pacing took the run with 10,000,000 live transfers from a p99 of 1,284 ms and 5,127 lapses to 61 ms and none. (The second
 run also had sizes first.)
 
-## What is still slow
+## What was still slow
 
-**10,000 hosts.** The p99 was 4,129 ms before pacing and 2,812 after, but refusals rose from 2,061 to 142,174. Admission
-counts a report until the planner has taken it, so a long round of planning, with 150 shuffles a storm, would look like
-overload. That is a guess: there was no time for a profile. The next steps would be to give the planner's backlog a budget
-of its own, and to split its ledger by rack.
+**10,000 hosts.** The p99 was 4,129 ms before pacing and 2,812 after, but refusals rose from 2,061 to 142,174. We guessed
+at the planning thread, and meant to split its ledger by rack. A profile showed that the cost was packets:
+[fewer-packets.md](fewer-packets.md).
 
-**Separate machines.** Small machines behind a user-space tunnel could not hold 2,400 leases, nor 800 steadily. Renewals
-are 20 round trips a second for each agent, and each packet cost far more there than on loopback. Relaying renewals through
-racks, which loopback never called for, is what that result asks for.
+**Separate machines.** Controllers of 4 vCPUs behind a user-space tunnel could not hold 2,400 leases (a p99 of about
+4,000 ms), nor 800 steadily (602 to 957 ms). The same file takes that further.
 
 ## Tried without gain
 
