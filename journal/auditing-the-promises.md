@@ -59,7 +59,7 @@ resets it, and a collapsed disk finishes none. The simulator has no timeouts and
 
 Hadoop does count bytes, for 180 s. With a disk at 1%, a limit of 160 s cut real Hadoop's timed-out fetches from 6 to 1,
 and the job took 308 s instead of 258. The one left was probably waiting for its block to be read whole into the cache,
-which has no limit. The limit is kept, since failed fetches can rerun maps and fail jobs. The manual now states
+which has no limit. The limit is kept, since failed fetches can rerun maps and fail jobs, but now for Hadoop alone. The manual now states
 [when holds are short](../docs/guarantees.md#holds). `hold_max_s` showed 47 s while those six fetches timed out, since it
 counted only holds that ended in a release. It now counts abandoned ones too.
 
@@ -103,9 +103,88 @@ beside it.
 The manual also said that a replica refuses any damage short of a torn tail. Damage anywhere in the newest log file is
 taken for a torn tail. That is safe, as an old disk is. And it said that a majority of empty directories is noticed. In
 that soak it was not, because they were emptied in turn, and acknowledged transfers were lost without a warning. That is
-beyond the promise; the manual was corrected, and the replicas still do not notice it.
+beyond the promise. The replicas have since [learnt to notice it](vote-floor.md).
+
+## A second audit
+
+Seventy commits later, leases were renewed by commits, the tunnel had a memory bound, and lookups had left the event loop.
+I read those changes for safety, and extended the second checker. It now also demands that:
+
+- no nonce is echoed that was sent after a later term was led, or while the leader or its quorum was cut off. That is what
+  renewal by commit could break;
+- guidance comes only inside a lease, and an acknowledgement only with an answer or a `Resume`;
+- each transfer that an agent calls completed was served whole, and in a replay at a size that some map wrote.
+
+Ten breaches were planted in a real history, one at a time, and it named all ten.
+
+### What was broken
+
+Reading found the first three, which were new since the first audit. No fault scenario had shown them. The fourth was older.
+Each now has a test that failed before its fix.
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| A write that failed without closing its socket, as when direct memory runs out, was dropped, and later ones went on. Counting bytes in transit had replaced the promise that raised the error | A peer got `AC` for `ABC` | The socket is reset |
+| The supervisor's 15 s of repeats ran from a request's first repeat, so a long hold used them up | The request was not repeated at the agent's second death | Attempts are counted |
+| With both hosts short of memory, a stalled reducer's chunk was dropped, probed for and sent again every round trip | 15,085 packets in 5 s, against 100 | Only new chunks are probed for |
+| A leader that can send but not hear kept its followers quiet for 600 ms. Only then did their 300 ms begin | 969 ms until placement resumed on real processes | See below |
+
+The 969 ms passed, but it left no room for the lease that a new leader waits out when any host is down, as one always is in
+a large cluster. With one host down, 20 of 20 simulated runs missed the 1 s. The simulation had timed only a leader's death.
+
+| A deaf leader, and one host down | Placement resumes, ms |
+|---|---|
+| As it was | 1,045 to 1,285 |
+| Followers take their leader's trial vote for its resignation | 800 to 1,015 |
+| And it steps down after 1.5 timeouts, not 2 (kept) | 650 to 850 |
+
+The price is that a leader whose followers all stall for 450 to 600 ms is now deposed. Real processes then took 698 and 707 ms.
+
+Renewal by commit had one doubtful case: a deposed leader's entry may be committed by its successor. That successor took
+the entry before its own election, so the nonce is older than the election, and the new leader's wait covers it.
+
+### The promises at commit 62ac50a
+
+Eleven nights with 414 faults, [listed with their figures](../docs/performance/faults.md#the-promises), were each run once
+on that commit and judged by both checkers.
+
+| Promise | Result |
+|---|---|
+| An acknowledged transfer is known to every later leader | Held: 137,367 acknowledged, 43,398 owed, none lost; 1,497 cancelled, each with a cause |
+| Epochs only rise, and a deposed leader installs nothing | Held: 395,446 messages accepted, under 115 leaders |
+| Bytes are exact | Held: 168,563 blocks, 7 Spark answers and 2 Hadoop sorts |
+| Default routing within 200 ms | Held in 122 cases, at most 172 ms |
+| No job waits for the controller | Held: 235 jobs ended, and 8,393 fetches were asked for and served with no lease |
+| Placement resumes within 1 s, given a healthy quorum | Held in 34 cases, at most 707 ms |
+| An agent is back within 2 s, and no map is rerun | Held in 21 cases, at most 1,688 ms |
+| No hold lasts a minute on a healthy disk | Held: at most 45 s |
+| With two of three disks empty the cluster waits, and jobs go on | Held once |
+
+The protocol simulation kept them for 20,000 seeds. It has too few nodes to reach the 80 ms renewal period and bounds no
+memory, so 2,000 more ran with both forced by a patch, and passed.
+
+The checkers disagreed once. Mine found three fallbacks of 0.8 to 1.8 s in the soak. Each was a follower struck while the
+other was already out, and the other came back within 181 ms. The first renewals came 8 to 49 ms after that, so the leader
+had its quorum again, and `foreflow check` was right. I corrected mine and judged the same histories again.
+
+While Hadoop's containers started, nodes short of a core recorded a lease's end up to 517 ms after its nonce. They steered
+nothing meanwhile, because the lease is checked for each packet.
+
+Letting go after 160 s is now for Hadoop alone. Spark's client on a disk at 3% again timed out 13 fetches, and no map was
+rerun.
+
+### Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| Two `OrderTest` cases on tenants | As strict. A priority must now win outright. A large job must still neither starve behind a flood nor pass all of it |
+| The two let-go tests mark their outputs as Hadoop's | The same limits, for a promise that was narrowed on purpose |
+| `HttpProxyTest` no longer refuses every CONNECT | By design. Other hosts and ports are still refused |
+| `SparkIT`'s split partitions moved to a larger job | Stricter than at first: it now demands that a split and a batch were fetched, and 90% precision |
+| `SparkAdapterTest` waits for the watcher after a registration | A little weaker: it no longer covers a fetch that follows at once, which at worst passes ungated |
 
 ## Not checked
 
-Power loss and clock drift; five replicas on real processes; a ledger or a backlog near its limit; Hadoop under crashes;
-rolling upgrades; encrypted shuffles; the agent's memory limit; and an agent's reasons for ending a transfer.
+In neither audit: power loss and clock drift; five replicas, or over 2,000 receivers, on real processes; a ledger or a backlog
+near its limit; rolling upgrades; encrypted shuffles under faults; and an agent's reasons for ending a transfer, other than
+completion. Certificates, bad frames and exit statuses were checked only in the first.
