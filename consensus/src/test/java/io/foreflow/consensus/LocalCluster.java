@@ -27,7 +27,7 @@ import org.awaitility.core.ConditionFactory;
 final class LocalCluster implements AutoCloseable {
     record Member(int id, Replica replica, Notebook notebook, CompletableFuture<Throwable> failure) {}
 
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(10_000, 19_000));
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(new Random().nextInt(10_000, 11_500));
 
     private final Path root;
     private final IntFunction<Network> networks;
@@ -46,7 +46,7 @@ final class LocalCluster implements AutoCloseable {
         return await().pollInterval(Duration.ofMillis(5)).atMost(Duration.ofSeconds(60));
     }
 
-    /** Below the ports of outgoing connections, one of which could take it while its replica is down. */
+    /** Below the ports of labs and of outgoing connections, either of which could take it while its replica is down. */
     static Address freeAddress() {
         while (true) {
             try (ServerSocket socket =
