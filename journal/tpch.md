@@ -35,10 +35,33 @@ In seven runs afterwards no fetch failed. The deletion came in mid-queue once: f
 request reached the server before the watcher had seen the deletion. So a retry for a deleted output is now renamed too. That
 race can still close a connection once, which costs its other fetches one retry of 5 s.
 
-## What is left
+## Unused read-ahead was not the cause
 
 With the fair method, queries 8, 14 and 20 were still 9-15% slower, by 0.05 to 0.15 s, on the quiet machine. On another
 machine they were level. 28% of what these queries read ahead was never fetched, so a reducer that takes most of each file
 now starts no read-ahead. That took the unused share to 1% and did not close [the gap](../docs/performance/spark.md#tpc-h), so it
-was a wrong guess at the cause. The next test is `local` beside them, which has the agent but no controller or read-ahead, and a
-longer warm-up: the gap was widest in each run's first queries.
+was a wrong guess at the cause.
+
+## One warm-up query does not warm an agent
+
+Query times were too noisy to compare variants by, so I split them with Spark's event log. A run's fetch wait repeats to a few
+percent, and gave [an answer](../docs/performance/spark.md#where-the-short-queries-lose) in five runs. `foreflow` waits 60% longer than `stock` in
+the first query, 39% in the next four, and 4% from then on. A pass is only 120 remote blocks over eight agents, so I take their code to
+be still loading and interpreted; I did not profile it. Their compilers use 3.3 s of CPU in a 12 s run, and the forwarders' 0.9 s.
+
+| Guess | Test | Result |
+|---|---|---|
+| The tunnel's delayed acknowledgements and merged writes | Read the lab | `stock`'s forwarder has the same tunnel |
+| The plan's brakes or paths | The agents' counts | No large fetch, so neither applies |
+| The gate's holds, or deferred lookups | Warm fetch wait, against `pass-through` | 23 ms more in four queries, all causes together |
+| Read-ahead's trial reads | Turned it off, two runs | The first query waits as long: 1.59 s against 1.56 |
+| Slower tasks | Their CPU time | Within 3%, and 5% more in the longer runs |
+| Only the lab's extra processes | `pass-through`, with controllers and watchers running | No extra fetch wait, cold or warm. Executors do wait half as long again for cores |
+| Cold agents | Pass by pass | The extra wait is nearly gone in passes 2 to 4. `local` has a quarter to a half of it |
+
+The CPU time is not all the lab's doing. Watching logs and indexes takes 3.3 s of the agents' 14.4 s, because every line of an
+executor's log wakes the watcher and reopens the file. On a real cluster that is 0.03 of a core on each busy host.
+
+The product is unchanged. An agent could rehearse a fetch before it serves, which would help only the first seconds after a restart.
+Dropping the first pass from the scenario would improve the figure and nothing else. The aim stays recorded as missed, since no
+measurement yet shows each query within 5%.

@@ -82,3 +82,12 @@ reducer of a wave misses on every block and is labelled about seven times slower
 The first design streamed any large client frame through in pieces. That is unsafe: the gate may release a held request
 between two pieces, in the middle of the other frame. Client frames are now taken whole up to 4 MB, and anything larger, or
 an upload, makes the connection opaque after the held requests have been let go.
+
+## A test that depends on Spark's placement
+
+`SparkIT.followsExecutorsThatComeAndGo` failed once under load, with no predicted size to check. The answer was right, but Spark's own
+metrics show that it read every byte from the reducer's host, so no fetch reached an agent. The sort took 43 s, where three runs under
+`stock` took 9 s and did not show it. The test lets executors idle for 2 s, less than the 3 s that Spark waits for a preferred host, and
+Spark is [known](https://github.com/apache/spark/pull/18874) to release executors then while tasks are pending. That it was left with
+one host this way is an inference, since the logs were not kept. The test assumes remote reads without forcing them. It is unchanged;
+`spark.locality.wait=0` is the first thing to try.
