@@ -36,7 +36,6 @@ final class Connections implements Wire {
     private final EventLoop loop;
     private final Network network;
     private final List<Address> addresses;
-    private final @Nullable Channel[] channels;
     private final @Nullable FrameWriter[] writers;
     private final long[] retryMillis;
     private final Runnable flush = this::flush;
@@ -49,7 +48,6 @@ final class Connections implements Wire {
         this.loop = loop;
         this.network = network;
         this.addresses = List.copyOf(addresses);
-        this.channels = new Channel[addresses.size()];
         this.writers = new FrameWriter[addresses.size()];
         this.retryMillis = new long[addresses.size()];
     }
@@ -88,7 +86,7 @@ final class Connections implements Wire {
         closed = true;
         if (!loop.isShuttingDown()) {
             loop.execute(() -> {
-                for (int controller = 0; controller < channels.length; controller++) {
+                for (int controller = 0; controller < writers.length; controller++) {
                     reconnect(controller);
                 }
             });
@@ -118,10 +116,10 @@ final class Connections implements Wire {
 
     @Override
     public void reconnect(int controller) {
-        Channel channel = channels[controller];
-        if (channel != null) {
+        FrameWriter writer = writers[controller];
+        if (writer != null) {
             // From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening.
-            channel.pipeline().firstContext().close();
+            writer.channel.pipeline().firstContext().close();
         }
     }
 
@@ -182,7 +180,6 @@ final class Connections implements Wire {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            channels[controller] = context.channel();
             writers[controller] = new FrameWriter(context.channel());
             if (context.pipeline().get(SslHandler.class) == null) {
                 greet(context);
@@ -215,7 +212,6 @@ final class Connections implements Wire {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            channels[controller] = null;
             writers[controller] = null;
             receiver.disconnected(controller, System.nanoTime());
         }

@@ -11,7 +11,8 @@ public final class FrameWriter {
     /** A peer that lets this much pile up unread has stopped, and is cut off. */
     private static final long UNSENT_MAX_BYTES = 32L << 20;
 
-    private final Channel channel;
+    final Channel channel;
+
     private final List<byte[]> bodies = new ArrayList<>();
     private int framedBytes;
 

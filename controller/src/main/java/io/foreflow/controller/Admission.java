@@ -13,7 +13,7 @@ import java.util.function.BooleanSupplier;
 final class Admission {
     /** About 600,000 transfers: more than a storm, and what a leader answers well within a lease. */
     private static final long UNANSWERED_MAX_BYTES = 8L << 20;
-    /** As encoded. It takes about four times as much heap, and the planner about a second. */
+    /** As encoded. Decoded, it takes several times as much heap. */
     private static final long UNPLANNED_MAX_BYTES = 48L << 20;
 
     /** Only a storm leaves this much waiting. */

@@ -144,8 +144,8 @@ final class PlannerFeed {
     }
 
     /**
-     * The planner is not asked for more while some is still
-     * to be sent, so that what piles up meanwhile leaves in fewer messages.
+     * The planner is not asked for more advice while some is still to be sent, so that what piles up meanwhile leaves in
+     * fewer messages.
      */
     private void advanceIfDue(long nowNanos) {
         int backlog = audience.adviceBacklog();
