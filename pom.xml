@@ -16,28 +16,25 @@
   </licenses>
 
   <modules>
-    <module>core</module>
-    <module>control</module>
-    <module>consensus</module>
-    <module>planner</module>
-    <module>controller</module>
-    <module>scheduler</module>
-    <module>adapters</module>
-    <module>tunnel</module>
-    <module>agent</module>
-    <module>scenario</module>
-    <module>traces</module>
-    <module>report</module>
-    <module>check</module>
-    <module>baselines</module>
-    <module>fabric</module>
-    <module>sim</module>
-    <module>protocolsim</module>
-    <module>replay</module>
-    <module>lab</module>
-    <module>bench</module>
-    <module>spark-jobs</module>
-    <module>hadoop-jobs</module>
+    <module>common</module>
+    <module>protocol</module>
+    <module>agent/scheduler</module>
+    <module>agent/frameworks</module>
+    <module>agent/proxy</module>
+    <module>agent/server</module>
+    <module>controller/planner</module>
+    <module>controller/raft</module>
+    <module>controller/server</module>
+    <module>lab/scenario</module>
+    <module>lab/traces</module>
+    <module>lab/baselines</module>
+    <module>lab/simulator</module>
+    <module>lab/emulator</module>
+    <module>lab/checker</module>
+    <module>lab/harness</module>
+    <module>lab/workloads/replay</module>
+    <module>lab/workloads/spark</module>
+    <module>lab/workloads/hadoop</module>
     <module>cli</module>
     <module>dist</module>
   </modules>

@@ -29,22 +29,17 @@
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-fabric</artifactId>
+      <artifactId>foreflow-emulator</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-sim</artifactId>
+      <artifactId>foreflow-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-lab</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-bench</artifactId>
+      <artifactId>foreflow-harness</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -19,6 +19,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>*/jvm.options</include>
+        <include>lab/*.options</include>
         <include>docs/**</include>
         <include>scenarios/**</include>
       </includes>

@@ -1,10 +1,10 @@
 package io.foreflow.cli;
 
-import io.foreflow.bench.LayoutCommand;
-import io.foreflow.bench.LoadCommand;
-import io.foreflow.bench.StormCommand;
-import io.foreflow.fabric.bench.EmulationBenchCommand;
-import io.foreflow.lab.bench.DatapathCommand;
+import io.foreflow.lab.emulator.bench.EmulationBenchCommand;
+import io.foreflow.lab.harness.bench.DatapathCommand;
+import io.foreflow.lab.harness.storm.LayoutCommand;
+import io.foreflow.lab.harness.storm.LoadCommand;
+import io.foreflow.lab.harness.storm.StormCommand;
 import picocli.CommandLine.Command;
 
 @Command(

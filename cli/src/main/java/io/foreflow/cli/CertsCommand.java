@@ -1,11 +1,11 @@
 package io.foreflow.cli;
 
-import io.foreflow.core.BadInputException;
-import io.foreflow.core.model.NodeId;
-import io.foreflow.core.model.NodeId.Role;
-import io.foreflow.core.model.Topology;
-import io.foreflow.core.net.Authority;
-import io.foreflow.core.settings.SettingsFile;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.NodeId.Role;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.settings.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package io.foreflow.cli;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Json;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Size;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusClient;
 import io.foreflow.controller.watch.Story;
-import io.foreflow.core.BadInputException;
-import io.foreflow.core.Json;
-import io.foreflow.core.net.Network;
-import io.foreflow.core.settings.Address;
-import io.foreflow.core.settings.Size;
-import io.foreflow.core.status.Reply;
-import io.foreflow.core.status.StatusClient;
-import io.foreflow.lab.framework.StateDirectory;
+import io.foreflow.lab.harness.framework.LabDirectory;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -45,7 +45,7 @@ final class ExplainCommand implements Callable<Integer> {
     private @Nullable Path certificates;
 
     @Mixin
-    private StateDirectory lab;
+    private LabDirectory lab;
 
     @Override
     public Integer call() throws IOException {

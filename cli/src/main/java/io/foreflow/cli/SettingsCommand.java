@@ -1,11 +1,11 @@
 package io.foreflow.cli;
 
-import io.foreflow.agent.AgentConfig;
-import io.foreflow.controller.ControllerConfig;
-import io.foreflow.core.model.Topology;
-import io.foreflow.core.settings.Reference;
-import io.foreflow.fabric.switches.SwitchConfig;
-import io.foreflow.scenario.Scenario;
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Reference;
+import io.foreflow.controller.server.ControllerConfig;
+import io.foreflow.lab.emulator.switches.SwitchConfig;
+import io.foreflow.lab.scenario.Scenario;
 import picocli.CommandLine.Command;
 
 /** {@code foreflow settings}, which also writes docs/settings.md. */

@@ -1,12 +1,14 @@
 package io.foreflow.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.foreflow.common.history.HistoryFiles;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -14,17 +16,7 @@ class BoundariesTest {
     private static final JavaClasses ALL = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.foreflow");
-    private static final String[] PRODUCT = packages(
-            "core",
-            "wire",
-            "control",
-            "consensus",
-            "planner",
-            "controller",
-            "scheduler",
-            "adapters",
-            "tunnel",
-            "agent");
+    private static final String[] PRODUCT = packages("common", "wire", "protocol", "agent", "controller");
 
     @Test
     void theProductImportsNothingFromTheLab() {
@@ -33,6 +25,14 @@ class BoundariesTest {
                 .resideInAnyPackage(PRODUCT)
                 .should()
                 .dependOnClassesThat(oursOutside(PRODUCT))
+                .check(ALL);
+    }
+
+    @Test
+    void agentAndControllerMeetOnlyInTheProtocol() {
+        slices().matching("io.foreflow.(agent|controller)..")
+                .should()
+                .notDependOnEachOther()
                 .check(ALL);
     }
 
@@ -51,13 +51,13 @@ class BoundariesTest {
     void thePhysicsNeverKnowsThePolicy() {
         noClasses()
                 .that()
-                .resideInAnyPackage(packages("fabric", "sim.flow"))
+                .resideInAnyPackage(packages("lab.emulator", "lab.simulator.flow"))
                 .should()
                 .dependOnClassesThat()
-                .haveFullyQualifiedName("io.foreflow.scenario.Policy")
+                .haveFullyQualifiedName("io.foreflow.lab.scenario.Policy")
                 .orShould()
                 .dependOnClassesThat()
-                .resideInAnyPackage(packages("planner", "scheduler"))
+                .resideInAnyPackage(packages("controller.planner", "agent.scheduler", "lab.baselines"))
                 .check(ALL);
     }
 
@@ -65,9 +65,9 @@ class BoundariesTest {
     void theCheckerSharesNoLogicWithWhatItJudges() {
         noClasses()
                 .that()
-                .resideInAnyPackage(packages("check"))
+                .resideInAnyPackage(packages("lab.checker"))
                 .should()
-                .dependOnClassesThat(oursOutside(packages("check", "core")))
+                .dependOnClassesThat(oursOutside(packages("lab.checker", "common")))
                 .check(ALL);
     }
 
@@ -75,10 +75,13 @@ class BoundariesTest {
     void decisionsTouchNoClockSocketOrFile() {
         noClasses()
                 .that()
-                .resideInAnyPackage(packages("planner", "scheduler"))
+                .resideInAnyPackage(packages("controller.planner", "agent.scheduler"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.netty..", "java.net..", "java.nio.file..", "java.nio.channels..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(HistoryFiles.class)
                 .orShould()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

@@ -3,8 +3,8 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.core.Json;
-import io.foreflow.lab.launch.Jvm;
+import io.foreflow.common.Json;
+import io.foreflow.lab.harness.launch.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.core.Json;
-import io.foreflow.lab.launch.Jvm;
+import io.foreflow.common.Json;
+import io.foreflow.lab.harness.launch.Jvm;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -147,10 +147,8 @@ class HadoopIT {
             assertThat(script.find()).as(up.output()).isTrue();
             new ProcessBuilder(
                             script.group(),
-                            Jvm.home()
-                                    .resolve("hadoop-jobs/target/foreflow-hadoop-jobs.jar")
-                                    .toString(),
-                            "io.foreflow.hadoop.Sort",
+                            Jvm.jarOf("lab/workloads/hadoop").toString(),
+                            "io.foreflow.lab.hadoop.Sort",
                             "own",
                             "1",
                             "5000000",

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.cli.FrameworkLab.Ended;
-import io.foreflow.core.Json;
+import io.foreflow.common.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.cli.FrameworkLab.Ended;
-import io.foreflow.lab.launch.Child;
-import io.foreflow.lab.launch.Jvm;
-import io.foreflow.lab.launch.Sandbox;
+import io.foreflow.lab.harness.launch.Child;
+import io.foreflow.lab.harness.launch.Jvm;
+import io.foreflow.lab.harness.launch.Sandbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

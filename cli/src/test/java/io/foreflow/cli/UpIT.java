@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.core.Json;
-import io.foreflow.lab.launch.Child;
-import io.foreflow.lab.launch.Jvm;
+import io.foreflow.common.Json;
+import io.foreflow.lab.harness.launch.Child;
+import io.foreflow.lab.harness.launch.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -160,10 +160,8 @@ class UpIT {
                         "--conf",
                         "spark.scheduler.minRegisteredResourcesRatio=1",
                         "--class",
-                        "io.foreflow.jobs.Driver",
-                        Jvm.home()
-                                .resolve("spark-jobs/target/foreflow-spark-jobs.jar")
-                                .toString(),
+                        "io.foreflow.lab.spark.Driver",
+                        Jvm.jarOf("lab/workloads/spark").toString(),
                         directory.toString())
                 .directory(directory.toFile())
                 .redirectInput(batch.toFile())

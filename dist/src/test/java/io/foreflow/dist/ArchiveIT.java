@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.core.Json;
-import io.foreflow.core.net.Network;
-import io.foreflow.core.settings.Address;
-import io.foreflow.core.status.Reply;
-import io.foreflow.core.status.StatusClient;
-import io.foreflow.lab.launch.Ports;
+import io.foreflow.common.Json;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusClient;
+import io.foreflow.lab.harness.launch.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

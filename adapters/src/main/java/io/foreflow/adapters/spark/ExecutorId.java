@@ -1,4 +1,0 @@
-package io.foreflow.adapters.spark;
-
-/** Names an executor in the cluster. */
-record ExecutorId(String application, String executor) {}

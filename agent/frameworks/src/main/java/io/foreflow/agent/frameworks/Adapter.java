@@ -1,0 +1,36 @@
+package io.foreflow.agent.frameworks;
+
+import io.foreflow.common.model.MapOutput;
+import java.nio.file.Path;
+
+/**
+ * Says what one framework is doing on one host, and decides nothing. One event loop owns it: it is called there, and
+ * calls its {@link io.foreflow.common.plan.Observer} there.
+ */
+public interface Adapter extends AutoCloseable {
+    /**
+     * What the adapter sees, and what it has missed since it opened.
+     *
+     * @param unresolvedBlocks blocks that were passed on unlabelled, because their files were not found
+     * @param opaqueConnections connections that could not be parsed, as when they are encrypted
+     * @param rescans directories that were listed again, because events were lost
+     */
+    record Sight(int outputs, long unresolvedBlocks, long opaqueConnections, long rescans) {}
+
+    /** Starts watching files and logs, and reports the map outputs that are already there. */
+    void watch();
+
+    /** Follows one connection to this host's shuffle server. Works without {@link #watch}. */
+    Conversation serve(Conversation.Listener listener);
+
+    /** Follows one connection from a reducer on this host. */
+    Departure depart();
+
+    /** The data file of an output that this adapter reported. */
+    Path fileOf(MapOutput output);
+
+    Sight sight();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,47 @@
+package io.foreflow.agent.frameworks;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Cuts both directions of a connection to a shuffle server into labelled pieces, without changing a block. It takes
+ * ownership of the buffers it is given, and the listener takes ownership of the pieces. Whatever it cannot parse, it
+ * passes on.
+ */
+public interface Conversation extends AutoCloseable {
+    /** Hears each direction's pieces in order. A request whose file had to be looked up comes later, from the loop. */
+    interface Listener {
+        /** Client bytes that must not be held. */
+        void toServer(ByteBuf bytes);
+
+        void requested(Request request);
+
+        /** The client's next bytes must not overtake the held requests, so those must be sent now. */
+        void releaseHeld();
+
+        /** Server bytes that are not payload: headers, and control replies. */
+        void toClient(ByteBuf bytes);
+
+        /** The server has begun one of a request's blocks. Its payload follows. */
+        void blockStarted(Request request, int block);
+
+        /** Bytes of the block that was last started. */
+        void payload(ByteBuf bytes);
+
+        /** The server has sent the whole answer, or refused. */
+        void answered(Request request, boolean complete);
+
+        /** The rest cannot be parsed, as when it is encrypted. Held requests must be let go; none will be answered. */
+        void becameOpaque();
+    }
+
+    void fromClient(ByteBuf bytes);
+
+    void fromServer(ByteBuf bytes);
+
+    /** The client has sent its last byte, so whatever waits for a lookup must be passed on now. */
+    default void clientEnded() {}
+
+    /** Releases buffered bytes. Calls the listener no more. */
+    @Override
+    void close();
+}

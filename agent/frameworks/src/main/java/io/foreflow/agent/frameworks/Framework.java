@@ -1,0 +1,7 @@
+package io.foreflow.agent.frameworks;
+
+/** The frameworks that have an adapter. */
+public enum Framework {
+    SPARK,
+    HADOOP
+}

@@ -1,0 +1,21 @@
+package io.foreflow.agent.frameworks;
+
+import io.foreflow.common.settings.Setting;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Which framework runs on this host, and where it leaves its traces. */
+public record FrameworkSettings(
+        @Setting(value = "The framework that runs on this host.", byDefault = "spark")
+        Framework name,
+
+        @Setting(
+                value = "The framework's local directories, one for each disk. Disks are numbered in this order.",
+                min = 1)
+        List<Path> disks,
+
+        @Setting(
+                value = "Directories that hold task logs as APPLICATION/CONTAINER/FILE: a Spark worker's work"
+                        + " directory, or YARN's log directories.",
+                byDefault = "[]")
+        List<Path> logs) {}

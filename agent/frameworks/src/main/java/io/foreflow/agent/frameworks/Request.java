@@ -1,0 +1,33 @@
+package io.foreflow.agent.frameworks;
+
+import io.foreflow.common.model.Block;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** A message that makes the server read from disk, and so may be held. Identity is equality. */
+public class Request {
+    private final ByteBuf bytes;
+    private final long stream;
+    private final List<Block> blocks;
+
+    public Request(ByteBuf bytes, long stream, List<Block> blocks) {
+        this.bytes = bytes;
+        this.stream = stream;
+        this.blocks = blocks;
+    }
+
+    /** What to send to the server, so ask only when sending it. The listener that got the request owns these bytes. */
+    public ByteBuf bytes() {
+        return bytes;
+    }
+
+    /** Requests of one stream must reach the server in the order they came. Streams may overtake each other. */
+    public long stream() {
+        return stream;
+    }
+
+    /** What the server will send, in order. Never empty. */
+    public List<Block> blocks() {
+        return blocks;
+    }
+}

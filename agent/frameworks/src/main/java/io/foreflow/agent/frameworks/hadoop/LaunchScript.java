@@ -1,0 +1,31 @@
+package io.foreflow.agent.frameworks.hadoop;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The script that starts a container. Its last line names the task, a second or more before a reducer fetches. */
+final class LaunchScript {
+    private static final int TAIL_BYTES = 16 * 1024;
+
+    /** The closing space shows that the name has been written in full. */
+    private static final Pattern TASK = Pattern.compile("YarnChild \\S+ \\d+ (attempt_\\w+) ");
+
+    private LaunchScript() {}
+
+    /** Null if the script is unfinished or gone, or starts something other than a MapReduce task. */
+    static @Nullable Attempt read(Path script) {
+        try (InputStream in = Files.newInputStream(script)) {
+            in.skipNBytes(Math.max(0, Files.size(script) - TAIL_BYTES));
+            Matcher task = TASK.matcher(new String(in.readNBytes(TAIL_BYTES), StandardCharsets.ISO_8859_1));
+            return task.find() ? Attempt.parse(task.group(1)) : null;
+        } catch (IOException e) {
+            return null;
+        }
+    }
+}

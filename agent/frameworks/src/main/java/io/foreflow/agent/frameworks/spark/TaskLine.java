@@ -1,0 +1,19 @@
+package io.foreflow.agent.frameworks.spark;
+
+/** What an executor's log says of its tasks. */
+sealed interface TaskLine {
+    /** One attempt at a stage. */
+    record StageId(int number, int attempt) {}
+
+    /** The index is a place in the stage, which may or may not be the partition that it reads */
+    record Started(StageId stage, int index, long task) implements TaskLine {}
+
+    /** The task finished, failed or was killed. */
+    record Ended(StageId stage, long task) implements TaskLine {}
+
+    /** Some task is the first on its executor to read this shuffle. */
+    record NeedsShuffle(int shuffle) implements TaskLine {}
+
+    /** Some task has compiled a SQL plan, and adaptive execution is on for SQL by default. */
+    record RunsSql() implements TaskLine {}
+}

@@ -1,0 +1,67 @@
+package io.foreflow.agent.frameworks;
+
+import io.foreflow.common.model.Block;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes down what a conversation says, and releases every piece. */
+public final class Transcript implements Conversation.Listener {
+    public final ByteArrayOutputStream toServer = new ByteArrayOutputStream();
+    public final ByteArrayOutputStream toClient = new ByteArrayOutputStream();
+    public final List<String> events = new ArrayList<>();
+    public final List<Request> requests = new ArrayList<>();
+    private long payloadBytes;
+
+    @Override
+    public void toServer(ByteBuf bytes) {
+        take(bytes, toServer);
+    }
+
+    @Override
+    public void requested(Request request) {
+        Block block = request.blocks().get(0);
+        events.add("asked " + block.firstPartition() + "-" + block.endPartition() + " of " + block.sizeBytes());
+        requests.add(request);
+        take(request.bytes(), toServer);
+    }
+
+    @Override
+    public void releaseHeld() {
+        events.add("released");
+    }
+
+    @Override
+    public void toClient(ByteBuf bytes) {
+        take(bytes, toClient);
+    }
+
+    @Override
+    public void blockStarted(Request request, int block) {
+        events.add("started " + requests.indexOf(request));
+    }
+
+    @Override
+    public void payload(ByteBuf bytes) {
+        payloadBytes += bytes.readableBytes();
+        take(bytes, toClient);
+    }
+
+    @Override
+    public void answered(Request request, boolean complete) {
+        events.add((complete ? "answered " : "refused ") + requests.indexOf(request) + " with " + payloadBytes);
+        payloadBytes = 0;
+    }
+
+    @Override
+    public void becameOpaque() {
+        events.add("opaque");
+    }
+
+    private static void take(ByteBuf bytes, ByteArrayOutputStream out) {
+        out.writeBytes(ByteBufUtil.getBytes(bytes));
+        bytes.release();
+    }
+}

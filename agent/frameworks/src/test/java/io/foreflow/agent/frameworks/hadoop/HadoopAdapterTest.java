@@ -1,0 +1,177 @@
+package io.foreflow.agent.frameworks.hadoop;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.frameworks.Adapter;
+import io.foreflow.agent.frameworks.Adapters;
+import io.foreflow.agent.frameworks.Framework;
+import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.frameworks.Transcript;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.plan.Observer;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HadoopAdapterTest implements Observer {
+    private static final String MAP = "attempt_17_0001_m_000002_1";
+    private static final String OUTPUT = "usercache/ann/appcache/application_17_0001/output/" + MAP;
+    private static final String REQUEST = "GET /mapOutput?job=job_17_0001&reduce=1&map=" + MAP + " HTTP/1.1\r\n\r\n";
+
+    private final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
+    private final Queue<String> events = new ArrayDeque<>();
+    private final Set<Integer> reducers = new HashSet<>();
+
+    @TempDir
+    private Path host;
+
+    private Adapter adapter;
+
+    @BeforeEach
+    void open() throws IOException {
+        List<Path> disks = List.of(Files.createDirectory(host.resolve("0")), Files.createDirectory(host.resolve("1")));
+        adapter = Adapters.open(new FrameworkSettings(Framework.HADOOP, disks, List.of()), loop::add, this);
+    }
+
+    @AfterEach
+    void close() {
+        adapter.close();
+    }
+
+    @Test
+    void reportsAnOutputOnceItsIndexIsWholeAndOnTheDiskOfItsData() throws Exception {
+        adapter.watch();
+        byte[] index = index(10, 200, 30);
+        append("1/" + OUTPUT + "/file.out", new byte[240]);
+        // This much has the length of a whole index of two partitions.
+        Path file = append("0/" + OUTPUT + "/file.out.index", Arrays.copyOf(index, 56));
+        launch("container_1", "attempt_17_0001_r_000007_0 3 1>stdout");
+        assertThat(next()).isEqualTo("reducer 7 of job_17_0001/0");
+
+        append("0/" + OUTPUT + "/file.out.index", Arrays.copyOfRange(index, 56, index.length));
+        assertThat(next()).isEqualTo("3 partitions, 240 bytes, disk 1");
+        Files.delete(file);
+        assertThat(next()).isEqualTo("removed");
+    }
+
+    @Test
+    void waitsForAScriptsWholeLineAndIgnoresMaps() throws Exception {
+        adapter.watch();
+        launch("container_1", "attempt_17_0001_m_000001_0 3");
+        Path script = launch("container_2", "attempt_17_0001_r_000012_");
+        Files.writeString(script, "0 4 1>stdout", StandardOpenOption.APPEND);
+        assertThat(next()).isEqualTo("reducer 12 of job_17_0001/0");
+    }
+
+    @Test
+    void findsAnOutputThatARequestNamesFirst() throws Exception {
+        Transcript unknown = ask();
+        assertThat(unknown.requests).isEmpty();
+        assertThat(unknown.toServer.toString(ISO_8859_1)).isEqualTo(REQUEST);
+        assertThat(adapter.sight().unresolvedBlocks()).isEqualTo(1);
+
+        Path data = append("0/" + OUTPUT + "/file.out", new byte[210]);
+        append("1/" + OUTPUT + "/file.out.index", index(10, 200));
+        Transcript known = ask();
+        assertThat(known.events).containsExactly("asked 1-2 of 200");
+        assertThat(adapter.fileOf(known.requests.get(0).blocks().get(0).output()))
+                .isEqualTo(data);
+        assertThat(events).containsExactly("2 partitions, 210 bytes, disk 0");
+    }
+
+    @Test
+    void overhearsAReducerTalkingToItsProxy() {
+        adapter.depart().overhear(Unpooled.copiedBuffer(REQUEST.replace("GET ", "GET http://h1:13562"), ISO_8859_1));
+        assertThat(events).containsExactly("reducer 1 of job_17_0001/0");
+    }
+
+    @Test
+    void noDamagedOrUnfinishedIndexParses() {
+        byte[] index = index(10, 200, 30);
+        assertThat(SpillIndex.parse(index)).containsExactly(0, 10, 210, 240);
+        for (int i = 0; i < index.length; i++) {
+            byte[] damaged = index.clone();
+            damaged[i] ^= 4;
+            assertThat(SpillIndex.parse(damaged)).isNull();
+            assertThat(SpillIndex.parse(Arrays.copyOf(index, i))).isNull();
+        }
+        assertThat(SpillIndex.parse(index(10, -5))).isNull();
+    }
+
+    @Override
+    public void outputWritten(MapOutput output, long nowNanos) {
+        events.add("%d partitions, %d bytes, disk %d"
+                .formatted(output.partitions(), output.offsetOf(output.partitions()), output.disk()));
+    }
+
+    @Override
+    public void outputRemoved(MapOutput output, long nowNanos) {
+        events.add("removed");
+    }
+
+    @Override
+    public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
+        // Hints may be repeated.
+        if (reducers.add(firstPartition)) {
+            events.add("reducer " + firstPartition + " of " + shuffle.name());
+        }
+    }
+
+    private String next() throws InterruptedException {
+        while (events.isEmpty()) {
+            loop.poll(20, TimeUnit.SECONDS).run();
+        }
+        return events.remove();
+    }
+
+    private Transcript ask() throws InterruptedException {
+        Transcript transcript = new Transcript();
+        adapter.serve(transcript).fromClient(Unpooled.copiedBuffer(REQUEST, ISO_8859_1));
+        loop.poll(20, TimeUnit.SECONDS).run();
+        return transcript;
+    }
+
+    private Path launch(String container, String rest) throws IOException {
+        String line = "exec /bin/bash -c \"java org.apache.hadoop.mapred.YarnChild 127.0.1.1 4000 " + rest;
+        return append(
+                "0/nmPrivate/application_17_0001/" + container + "/launch_container.sh", line.getBytes(ISO_8859_1));
+    }
+
+    private Path append(String name, byte[] bytes) throws IOException {
+        Path file = host.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.write(file, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    /** Raw lengths are larger, as when the output is compressed. */
+    private static byte[] index(long... lengths) {
+        ByteBuffer index = ByteBuffer.allocate(24 * lengths.length + 8);
+        long offset = 0;
+        for (long length : lengths) {
+            index.putLong(offset).putLong(3 * length).putLong(length);
+            offset += length;
+        }
+        CRC32 checksum = new CRC32();
+        checksum.update(index.array(), 0, index.position());
+        return index.putLong(checksum.getValue()).array();
+    }
+}

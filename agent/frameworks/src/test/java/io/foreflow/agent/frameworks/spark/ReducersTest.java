@@ -1,0 +1,156 @@
+package io.foreflow.agent.frameworks.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class ReducersTest {
+    private static final long SECOND = 1_000_000_000;
+
+    private final List<String> heard = new ArrayList<>();
+    private final Reducers reducers =
+            new Reducers((shuffle, first, end, nowNanos) -> heard.add(shuffle + ":" + first + "-" + end));
+    private long nowNanos;
+    private final ExecutorLog log = new ExecutorLog(
+            Path.of("app/0/stderr"), (executor, directories) -> {}, line -> reducers.logged(line, nowNanos));
+
+    @Test
+    void predictsAPlainStageFromItsLogAndReportsEachReducerOnce() {
+        running(4, "1.0");
+        running(5, "1.0");
+        needs(0);
+        assertThat(heard).containsExactly("0:4-5", "0:5-6");
+        reducers.requested(0, 4, 5, false, nowNanos);
+        running(9, "1.0");
+        assertThat(heard).containsExactly("0:4-5", "0:5-6", "0:9-10");
+    }
+
+    @Test
+    void predictsBothSidesOfAJoin() {
+        running(4, "2.0");
+        needs(0);
+        needs(1);
+        running(5, "2.0");
+        assertThat(heard).containsExactlyInAnyOrder("0:4-5", "1:4-5", "0:5-6", "1:5-6");
+    }
+
+    @Test
+    void doesNotGiveAShuffleToAnotherJobsMapStage() {
+        running(1, "7.0");
+        nowNanos += 3 * SECOND;
+        running(4, "1.0");
+        needs(0);
+        assertThat(heard).containsExactly("0:4-5");
+    }
+
+    @Test
+    void waitsForARequestWhenTwoStagesStartTogether() {
+        running(1, "7.0");
+        running(4, "1.0");
+        needs(0);
+        assertThat(heard).isEmpty();
+        reducers.requested(0, 4, 5, false, nowNanos);
+        running(2, "7.0");
+        running(6, "1.0");
+        assertThat(heard).containsExactly("0:4-5", "0:6-7");
+    }
+
+    @Test
+    void believesNoIndexInARetriedStage() {
+        running(0, "1.1");
+        needs(0);
+        reducers.requested(0, 17, 18, false, nowNanos);
+        assertThat(heard).containsExactly("0:17-18");
+    }
+
+    @Test
+    void stopsBelievingTheLogWhenPartitionsAreCoalesced() {
+        running(1, "1.0");
+        needs(0);
+        reducers.requested(0, 22, 44, true, nowNanos);
+        running(2, "1.0");
+        nowNanos += 3 * SECOND;
+        running(3, "2.0");
+        needs(1);
+        assertThat(heard).containsExactly("0:1-2", "0:22-44");
+    }
+
+    @Test
+    void believesASqlStageOnlyOnceRequestsAgreeWithIt() {
+        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
+        running(4, "1.0");
+        running(5, "1.0");
+        running(6, "1.0");
+        needs(0);
+        reducers.requested(0, 4, 5, false, nowNanos);
+        assertThat(heard).containsExactly("0:4-5");
+        reducers.requested(0, 5, 6, false, nowNanos);
+        assertThat(heard).containsExactly("0:4-5", "0:5-6", "0:6-7");
+    }
+
+    @Test
+    void stopsBelievingASqlStageAtItsFirstShift() {
+        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
+        for (int index = 0; index < 10; index++) {
+            running(index, "1.0");
+            reducers.requested(0, index, index + 1, false, nowNanos);
+        }
+        reducers.requested(0, 14, 15, false, nowNanos);
+        running(11, "1.0");
+        assertThat(heard).endsWith("0:9-10", "0:14-15");
+    }
+
+    @Test
+    void neverBelievesTheIndexesOfASqlJoin() {
+        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
+        for (int index = 0; index < 5; index++) {
+            running(index, "2.0");
+            reducers.requested(0, index, index + 1, false, nowNanos);
+            reducers.requested(1, index, index + 1, false, nowNanos);
+        }
+        running(5, "2.0");
+        assertThat(heard).hasSize(10);
+    }
+
+    @Test
+    void reportsAnotherAttemptAfterAFailure() {
+        running(4, "1.0");
+        needs(0);
+        log.line("ERROR Executor: Exception in task 4.0 in stage 1.0 (TID 104)", false);
+        log.line("INFO Executor: Running task 4.1 in stage 1.0 (TID 200)", false);
+        assertThat(heard).containsExactly("0:4-5", "0:4-5");
+    }
+
+    @Property(seed = "3")
+    void survivesDamagedLines(@ForAll long seed) {
+        Random random = new Random(seed);
+        StringBuilder line =
+                new StringBuilder("Running task 6.0 in stage 3.0 (TID 86) Don't have map outputs for shuffle 1,");
+        for (int left = random.nextInt(6); left > 0; left--) {
+            line.insert(
+                    random.nextInt(line.length()),
+                    random.nextBoolean() ? "99999999999" : String.valueOf((char) random.nextInt(200)));
+        }
+        log.line(line.toString(), false);
+        assertThat(heard).noneMatch(reducer -> reducer.contains(":-"));
+    }
+
+    private void running(int index, String stage) {
+        log.line(
+                "27/01/05 10:00:00 INFO Executor: Running task " + index + ".0 in stage " + stage + " (TID "
+                        + (100 + index) + ")",
+                false);
+    }
+
+    private void needs(int shuffle) {
+        log.line(
+                "INFO MapOutputTrackerWorker: Don't have map outputs for shuffle " + shuffle + ", fetching them",
+                false);
+    }
+}

@@ -1,0 +1,273 @@
+package io.foreflow.agent.frameworks.spark;
+
+import static io.foreflow.agent.frameworks.spark.Wire.ask;
+import static io.foreflow.agent.frameworks.spark.Wire.call;
+import static io.foreflow.agent.frameworks.spark.Wire.chunk;
+import static io.foreflow.agent.frameworks.spark.Wire.fetch;
+import static io.foreflow.agent.frameworks.spark.Wire.handle;
+import static io.foreflow.agent.frameworks.spark.Wire.join;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.frameworks.Conversation;
+import io.foreflow.agent.frameworks.Departure;
+import io.foreflow.agent.frameworks.Transcript;
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SparkConversationTest {
+    private static final ExecutorId WRITER = new ExecutorId("app", "1");
+    private static final long SLOW_MAP = 1_000_000_007;
+
+    /** Partition p has 100 p bytes. */
+    private record Output(Shuffle shuffle, long attempt, int disk, int partitions) implements MapOutput {
+        @Override
+        public long offsetOf(int partition) {
+            return 50L * partition * (partition - 1);
+        }
+    }
+
+    private static final class Host implements SparkConversation.Blocks {
+        final List<ExecutorId> registered = new ArrayList<>();
+        final List<Consumer<Boolean>> lookups = new ArrayList<>();
+
+        @Override
+        public void registered(ExecutorId executor, List<String> directories, int subdirectories) {
+            registered.add(executor);
+        }
+
+        @Override
+        public boolean wasDeleted(MapOutput output) {
+            return false;
+        }
+
+        @Override
+        public boolean namesDeleted(Call.Open open) {
+            return false;
+        }
+
+        @Override
+        public void resolve(Call.Open open, Consumer<List<Block>> then) {
+            long map = open.chunks().get(0).output().map();
+            List<Block> blocks = open.chunks().stream()
+                    .map(chunk -> new Block(
+                            new Output(Shuffle.of("app", 0), map, 0, 10), chunk.firstPartition(), chunk.endPartition()))
+                    .toList();
+            if (map == SLOW_MAP) {
+                lookups.add(found -> then.accept(found ? blocks : List.of()));
+            } else {
+                then.accept(
+                        map == 7 && blocks.stream().allMatch(block -> block.endPartition() <= 10) ? blocks : List.of());
+            }
+        }
+    }
+
+    /** Even turns are the client's, and odd ones the server's. */
+    private static final List<byte[]> TURNS = List.of(
+            call(1, new byte[] {(byte) 0xEA, 0, 0, 0}),
+            Wire.reply(1, Wire.filler(90)),
+            join(call(2, fetch(WRITER, 0, 7, false, 0, 2, 3)), call(3, fetch(WRITER, 0, 7, true, 4, 7))),
+            join(handle(2, 50, 3), handle(3, 51, 1)),
+            join(ask(50, 0), ask(50, 1), Wire.askStreamed("51_0"), ask(50, 2)),
+            join(chunk(50, 0, 0), Wire.streamed("51_0", 1500), chunk(50, 1, 200), Wire.refusal(50, 2)),
+            call(4, Wire.open(WRITER, "shuffle_0_7_1", "shuffle_0_7_2_4")),
+            handle(4, 52, 2),
+            join(ask(52, 0), ask(52, 1), Wire.askStreamed("/jars/job.jar")),
+            join(chunk(52, 0, 100), Wire.streamed("/jars/job.jar", 999), chunk(52, 1, 500)));
+
+    private final Host host = new Host();
+    private final Set<String> coalescing = new HashSet<>();
+    private final SparkConversation.Misses misses = new SparkConversation.Misses();
+
+    @Property(seed = "1", tries = 300)
+    void labelsEveryKindOfFetchHoweverTheBytesAreCut(@ForAll long seed) {
+        assertThat(play(TURNS, new Random(seed)).events)
+                .containsExactly(
+                        "asked 0-1 of 0",
+                        "asked 2-3 of 200",
+                        "asked 4-7 of 1500",
+                        "asked 3-4 of 300",
+                        "started 0",
+                        "answered 0 with 0",
+                        "started 2",
+                        "answered 2 with 1500",
+                        "started 1",
+                        "answered 1 with 200",
+                        "refused 3 with 0",
+                        "asked 1-2 of 100",
+                        "asked 2-4 of 500",
+                        "started 4",
+                        "answered 4 with 100",
+                        "started 5",
+                        "answered 5 with 500");
+        assertThat(coalescing).containsExactly("app");
+    }
+
+    @Property(seed = "2", tries = 5000)
+    void passesOnDamagedTrafficUnchanged(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<byte[]> turns = new ArrayList<>(TURNS.stream().map(byte[]::clone).toList());
+        for (int left = 1 + random.nextInt(4); left > 0; left--) {
+            byte[] turn = turns.get(random.nextInt(turns.size()));
+            turn[random.nextInt(Math.min(turn.length, 130))] =
+                    (byte) (random.nextInt(random.nextBoolean() ? 14 : 256) - 1);
+        }
+        // Enough to complete or to break any frame whose length was damaged.
+        byte[] flush = new byte[1 << 16];
+        Arrays.fill(flush, (byte) -1);
+        Transcript transcript = new Transcript();
+        try (Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript)) {
+            List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
+            while (!transcript.events.contains("opaque")) {
+                sent.get(0).writeBytes(flush);
+                conversation.fromClient(Unpooled.wrappedBuffer(flush));
+            }
+            assertThat(Arrays.mismatch(
+                            transcript.toServer.toByteArray(), sent.get(0).toByteArray()))
+                    .isEqualTo(-1);
+            assertThat(transcript.toClient.toByteArray()).isEqualTo(sent.get(1).toByteArray());
+        }
+        Departure departure = new SparkDeparture(name -> new Reducers(
+                (shuffle, first, end, nowNanos) -> assertThat(first).isBetween(0, end - 1)));
+        for (int turn = 0; turn < turns.size(); turn += 2) {
+            ByteBuf bytes = Unpooled.wrappedBuffer(turns.get(turn));
+            departure.overhear(bytes);
+            assertThat(bytes.readerIndex()).isZero();
+        }
+    }
+
+    @Test
+    void passesUnknownBlocksAndBroadcastsWithoutHoldingThem() {
+        Transcript transcript = play(
+                List.of(
+                        join(call(1, fetch(WRITER, 0, 8, false, 1)), call(2, Wire.open(WRITER, "broadcast_0_piece0"))),
+                        join(handle(1, 50, 1), handle(2, 51, 1)),
+                        join(ask(50, 0), ask(51, 0)),
+                        join(chunk(50, 0, 100), chunk(51, 0, 10))),
+                new Random(1));
+        assertThat(transcript.events).isEmpty();
+        assertThat(misses.blocks).isEqualTo(1);
+        assertThat(coalescing).isEmpty();
+    }
+
+    @Test
+    void noDownloadMayOvertakeAnother() {
+        Transcript transcript = play(
+                List.of(
+                        join(call(1, fetch(WRITER, 0, 7, false, 1)), call(2, fetch(WRITER, 0, 7, false, 2))),
+                        join(handle(1, 50, 1), handle(2, 51, 1)),
+                        join(Wire.askStreamed("50_0"), Wire.askStreamed("51_0"), Wire.askStreamed("99_0"))),
+                new Random(1));
+
+        assertThat(transcript.requests.get(0).stream()).isEqualTo(transcript.requests.get(1).stream());
+        assertThat(transcript.events).containsExactly("asked 1-2 of 100", "asked 2-3 of 200", "released");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "found, asked 1-2 of 100;asked 2-3 of 200;asked 3-4 of 300",
+        "missing, asked 2-3 of 200",
+        "encrypted, opaque"
+    })
+    void requestsWaitInOrderForALookup(String outcome, String events) {
+        Transcript transcript = new Transcript();
+        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
+        byte[] calls = join(call(1, fetch(WRITER, 0, SLOW_MAP, false, 1, 3)), call(2, fetch(WRITER, 0, 7, false, 2)));
+        byte[] requests = join(Wire.askStreamed("50_0"), Wire.askStreamed("51_0"), ask(50, 1));
+        feed(conversation, List.of(calls, join(handle(1, 50, 2), handle(2, 51, 1)), requests), new Random(1));
+        assertThat(transcript.toServer.toByteArray()).isEqualTo(calls);
+
+        if (outcome.equals("encrypted")) {
+            conversation.fromServer(Unpooled.wrappedBuffer(Wire.filler(3)));
+        }
+        host.lookups.get(0).accept(!outcome.equals("missing"));
+        assertThat(transcript.events).containsExactly(events.split(";", -1));
+        assertThat(transcript.toServer.toByteArray()).isEqualTo(join(calls, requests));
+    }
+
+    @Test
+    void becomesOpaqueOnceWhenEncryptionBegins() {
+        Transcript transcript =
+                play(List.of(TURNS.get(0), TURNS.get(1), Wire.filler(3), Wire.filler(700)), new Random(1));
+        assertThat(transcript.events).containsExactly("opaque");
+        assertThat(misses.connections).isEqualTo(1);
+    }
+
+    @Test
+    void believesARegistrationOnlyOnceTheServerAcceptsIt() {
+        byte[] register = call(1, Wire.register(WRITER, List.of(Path.of("/d0/blockmgr-1"))));
+        play(List.of(register), new Random(1));
+        assertThat(host.registered).isEmpty();
+        play(List.of(register, Wire.reply(1, new byte[0])), new Random(1));
+        assertThat(host.registered).containsExactly(WRITER);
+    }
+
+    @Test
+    void saysNothingAfterBeingClosedInMidBlock() {
+        Transcript transcript = new Transcript();
+        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
+        byte[] answer = chunk(50, 0, 200);
+        feed(
+                conversation,
+                List.of(
+                        call(1, fetch(WRITER, 0, 7, false, 2)),
+                        handle(1, 50, 1),
+                        ask(50, 0),
+                        Arrays.copyOf(answer, 99)),
+                new Random(1));
+        conversation.close();
+        conversation.fromServer(Unpooled.wrappedBuffer(answer, 99, answer.length - 99));
+        assertThat(transcript.events).containsExactly("asked 2-3 of 200", "started 0");
+    }
+
+    private Transcript play(List<byte[]> turns, Random random) {
+        Transcript transcript = new Transcript();
+        try (Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript)) {
+            List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
+            assertThat(transcript.toServer.toByteArray()).isEqualTo(sent.get(0).toByteArray());
+            assertThat(transcript.toClient.toByteArray()).isEqualTo(sent.get(1).toByteArray());
+        }
+        return transcript;
+    }
+
+    /** Returns what each side sent. */
+    private static List<ByteArrayOutputStream> feed(Conversation conversation, List<byte[]> turns, Random random) {
+        List<ByteArrayOutputStream> sent = List.of(new ByteArrayOutputStream(), new ByteArrayOutputStream());
+        int longest = 1 << random.nextInt(12);
+        for (int turn = 0; turn < turns.size(); turn++) {
+            byte[] bytes = turns.get(turn);
+            sent.get(turn % 2).writeBytes(bytes);
+            for (int at = 0; at < bytes.length; ) {
+                int count = Math.min(bytes.length - at, 1 + random.nextInt(longest));
+                ByteBuf piece = Unpooled.buffer()
+                        .writeZero(3)
+                        .writeBytes(bytes, at, count)
+                        .skipBytes(3);
+                if (turn % 2 == 0) {
+                    conversation.fromClient(piece);
+                } else {
+                    conversation.fromServer(piece);
+                }
+                assertThat(piece.refCnt()).isZero();
+                at += count;
+            }
+        }
+        return sent;
+    }
+}

@@ -1,0 +1,43 @@
+package io.foreflow.agent.proxy;
+
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.StatusServer;
+import io.netty.channel.EventLoop;
+import java.util.Optional;
+
+/** A gateway on its own: no parsing, no gate and no controller. */
+public final class Forwarder implements AutoCloseable {
+    private final EventLoop loop = Network.dataLoop("forwarder");
+    private final StatusServer status = new StatusServer();
+    private final Network network;
+    private final Gateway gateway;
+
+    private record Status(String mode, int host, int connections) {}
+
+    public Forwarder(GatewayConfig config, Topology topology, int host, Network network) {
+        this.network = network;
+        this.gateway = new Gateway(config, topology, host, network, loop, Gateway.Interceptor.NONE);
+        gateway.bindTo(status.metrics());
+        status.health(loop, gateway::isLinked)
+                .json("/api/status", loop, () -> new Status("forwarding", host, gateway.connections()));
+    }
+
+    /** Blocks until every address is bound. */
+    public void start(Optional<Address> statusAddress) {
+        gateway.start();
+        status.listen(statusAddress, network, Optional.empty());
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    @Override
+    public void close() {
+        status.close();
+        gateway.close();
+        Network.stop(loop);
+    }
+}

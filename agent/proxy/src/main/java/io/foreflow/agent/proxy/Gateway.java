@@ -1,0 +1,271 @@
+package io.foreflow.agent.proxy;
+
+import io.foreflow.agent.proxy.GatewayConfig.Proxy;
+import io.foreflow.agent.proxy.GatewayConfig.Route;
+import io.foreflow.agent.proxy.GatewayConfig.Service;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One host's sockets: it takes local clients to other hosts, and other hosts' clients to the local servers. On its own
+ * it only forwards; an agent gives it an {@link Interceptor}. Everything runs on one event loop.
+ */
+public final class Gateway implements AutoCloseable, MeterBinder {
+    /** Stands for a client whose address the topology does not list. */
+    public static final int UNKNOWN_HOST = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+
+    /** Where an agent comes in. The defaults are plain forwarding. */
+    public interface Interceptor {
+        Interceptor NONE = new Interceptor() {};
+
+        /** Asked once, for the memory that the gateway's connections share. */
+        default BytesInTransit transit() {
+            return BytesInTransit.unlimited();
+        }
+
+        /** Returns what overhears a new connection from a client on this host. */
+        default Consumer<ByteBuf> departing() {
+            return bytes -> {};
+        }
+
+        /** Joins a client to a server that may send shuffle data. */
+        default Relay serving(Duplex client, int clientHost, Duplex server) {
+            return new Relay(client, server);
+        }
+
+        /** Whether chunks may leave steered. */
+        default boolean isLeased(long nowNanos) {
+            return false;
+        }
+    }
+
+    private record Server(InetSocketAddress address, boolean shuffle) {}
+
+    private final GatewayConfig config;
+    private final int host;
+    private final EventLoop loop;
+    private final Interceptor interceptor;
+    private final Sockets sockets;
+    private final @Nullable LeafLink link;
+    private final Map<Integer, Server> serversByPort = new HashMap<>();
+    private final Map<String, Integer> hostsByAddress = new HashMap<>();
+    private final Map<String, Integer> hostsByName = new HashMap<>();
+    private final List<Topology.Host> hosts;
+    private final @Nullable InetSocketAddress source;
+    private final List<Channel> listeners = new ArrayList<>();
+    private final Set<Relay> relays = new HashSet<>();
+
+    public Gateway(
+            GatewayConfig config,
+            Topology topology,
+            int host,
+            Network network,
+            EventLoop loop,
+            Interceptor interceptor) {
+        check(config, topology, host);
+        this.config = config;
+        this.host = host;
+        this.loop = loop;
+        this.interceptor = interceptor;
+        BytesInTransit transit = interceptor.transit();
+        this.sockets = new Sockets(config, transit, loop);
+        int chunkBytes = (int) config.chunk().bytes();
+        int windowBytes = (int) config.window().bytes();
+        for (Service service : config.services()) {
+            serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
+        }
+        this.hosts = topology.hosts();
+        this.source = config.proxy()
+                .flatMap(Proxy::agentPort)
+                .map(port -> new InetSocketAddress(hosts.get(host).address(), 0))
+                .orElse(null);
+        for (int i = 0; i < hosts.size(); i++) {
+            hostsByAddress.put(hosts.get(i).address(), i);
+            hostsByName.put(hosts.get(i).name().toLowerCase(Locale.ROOT), i);
+        }
+        this.link = config.leaf()
+                .map(leaf -> new LeafLink(
+                        loop,
+                        network,
+                        leaf,
+                        host,
+                        topology.rackOf(host),
+                        windowBytes,
+                        wire -> new Tunnel(
+                                host,
+                                chunkBytes,
+                                windowBytes,
+                                transit,
+                                new SplittableRandom(),
+                                interceptor::isLeased,
+                                wire,
+                                this::serve)))
+                .orElse(null);
+    }
+
+    /** Blocks until every address is bound, so never call it on the loop. */
+    public void start() {
+        if (link != null) {
+            loop.execute(link::start);
+        }
+        for (Service service : config.services()) {
+            service.listen().ifPresent(address -> listen(address, channel -> arrive(channel, service.port())));
+        }
+        for (Route route : config.routes()) {
+            listen(route.listen(), channel -> depart(departing(channel), route.host(), route.port()));
+        }
+        config.proxy()
+                .ifPresent(proxy -> listen(
+                        proxy.listen(),
+                        channel -> HttpProxy.serve(
+                                departing(channel), (client, name, port) -> departByName(proxy, client, name, port))));
+    }
+
+    /** Whether the link to the leaf is up, if there should be one. Safe from any thread. */
+    public boolean isLinked() {
+        return link == null || link.isUp();
+    }
+
+    public Optional<Tunnel> tunnel() {
+        return Optional.ofNullable(link).map(LeafLink::tunnel);
+    }
+
+    public int connections() {
+        return relays.size();
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        Gauge.builder("foreflow_gateway_connections", this, Gateway::connections)
+                .description("Connections being carried, to and from this host.")
+                .register(registry);
+        tunnel().ifPresent(tunnel -> tunnel.counts().bindTo(registry));
+    }
+
+    /** Fails every connection. Blocks, so never call it on the loop. */
+    @Override
+    public void close() {
+        listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+        loop.submit(() -> List.copyOf(relays).forEach(Relay::abort)).awaitUninterruptibly();
+        if (link != null) {
+            loop.submit(link::close).awaitUninterruptibly();
+        }
+    }
+
+    private static void check(GatewayConfig config, Topology topology, int host) {
+        int hosts = topology.hosts().size();
+        if (host >= hosts) {
+            throw new BadInputException(
+                    "host " + host + " is not in the topology, which has hosts 0 to " + (hosts - 1));
+        }
+        for (Route route : config.routes()) {
+            String problem = "the route at " + route.listen() + " leads to host " + route.host();
+            if (route.host() >= hosts) {
+                throw new BadInputException(problem + ", which is not in the topology");
+            } else if (route.host() != host && config.leaf().isEmpty()) {
+                throw new BadInputException(problem + ", so the gateway needs a 'leaf'");
+            }
+        }
+    }
+
+    private void listen(Address address, Consumer<Channel> accepted) {
+        listeners.add(sockets.listen(address, accepted));
+    }
+
+    private void arrive(Channel channel, int port) {
+        String address =
+                ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress();
+        serve(sockets.on(channel), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
+    }
+
+    private Duplex departing(Channel channel) {
+        return sockets.on(channel, interceptor.departing());
+    }
+
+    private void depart(Duplex client, int serverHost, int port) {
+        if (serverHost == host || link == null) {
+            serve(client, host, port);
+        } else {
+            run(new Relay(client, link.tunnel().open(serverHost, port, System.nanoTime())));
+        }
+    }
+
+    private boolean departByName(Proxy proxy, Duplex client, String name, int port) {
+        Integer serverHost = hostsByName.get(name.toLowerCase(Locale.ROOT));
+        if (serverHost == null || !proxy.ports().contains(port)) {
+            LOG.warn("A client is refused {}:{}, which is no shuffle port of a host in the topology", name, port);
+            return false;
+        }
+        if (serverHost == host || proxy.agentPort().isEmpty()) {
+            depart(client, serverHost, port);
+        } else {
+            // The other agent knows this host by the address that the connection comes from.
+            ChannelFuture connecting = sockets.connector()
+                    .connect(
+                            InetSocketAddress.createUnresolved(
+                                    hosts.get(serverHost).address(),
+                                    proxy.agentPort().get()),
+                            source);
+            join(client, connecting, server -> new Relay(client, server));
+        }
+        return true;
+    }
+
+    private void serve(Duplex client, int clientHost, int port) {
+        Server target = serversByPort.get(port);
+        if (target == null) {
+            LOG.warn("Host {} asked for port {}, which is not among the services", clientHost, port);
+            client.abort();
+            return;
+        }
+        join(
+                client,
+                sockets.connectToServer(target.address()),
+                server ->
+                        target.shuffle() ? interceptor.serving(client, clientHost, server) : new Relay(client, server));
+    }
+
+    private void join(Duplex client, ChannelFuture connecting, Function<Duplex, Relay> relayTo) {
+        connecting.addListener(done -> {
+            if (done.isSuccess()) {
+                run(relayTo.apply(sockets.on(connecting.channel())));
+            } else {
+                LOG.warn(
+                        "A client is refused, because its server is down: {}",
+                        done.cause().toString());
+                client.abort();
+            }
+        });
+    }
+
+    private void run(Relay relay) {
+        relays.add(relay);
+        relay.start(() -> relays.remove(relay));
+    }
+}

@@ -1,0 +1,180 @@
+package io.foreflow.agent.proxy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A TCP socket that allows half-closure and has not begun to read. */
+final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex {
+    /** More is written at once, while it is still in the processor's cache. */
+    private static final int BATCH_MAX_BYTES = 128 * 1024;
+
+    private final SocketChannel channel;
+    private final Consumer<ByteBuf> overhear;
+    private final BytesInTransit transit;
+    private final Deferred flush;
+
+    private @Nullable Listener listener;
+    private boolean inputEnded;
+    private boolean outputEnded;
+    private boolean closed;
+    private boolean wasFull;
+    private long heldBytes;
+    private long unflushedBytes;
+    private @Nullable ChannelFuture lastUnflushed;
+
+    SocketDuplex(SocketChannel channel, BytesInTransit transit, Consumer<ByteBuf> overhear) {
+        this.channel = channel;
+        this.transit = transit;
+        this.overhear = overhear;
+        this.flush = new Deferred(channel.eventLoop(), this::flush);
+    }
+
+    @Override
+    public void start(Listener listener) {
+        this.listener = listener;
+        if (closed) {
+            listener.closed();
+        }
+        setReading(true);
+    }
+
+    @Override
+    public void setReading(boolean reading) {
+        if (!inputEnded && channel.config().isAutoRead() != reading) {
+            channel.config().setAutoRead(reading);
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        boolean room = hasRoom();
+        wasFull |= !room;
+        return room;
+    }
+
+    @Override
+    public void write(ByteBuf bytes) {
+        if (!channel.isActive()) {
+            bytes.release();
+            return;
+        }
+        int size = bytes.readableBytes();
+        unflushedBytes += size;
+        heldBytes += size;
+        transit.add(size);
+        lastUnflushed = channel.write(bytes);
+        if (lastUnflushed.cause() != null) {
+            // As when no memory is left to copy it into. Later writes must not close the gap.
+            reset();
+        }
+        if (unflushedBytes >= BATCH_MAX_BYTES) {
+            sendBatch();
+        }
+        flush.request();
+    }
+
+    @Override
+    public void endOutput() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
+            outputEnded = true;
+            if (inputEnded) {
+                channel.close();
+            } else {
+                channel.shutdownOutput();
+            }
+        });
+    }
+
+    @Override
+    public void abort() {
+        listener = null;
+        reset();
+    }
+
+    private void reset() {
+        if (channel.isActive()) {
+            // A reset and not a plain close, which would pass for the end of the data.
+            channel.config().setSoLinger(0);
+        }
+        channel.close();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        if (listener == null) {
+            bytes.release();
+        } else {
+            overhear.accept(bytes);
+            listener.received(bytes);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event == ChannelInputShutdownEvent.INSTANCE && listener != null && channel.isActive()) {
+            inputEnded = true;
+            listener.inputEnded();
+            if (outputEnded) {
+                channel.close();
+            }
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        flush.request();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closed = true;
+        if (listener != null) {
+            listener.closed();
+        }
+    }
+
+    private boolean hasRoom() {
+        return channel.isWritable() && transit.admits(heldBytes);
+    }
+
+    private void sendBatch() {
+        ChannelFuture last = lastUnflushed;
+        if (last == null) {
+            return;
+        }
+        long batchBytes = unflushedBytes;
+        lastUnflushed = null;
+        unflushedBytes = 0;
+        channel.flush();
+        if (last.isDone()) {
+            left(batchBytes);
+        } else {
+            last.addListener(done -> {
+                left(batchBytes);
+                flush.request();
+            });
+        }
+    }
+
+    /** The kernel has taken them, or never will. */
+    private void left(long bytes) {
+        heldBytes -= bytes;
+        transit.remove(bytes);
+    }
+
+    private void flush() {
+        sendBatch();
+        if (wasFull && hasRoom() && listener != null) {
+            wasFull = false;
+            listener.drained();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.foreflow.agent.proxy;
+
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+
+/** Opens sockets to a framework's clients and servers, set up as {@link SocketDuplex} needs them. */
+final class Sockets {
+    /** Giving up costs a fetch one of its retries, and a busy agent can be seconds late to accept. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+    /** As long as Spark's own client waits, for a server on this host whose accept queue is full. */
+    private static final int SERVER_CONNECT_TIMEOUT_MILLIS = 120_000;
+
+    private final BytesInTransit transit;
+    private final Bootstrap connector;
+    private final ServerBootstrap acceptor;
+
+    Sockets(GatewayConfig config, BytesInTransit transit, EventLoop loop) {
+        this.transit = transit;
+        this.connector = Network.client(loop)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(Network.initializer(channel -> {}));
+        this.acceptor = Network.server(loop);
+        int chunkBytes = (int) config.chunk().bytes();
+        int windowBytes = (int) config.window().bytes();
+        // Netty's default allocator would make and zero a fresh buffer for each large read.
+        setOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
+        setOption(ChannelOption.AUTO_READ, false);
+        setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        setOption(ChannelOption.SO_KEEPALIVE, true);
+        setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(windowBytes / 4, windowBytes / 2));
+        setOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadSizes(chunkBytes, transit));
+        config.socketBuffer().ifPresent(size -> {
+            setOption(ChannelOption.SO_RCVBUF, (int) size.bytes());
+            setOption(ChannelOption.SO_SNDBUF, (int) size.bytes());
+            // An accepted socket's window is offered before its own options are set.
+            acceptor.option(ChannelOption.SO_RCVBUF, (int) size.bytes());
+        });
+    }
+
+    Bootstrap connector() {
+        return connector;
+    }
+
+    ChannelFuture connectToServer(InetSocketAddress server) {
+        return connector
+                .clone()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, SERVER_CONNECT_TIMEOUT_MILLIS)
+                .connect(server);
+    }
+
+    /** Blocks until bound. */
+    Channel listen(Address address, Consumer<Channel> accepted) {
+        return Network.bind(acceptor.clone().childHandler(Network.initializer(accepted)), address);
+    }
+
+    Duplex on(Channel channel) {
+        return on(channel, bytes -> {});
+    }
+
+    /** {@code overhear} sees everything that is read, before the listener does. */
+    Duplex on(Channel channel, Consumer<ByteBuf> overhear) {
+        SocketDuplex duplex = new SocketDuplex((SocketChannel) channel, transit, overhear);
+        channel.pipeline().addLast(duplex, CloseOnError.INSTANCE);
+        return duplex;
+    }
+
+    private <T> void setOption(ChannelOption<T> option, T value) {
+        connector.option(option, value);
+        acceptor.childOption(option, value);
+    }
+}

@@ -1,0 +1,137 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.plan.Reports;
+import io.foreflow.common.plan.SequenceTable;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Cause;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Transfers;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** This host's live transfers with their assignments, and the batches that announce and end them. */
+final class Announcements {
+    // A row's words. The first is: live (1 bit), partitions (31), destination (16), assigned (1), class (7), label (8).
+    private static final int SHAPE = 0;
+    private static final int ANNOUNCED_NANOS = 1;
+    /** The rank, and the cap as a float. */
+    private static final int PACING = 2;
+
+    private static final long LIVE = Long.MIN_VALUE;
+    private static final long ASSIGNED = 1 << 15;
+    private static final long ASSIGNMENT_MASK = 0xffff;
+    private static final int BATCH_ROWS_MAX = 16_384;
+
+    private final Reports reports;
+    private final SequenceTable rows = new SequenceTable(3);
+    private final Map<Cause, Endings.Builder> endings = new EnumMap<>(Cause.class);
+    private Transfers.@Nullable Builder batch;
+    private long nextSequence;
+
+    Announcements(Reports reports) {
+        this.reports = reports;
+    }
+
+    long announce(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
+        if (batch == null) {
+            batch = Transfers.newBuilder().setFirstSequence(nextSequence);
+        }
+        batch.addShuffle(indexOf(batch, output.shuffle.id.key()))
+                .addPartition(firstPartition)
+                .addDestination(destination)
+                .addDisk(output.file.disk())
+                .addSizeBytes(output.file.sizeBytes(firstPartition, endPartition));
+        long sequence = nextSequence++;
+        rows.add(sequence, shape(endPartition - firstPartition, destination));
+        rows.set(sequence, ANNOUNCED_NANOS, nowNanos);
+        if (batch.getSizeBytesCount() == BATCH_ROWS_MAX) {
+            flush();
+        }
+        return sequence;
+    }
+
+    boolean matches(long sequence, int partitions, int destination) {
+        return (rows.get(sequence, SHAPE) & ~ASSIGNMENT_MASK) == shape(partitions, destination);
+    }
+
+    int partitions(long sequence) {
+        return (int) (rows.get(sequence, SHAPE) >>> 32) & Integer.MAX_VALUE;
+    }
+
+    boolean isSent(long sequence) {
+        return batch == null || sequence < batch.getFirstSequence();
+    }
+
+    long announcedNanos(long sequence) {
+        return rows.get(sequence, ANNOUNCED_NANOS);
+    }
+
+    void end(long sequence, Cause cause) {
+        rows.remove(sequence);
+        endings.computeIfAbsent(cause, key -> Endings.newBuilder().setCause(key))
+                .addSequence(sequence);
+    }
+
+    void assign(Assignments assignments) {
+        int count = Math.min(
+                Math.min(assignments.getLabelCount(), assignments.getPriorityCount()),
+                Math.min(assignments.getRankCount(), assignments.getRateCapBytesPerSecondCount()));
+        for (int i = 0; i < count; i++) {
+            long sequence = assignments.getFirstSequence() + i;
+            long shape = rows.get(sequence, SHAPE);
+            if (shape != 0) {
+                int priority = Math.min(assignments.getPriority(i) & 0x7f, Steering.CLASSES - 1);
+                int cap = Float.floatToRawIntBits((float) Math.max(0, assignments.getRateCapBytesPerSecond(i)));
+                int route = priority << 8 | (assignments.getLabel(i) & 0xff);
+                rows.set(sequence, SHAPE, (shape & ~ASSIGNMENT_MASK) | ASSIGNED | route);
+                rows.set(sequence, PACING, (long) assignments.getRank(i) << 32 | cap);
+            }
+        }
+    }
+
+    /** Copies the read's assignment into it. Returns false if it has none. */
+    boolean applyAssignment(Read read) {
+        long shape = read.sequence == Read.UNANNOUNCED ? 0 : rows.get(read.sequence, SHAPE);
+        if ((shape & ASSIGNED) == 0) {
+            return false;
+        }
+        long pacing = rows.get(read.sequence, PACING);
+        read.label = (int) shape & 0xff;
+        read.priority = (int) (shape >>> 8) & 0x7f;
+        read.rank = pacing >>> 32;
+        read.capBytesPerSecond = (long) Float.intBitsToFloat((int) pacing);
+        return true;
+    }
+
+    void clearAssignments() {
+        rows.forEach(sequence -> rows.set(sequence, SHAPE, rows.get(sequence, SHAPE) & ~ASSIGNMENT_MASK));
+    }
+
+    /** Announcements go first, so that no transfer ends before it is announced. */
+    void flush() {
+        if (batch != null) {
+            reports.announce(batch.build());
+            batch = null;
+        }
+        if (!endings.isEmpty()) {
+            endings.values().forEach(ended -> reports.ended(ended.build()));
+            endings.clear();
+        }
+    }
+
+    private static long shape(int partitions, int destination) {
+        return LIVE | (long) partitions << 32 | (long) destination << 16;
+    }
+
+    private static int indexOf(Transfers.Builder batch, long shuffle) {
+        // Rows come in runs of one shuffle, so the last is nearly always the one.
+        for (int i = batch.getShufflesCount() - 1; i >= 0; i--) {
+            if (batch.getShuffles(i) == shuffle) {
+                return i;
+            }
+        }
+        return batch.addShuffles(shuffle).getShufflesCount() - 1;
+    }
+}

@@ -1,0 +1,103 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Steering.Basis;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.StandingPlans;
+import io.foreflow.wire.StandingPlan;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each read its rank, class and path: from its assignment, from the standing plan, or by this host's own view. */
+final class Guide {
+    /** Successive multiples of it spread evenly over [0, 1). */
+    private static final double GOLDEN_RATIO = 0.6180339887498949;
+
+    private final Announcements announcements;
+    private final Topology topology;
+    private final int rack;
+    private @Nullable StandingPlan plan;
+    private double draw;
+
+    Guide(Announcements announcements, Topology topology, int host) {
+        this.announcements = announcements;
+        this.topology = topology;
+        this.rack = topology.rackOf(host);
+        this.draw = host * GOLDEN_RATIO % 1;
+    }
+
+    void follow(@Nullable StandingPlan next) {
+        plan = next;
+    }
+
+    boolean isAlone() {
+        return plan == null;
+    }
+
+    /** As the operator's rules place a shuffle. With no plan all are equal. */
+    int tierOf(long shuffle) {
+        int row = plan == null ? StandingPlans.ABSENT : StandingPlans.rowOf(plan, shuffle, 0);
+        return plan == null || row == StandingPlans.ABSENT ? 0 : plan.getRank(row) >>> StandingPlans.TIER_SHIFT;
+    }
+
+    boolean crossesRacks(Read read) {
+        int destination = read.fetch.destination();
+        return destination != Fetch.UNKNOWN_HOST && topology.rackOf(destination) != rack;
+    }
+
+    void apply(Read read) {
+        if (announcements.applyAssignment(read)) {
+            read.basis = Basis.ASSIGNMENT;
+        } else if (plan == null) {
+            read.basis = Basis.DEFAULT;
+            read.rank = read.output.shuffle.remainingBytes;
+            read.label = Steering.HASHED;
+            read.priority = 0;
+            read.capBytesPerSecond = 0;
+        } else {
+            if (read.large && read.basis != Basis.STANDING_PLAN) {
+                read.basis = Basis.STANDING_PLAN;
+                read.label = crossesRacks(read) ? drawLabel(plan, read) : Steering.HASHED;
+            }
+            // A shuffle that the plan does not name yet is new, and most shuffles are small.
+            read.rank = 0;
+        }
+        order(read);
+    }
+
+    /** All that a new standing plan changes of a read that has had one. */
+    void order(Read read) {
+        read.braked = false;
+        if (plan != null) {
+            int row = StandingPlans.rowOf(
+                    plan, read.output.shuffle.id.key(), read.block().firstPartition());
+            if (row != StandingPlans.ABSENT) {
+                read.rank = Integer.toUnsignedLong(plan.getRank(row));
+                read.braked = read.large && row < plan.getBrakedCount() && plan.getBraked(row);
+                read.priority = Math.min(plan.getPriority(row) & Integer.MAX_VALUE, Steering.CLASSES - 1);
+            }
+        }
+        read.effectivePriority = read.silent ? 0 : read.priority;
+    }
+
+    private int drawLabel(StandingPlan weights, Read read) {
+        int spines = topology.spines();
+        int up = rack * spines;
+        int down = topology.rackOf(read.fetch.destination()) * spines;
+        if (up + spines > weights.getUpWeightCount() || down + spines > weights.getDownWeightCount()) {
+            return Steering.HASHED;
+        }
+        double total = 0;
+        for (int spine = 0; spine < spines; spine++) {
+            total += weights.getUpWeight(up + spine) * weights.getDownWeight(down + spine);
+        }
+        draw = (draw + GOLDEN_RATIO) % 1;
+        double left = draw * total;
+        for (int spine = 0; spine < spines; spine++) {
+            left -= weights.getUpWeight(up + spine) * weights.getDownWeight(down + spine);
+            if (left < 0) {
+                return spine + 1;
+            }
+        }
+        return Steering.HASHED;
+    }
+}

@@ -1,0 +1,83 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.plan.Observer;
+import java.util.List;
+
+/**
+ * Everything that one agent decides. One thread owns it; time and events come in, and decisions go out through {@link
+ * Actions} and {@link io.foreflow.common.plan.Reports}. The agent and the simulator both run it.
+ *
+ * <p>A fetch is {@link #requested}, then {@link #ready}, then released, then {@link #ended}. It may end at any point.
+ */
+public interface HostScheduler extends Observer, Guidance {
+    /** Carried out by the caller, which must not call back into the scheduler from within these methods. */
+    interface Actions {
+        /** Passes the request on to the shuffle server. Until steered, it has {@link Steering#DEFAULT}. */
+        void release(Fetch fetch);
+
+        /** Sets how the fetch's bytes travel from now on. Comes before or after the release. */
+        void steer(Fetch fetch, Steering steering);
+
+        /** Moves a running fetch to a new flow key, and so perhaps to another hashed path. */
+        void rehash(Fetch fetch);
+
+        /** Reads a range into the cache in one stream. The caller answers with {@link #readAheadEnded}. */
+        void readAhead(Block range);
+
+        /** Gives up whatever the cache still holds of a range that was read ahead. */
+        void drop(Block range);
+
+        /** How much of the memory the caller needs now for bytes on their way. The cache gets only the rest. */
+        default long transitBytes() {
+            return 0;
+        }
+    }
+
+    /** The request has arrived, though others may be ahead of it on its connection. */
+    void requested(Fetch fetch, long nowNanos);
+
+    /** The server would start on it as soon as it is released. */
+    void ready(Fetch fetch, long nowNanos);
+
+    /**
+     * Whether an unreleased fetch should let one behind it on its connection go first. If so, the first is no longer
+     * {@link #ready}, until it is said to be again.
+     */
+    boolean givesWay(Fetch ahead, Fetch behind);
+
+    /** The server has begun a requested fetch unasked. It counts as running, and is never released. */
+    void started(Fetch fetch, long nowNanos);
+
+    /**
+     * More payload has come from the server. Disks are measured by this, so whenever anything is reported of one
+     * fetch, the others of its disk should be up to date.
+     */
+    void progressed(Fetch fetch, long bytes, long nowNanos);
+
+    /**
+     * A released fetch has begun, or ceased, to go only as fast as the network or its reader takes it. It starts out
+     * not held back, and one that waits for the server or for its own rate cap is not. Smooth it over about 30 ms.
+     */
+    void heldBack(Fetch fetch, boolean held, long nowNanos);
+
+    /** The last byte has come from the server, or the fetch was given up. */
+    void ended(Fetch fetch, boolean complete, long nowNanos);
+
+    void readAheadEnded(Block range, boolean complete, long nowNanos);
+
+    /**
+     * Acts on timers and sends batched reports. Call it after each batch of events, and again after the returned
+     * number of nanoseconds, which is {@link Long#MAX_VALUE} when only an event can change anything.
+     */
+    long advance(long nowNanos);
+
+    /** The memory that reading ahead has taken. */
+    long cachedBytes();
+
+    SchedulerCounts counts();
+
+    List<DiskStatus> disks();
+}

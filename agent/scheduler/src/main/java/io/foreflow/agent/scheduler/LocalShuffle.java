@@ -1,0 +1,87 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Shuffle;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** This host's part of one shuffle. */
+final class LocalShuffle {
+    private static final int MEDIAN_SAMPLE_PARTITIONS = 63;
+    private static final long UNMEASURED = -1;
+
+    final Shuffle id;
+    final ReferenceLinkedOpenHashSet<LocalOutput> outputs = new ReferenceLinkedOpenHashSet<>(2);
+    /** Reducers that may fetch large blocks: their end partition and host, by first partition. */
+    final Int2LongLinkedOpenHashMap reducers = new Int2LongLinkedOpenHashMap(2);
+    /** Partitions that are predicted map by map, and not from {@link #reducers}. */
+    final Int2ObjectOpenHashMap<SplitPartition> split = new Int2ObjectOpenHashMap<>(0);
+    /** How often a request has contradicted {@link #reducers}, by first partition. */
+    final Int2IntOpenHashMap contradictions = new Int2IntOpenHashMap(0);
+
+    /** The shuffle has at least this many maps. */
+    int maps;
+    /** No reducer of an adaptive shuffle is known to read more. */
+    int rangeMaxPartitions = 1;
+
+    long[] remainingBytesByDisk = new long[0];
+    long remainingBytes;
+    /** A block that was read ahead has waited in vain, so no more are read before their reducers are known. */
+    boolean pastGuessing;
+    /** No partition of any output here is larger. */
+    long partitionMaxBytes;
+    /** What the planner last heard of {@link #remainingBytes}. */
+    long reportedBytes;
+
+    private long medianBytes = UNMEASURED;
+
+    LocalShuffle(Shuffle id) {
+        this.id = id;
+    }
+
+    void add(LocalOutput output) {
+        outputs.add(output);
+        addRemaining(output.disk, output.remainingBytes);
+        maps = Math.max(maps, output.file.place() + 1);
+        medianBytes = UNMEASURED;
+    }
+
+    int partitions() {
+        return outputs.first().file.partitions();
+    }
+
+    boolean isAdaptive() {
+        return !outputs.isEmpty() && outputs.first().file.isAdaptive();
+    }
+
+    /** How much larger a partition is than most, going by this host's outputs. */
+    double timesMedian(int partition) {
+        if (medianBytes == UNMEASURED) {
+            long[] sample = IntStream.range(0, Math.min(partitions(), MEDIAN_SAMPLE_PARTITIONS))
+                    .mapToLong(this::sizeBytes)
+                    .sorted()
+                    .toArray();
+            medianBytes = sample[sample.length / 2];
+        }
+        return (double) sizeBytes(partition) / (double) Math.max(1, medianBytes);
+    }
+
+    private long sizeBytes(int partition) {
+        long bytes = 0;
+        for (LocalOutput output : outputs) {
+            bytes += partition < output.file.partitions() ? output.file.sizeBytes(partition, partition + 1) : 0;
+        }
+        return bytes;
+    }
+
+    void addRemaining(int disk, long bytes) {
+        if (disk >= remainingBytesByDisk.length) {
+            remainingBytesByDisk = Arrays.copyOf(remainingBytesByDisk, disk + 1);
+        }
+        remainingBytesByDisk[disk] += bytes;
+        remainingBytes += bytes;
+    }
+}

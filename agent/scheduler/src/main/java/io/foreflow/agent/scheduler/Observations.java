@@ -1,0 +1,112 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.plan.Reports;
+import io.foreflow.wire.DiskState;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells the planner this host's soft state: its demand, its reducers and its disks' rates. */
+final class Observations {
+    /** More than a host runs at once. They are kept to drop repeated hints, and to tell the next leader. */
+    private static final int REDUCERS_MAX = 64;
+
+    /** Older reducers have been relayed already, or have shown themselves by their requests. */
+    private static final long REPEAT_NANOS = 15_000_000_000L;
+
+    private static final long DEMAND_INTERVAL_NANOS = 10_000_000;
+
+    private final Reports reports;
+    private final Inventory inventory;
+    private final Predictor predictor;
+    private final List<DiskGate> gates;
+    private final Object2LongLinkedOpenHashMap<Reducer> seenNanos = new Object2LongLinkedOpenHashMap<>();
+    private final List<Reducer> unreported = new ArrayList<>();
+    private boolean disksDue;
+    private boolean sent;
+    private long sentNanos;
+
+    Observations(Reports reports, Inventory inventory, Predictor predictor, List<DiskGate> gates) {
+        this.predictor = predictor;
+        this.reports = reports;
+        this.inventory = inventory;
+        this.gates = gates;
+    }
+
+    void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, int host, long nowNanos) {
+        Reducer reducer = Reducer.newBuilder()
+                .setShuffle(shuffle.key())
+                .setFirstPartition(firstPartition)
+                .setEndPartition(endPartition)
+                .setHost(host)
+                .build();
+        if (!seenNanos.containsKey(reducer)) {
+            unreported.add(reducer);
+            seenNanos.put(reducer, nowNanos);
+            if (seenNanos.size() > REDUCERS_MAX) {
+                seenNanos.removeFirstLong();
+            }
+        }
+    }
+
+    /** Tells the other hosts which map's block of a split partition a host has asked for. */
+    void askedFor(Block block, int host) {
+        unreported.add(Reducer.newBuilder()
+                .setShuffle(block.output().shuffle().key())
+                .setFirstPartition(block.firstPartition())
+                .setEndPartition(block.endPartition())
+                .setHost(host)
+                .setAskedMap(block.output().place())
+                .build());
+    }
+
+    void reportDisks() {
+        disksDue = true;
+    }
+
+    void reportAllAgain(long nowNanos) {
+        inventory.reportAllAgain();
+        unreported.clear();
+        for (Reducer reducer : seenNanos.keySet()) {
+            if (nowNanos - seenNanos.getLong(reducer) < REPEAT_NANOS) {
+                unreported.add(reducer);
+            }
+        }
+        disksDue = true;
+    }
+
+    /** Reducers go at once, since their first fetch is milliseconds away. Returns the time until more is due. */
+    long flush(long nowNanos) {
+        if (unreported.isEmpty()) {
+            if (!inventory.hasNews() && !disksDue) {
+                return Long.MAX_VALUE;
+            }
+            if (sent && nowNanos - sentNanos < DEMAND_INTERVAL_NANOS) {
+                return DEMAND_INTERVAL_NANOS - (nowNanos - sentNanos);
+            }
+        }
+        Observation.Builder observation = Observation.newBuilder().addAllReducers(unreported);
+        inventory.report(observation);
+        if (disksDue) {
+            observation.setAccuracy(predictor.accuracy());
+        }
+        for (int disk = 0; disksDue && disk < gates.size(); disk++) {
+            DiskGate gate = gates.get(disk);
+            observation.addDisks(DiskState.newBuilder()
+                    .setBytesPerSecond((long) gate.profile.bytesPerSecond())
+                    .setStreams(gate.running.size())
+                    .setWaiting(gate.waiting.size())
+                    .setQueuedMillis((int) (gate.queuedNanos() / 1e6)));
+        }
+        reports.observed(observation.build());
+        unreported.clear();
+        disksDue = false;
+        sent = true;
+        sentNanos = nowNanos;
+        return Long.MAX_VALUE;
+    }
+}

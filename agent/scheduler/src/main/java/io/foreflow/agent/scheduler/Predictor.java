@@ -1,0 +1,316 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.agent.scheduler.SchedulerSettings.Announce;
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.Block;
+import io.foreflow.wire.Accuracy;
+import io.foreflow.wire.Cause;
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * Joins map outputs, which give sizes, with reducers, which give destinations, into announced transfers. Reducers are
+ * hints and requests are the truth: a request cancels whatever was predicted otherwise for its partitions.
+ */
+final class Predictor {
+    /** A transfer of several partitions that is being asked for in pieces. It ends with the last of them. */
+    private static final class Pieces {
+        long unaskedBytes;
+        int running;
+        Cause cause = Cause.COMPLETED;
+    }
+
+    private final Readers readers = new Readers(this::predict);
+    private final Long2ObjectMap<Pieces> piecesBySequence = new Long2ObjectOpenHashMap<>();
+    private final Announcements announcements;
+    private final History history;
+    private final Announce announce;
+    private final long largeBytes;
+    private final int host;
+    /** Spark reads its own host's blocks straight from the disk, so they are predicted only once one is fetched. */
+    private boolean servesOwnHost;
+
+    private long newestArrival = Read.UNANNOUNCED;
+    private long arrivedBytes;
+    private long predictedBytes;
+    private long announcedBytes;
+    private long fetchedBytes;
+    private long cancelledBytes;
+    private final long[] fetchesByLead = new long[LeadTimes.BUCKETS];
+    private double leadNanos;
+
+    Predictor(SchedulerSettings settings, int host, Announcements announcements, History history) {
+        this.history = history;
+        this.announcements = announcements;
+        this.announce = settings.announce();
+        this.largeBytes = settings.largeFetch().bytes();
+        this.host = host;
+    }
+
+    void outputWritten(LocalOutput output, long nowNanos) {
+        if (announce != Announce.PREDICTIONS) {
+            return;
+        }
+        servesOwnHost |= output.file.isFetchedByOwnHost();
+        LocalShuffle shuffle = output.shuffle;
+        shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes(output));
+        readers.outputWritten(output, nowNanos);
+    }
+
+    void outputRemoved(LocalOutput output) {
+        for (int first : output.awaitedPartitions()) {
+            cancel(output, first, first + 1, Cause.OUTPUT_REMOVED);
+        }
+    }
+
+    /** A reducer reads these partitions, by the planner's word. */
+    void reducerKnown(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
+        if (isWorthPredicting(shuffle, reducer.getFirstPartition(), reducer.getEndPartition())) {
+            readers.sighted(shuffle, reducer, nowNanos);
+        }
+    }
+
+    /** Call after each batch of events, before the announcements are sent. */
+    void settle(long nowNanos) {
+        readers.settle(nowNanos);
+    }
+
+    void reducerGone(LocalShuffle shuffle, int firstPartition) {
+        shuffle.reducers.remove(firstPartition);
+        shuffle.split.remove(firstPartition);
+        for (LocalOutput output : shuffle.outputs) {
+            cancel(output, firstPartition, firstPartition + 1, Cause.REDUCER_GONE);
+        }
+    }
+
+    /**
+     * Gives a large read its transfer, announcing one if it was not predicted. Returns whether the other hosts should hear
+     * of the request, because it shows how a partition is split.
+     */
+    boolean requested(Read read, long nowNanos) {
+        Block block = read.block();
+        int destination = read.fetch.destination();
+        if (read.large) {
+            arrivedBytes += read.sizeBytes;
+        }
+        if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
+            return false;
+        }
+        int first = block.firstPartition();
+        int end = block.endPartition();
+        boolean matters = isWorthPredicting(read.output.shuffle, first, end);
+        if (!(read.output.shuffle.isAdaptive() && claimPiece(read, nowNanos))) {
+            if (read.large) {
+                claim(read, nowNanos);
+            }
+            cancel(read.output, first, end, Cause.MISPREDICTED);
+        }
+        if (read.large || read.output.shuffle.rangeMaxPartitions > 1) {
+            read.output.markFetched(first, end);
+        }
+        servesOwnHost |= destination == host;
+        return matters && readers.requested(read.output, first, end, destination, nowNanos);
+    }
+
+    void ended(Read read, boolean complete, long nowNanos) {
+        if (read.sequence == Read.UNANNOUNCED) {
+            return;
+        }
+        Pieces pieces = piecesBySequence.get(read.sequence);
+        if (pieces == null) {
+            announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
+        } else {
+            pieces.running--;
+            pieces.cause = complete ? pieces.cause : Cause.REDUCER_GONE;
+            endIfDone(read.sequence, pieces);
+        }
+        if (history.isKept()) {
+            history.record(
+                    "served",
+                    "shuffle",
+                    read.output.shuffle.id.name(),
+                    "first_partition",
+                    read.block().firstPartition(),
+                    "end_partition",
+                    read.block().endPartition(),
+                    "destination",
+                    read.fetch.destination(),
+                    "size_bytes",
+                    read.sizeBytes,
+                    "sent_bytes",
+                    read.sentBytes,
+                    "complete",
+                    complete,
+                    "predicted",
+                    read.predicted,
+                    "lasted_us",
+                    (nowNanos - read.requestedNanos) / 1000);
+        }
+    }
+
+    /** Its reducer has given the fetch up, and is expected back for it. */
+    void abandoned(Read read, long nowNanos) {
+        Block block = read.block();
+        if (announce == Announce.PREDICTIONS && read.sequence != Read.UNANNOUNCED) {
+            read.output.markUnfetched(block.firstPartition(), block.endPartition());
+            predict(read.output, block.firstPartition(), block.endPartition(), read.fetch.destination(), nowNanos);
+        }
+    }
+
+    boolean servesOwnHost() {
+        return servesOwnHost;
+    }
+
+    /** No transfer after this one has had its request yet. */
+    long newestArrival() {
+        return newestArrival;
+    }
+
+    Accuracy accuracy() {
+        return Accuracy.newBuilder()
+                .setArrivedBytes(arrivedBytes)
+                .setPredictedBytes(predictedBytes)
+                .setCancelledBytes(cancelledBytes)
+                .build();
+    }
+
+    SchedulerCounts counts(long moves, long holdMaxNanos) {
+        return new SchedulerCounts(
+                arrivedBytes,
+                predictedBytes,
+                announcedBytes,
+                announcedBytes - fetchedBytes,
+                new LeadTimes(Arrays.stream(fetchesByLead).boxed().toList(), leadNanos),
+                moves,
+                holdMaxNanos);
+    }
+
+    private boolean isWorthPredicting(LocalShuffle shuffle, int first, int end) {
+        return announce == Announce.PREDICTIONS
+                && first >= 0
+                && (double) shuffle.partitionMaxBytes * (end - first) >= largeBytes;
+    }
+
+    private void claim(Read read, long nowNanos) {
+        int first = read.block().firstPartition();
+        int end = read.block().endPartition();
+        long sequence = read.output.awaitedAt(first);
+        if (sequence == Read.UNANNOUNCED
+                || !announcements.matches(sequence, end - first, read.fetch.destination())
+                || piecesBySequence.containsKey(sequence)) {
+            announcedBytes += read.sizeBytes;
+            sequence = announcements.announce(read.output, first, end, read.fetch.destination(), nowNanos);
+        } else {
+            read.output.stopAwaiting(first);
+        }
+        fetchedBytes += read.sizeBytes;
+        assign(read, sequence, nowNanos);
+    }
+
+    /** Spark cuts a task's blocks into requests by size, often in the middle of one map's range. */
+    private boolean claimPiece(Read read, long nowNanos) {
+        LocalOutput output = read.output;
+        int first = read.block().firstPartition();
+        int end = read.block().endPartition();
+        int start = output.awaitedUpTo(first, output.shuffle.rangeMaxPartitions);
+        long sequence = output.awaitedAt(start);
+        if (sequence == Read.UNANNOUNCED || output.wasFetched(first)) {
+            return false;
+        }
+        int partitions = announcements.partitions(sequence);
+        if (end - first >= partitions
+                || end > start + partitions
+                || !announcements.matches(sequence, partitions, read.fetch.destination())) {
+            return false;
+        }
+        Pieces pieces = piecesBySequence.get(sequence);
+        if (pieces == null) {
+            pieces = new Pieces();
+            pieces.unaskedBytes = output.file.sizeBytes(start, start + partitions);
+            piecesBySequence.put(sequence, pieces);
+        }
+        pieces.unaskedBytes -= read.sizeBytes;
+        fetchedBytes += read.sizeBytes;
+        if (read.large) {
+            pieces.running++;
+            assign(read, sequence, nowNanos);
+        }
+        if (pieces.unaskedBytes <= 0) {
+            output.stopAwaiting(start);
+            endIfDone(sequence, pieces);
+        }
+        return true;
+    }
+
+    private void assign(Read read, long sequence, long nowNanos) {
+        read.sequence = sequence;
+        read.requestedNanos = nowNanos;
+        newestArrival = Math.max(newestArrival, sequence);
+        if (announcements.isSent(sequence)) {
+            read.predicted = true;
+            predictedBytes += read.sizeBytes;
+            long lead = nowNanos - announcements.announcedNanos(sequence);
+            fetchesByLead[LeadTimes.bucketOf(lead)]++;
+            leadNanos += (double) lead;
+        }
+    }
+
+    private void endIfDone(long sequence, Pieces pieces) {
+        if (pieces.running == 0 && pieces.unaskedBytes <= 0) {
+            piecesBySequence.remove(sequence);
+            announcements.end(sequence, pieces.cause);
+        }
+    }
+
+    private void predict(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
+        if (destination == Fetch.UNKNOWN_HOST) {
+            cancel(output, firstPartition, endPartition, Cause.MISPREDICTED);
+            return;
+        } else if (endPartition > output.file.partitions() || (destination == host && !servesOwnHost)) {
+            return;
+        }
+        // A request for several partitions leaves out the empty ones at either end.
+        int first = firstPartition;
+        int end = endPartition;
+        while (end - first > 1 && output.hasNothingLeftAt(first)) {
+            first++;
+        }
+        while (end - first > 1 && output.hasNothingLeftAt(end - 1)) {
+            end--;
+        }
+        if (output.wasFetched(first)) {
+            return;
+        }
+        long sizeBytes = output.file.sizeBytes(first, end);
+        long earlier = output.awaitedAt(first);
+        if (sizeBytes < largeBytes
+                || (earlier != Read.UNANNOUNCED && announcements.matches(earlier, end - first, destination))) {
+            return;
+        }
+        cancel(output, first, end, Cause.MISPREDICTED);
+        output.await(first, announcements.announce(output, first, end, destination, nowNanos));
+        announcedBytes += sizeBytes;
+    }
+
+    private void cancel(LocalOutput output, int first, int end, Cause cause) {
+        for (int partition = first; partition < end; partition++) {
+            long sequence = output.stopAwaiting(partition);
+            Pieces pieces = sequence == Read.UNANNOUNCED ? null : piecesBySequence.get(sequence);
+            if (pieces != null) {
+                cancelledBytes += pieces.unaskedBytes;
+                pieces.unaskedBytes = 0;
+                pieces.cause = cause;
+                endIfDone(sequence, pieces);
+            } else if (sequence != Read.UNANNOUNCED) {
+                cancelledBytes += output.file.sizeBytes(partition, partition + announcements.partitions(sequence));
+                announcements.end(sequence, cause);
+            }
+        }
+    }
+
+    private long partitionMaxBytes(LocalOutput output) {
+        return output.remainingBytes >= largeBytes ? output.file.partitionMaxBytes() : 0;
+    }
+}

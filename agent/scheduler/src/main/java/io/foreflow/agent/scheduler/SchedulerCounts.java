@@ -1,0 +1,42 @@
+package io.foreflow.agent.scheduler;
+
+/**
+ * What a scheduler has counted since it started. Add up the hosts' with {@link #plus} for a run's report.
+ *
+ * @param largeBytes of large fetches that arrived
+ * @param predictedBytes of those, the bytes whose size and both ends were announced before they arrived
+ * @param announcedBytes of all announced transfers, predicted or not
+ * @param unfetchedBytes of those, the bytes that have not been fetched as announced
+ * @param leads of the fetches that {@code predictedBytes} counts
+ * @param moves path changes of running fetches
+ * @param holdMaxNanos the longest that the gate held a fetch
+ */
+public record SchedulerCounts(
+        long largeBytes,
+        long predictedBytes,
+        long announcedBytes,
+        long unfetchedBytes,
+        LeadTimes leads,
+        long moves,
+        long holdMaxNanos) {
+    public static final SchedulerCounts ZERO = new SchedulerCounts(0, 0, 0, 0, LeadTimes.NONE, 0, 0);
+
+    public SchedulerCounts plus(SchedulerCounts other) {
+        return new SchedulerCounts(
+                largeBytes + other.largeBytes,
+                predictedBytes + other.predictedBytes,
+                announcedBytes + other.announcedBytes,
+                unfetchedBytes + other.unfetchedBytes,
+                leads.plus(other.leads),
+                moves + other.moves,
+                Math.max(holdMaxNanos, other.holdMaxNanos));
+    }
+
+    public double predictedShare() {
+        return largeBytes == 0 ? 0 : (double) predictedBytes / largeBytes;
+    }
+
+    public double predictedPrecision() {
+        return announcedBytes == 0 ? 0 : 1 - (double) unfetchedBytes / announcedBytes;
+    }
+}

@@ -1,0 +1,193 @@
+package io.foreflow.agent.scheduler;
+
+import static io.foreflow.agent.scheduler.TestHost.MB;
+import static io.foreflow.agent.scheduler.TestHost.REMOTE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.scheduler.TestHost.Pull;
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.ListedOutput;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.Steering;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Cause;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Reducer;
+import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.Transfers;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PredictionTest {
+    private final TestHost host = new TestHost();
+    private final MapOutput output = host.write(0, 10 * MB);
+
+    @Test
+    void aRelayedReducerIsAnnouncedOnceForEachOutputAndItsFetchCountsAsPredicted() {
+        host.write(0, 20 * MB);
+        host.relay(output, 5, REMOTE);
+        host.relay(output, 5, REMOTE);
+        host.run(2);
+        host.request(output, 5);
+        host.run(1);
+
+        assertThat(sizes()).containsExactly(10 * MB, 20 * MB);
+        assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 0));
+        assertThat(host.scheduler.counts().predictedShare()).isEqualTo(1);
+        assertThat(host.scheduler.counts().predictedPrecision()).isBetween(0.33, 0.34);
+        assertThat(host.scheduler.counts().leads().figures())
+                .containsEntry("prediction_lead_mean_s", 2.0)
+                .containsEntry("prediction_lead_1s_to_10s", 1.0);
+    }
+
+    @Test
+    void anUnpredictedFetchIsAnnouncedOnArrivalAndNotAgainWhenItsReducerIsRelayed() {
+        host.request(output, 5);
+        host.relay(output, 5, REMOTE);
+
+        assertThat(sizes()).containsExactly(10 * MB);
+        assertThat(host.scheduler.counts().predictedShare()).isZero();
+    }
+
+    @Test
+    void anOutputWrittenAfterItsReducerStartedIsPredicted() {
+        host.relay(output, 5, REMOTE);
+        host.write(0, 30 * MB);
+        host.run(0.01);
+
+        assertThat(sizes()).containsExactly(10 * MB, 30 * MB);
+    }
+
+    @Test
+    void aRequestForAnotherRangeCancelsThePredictionsWithinIt() {
+        host.relay(output, 1, REMOTE);
+        host.request(new Block(output, 0, 4), REMOTE);
+
+        assertThat(host.endings).containsExactly(ending(Cause.MISPREDICTED, 0));
+        assertThat(sizes()).containsExactly(10 * MB, 40 * MB);
+    }
+
+    @Test
+    void aRequestFromAnotherHostCancelsThePrediction() {
+        host.relay(output, 1, REMOTE);
+        host.request(new Block(output, 1, 2), 3);
+
+        assertThat(host.endings).containsExactly(ending(Cause.MISPREDICTED, 0));
+        assertThat(host.announced.get(1).getDestinationList()).containsExactly(3);
+    }
+
+    @Test
+    void twoAttemptsAtOneTaskDoNotTakeItsBlocksFromEachOtherForEver() {
+        List<MapOutput> outputs =
+                IntStream.range(0, 20).mapToObj(map -> host.write(0, 10 * MB)).toList();
+        for (int map = 0; map < 10; map++) {
+            host.request(new Block(outputs.get(map), 1, 2), 2 + map % 2);
+        }
+
+        assertThat(host.endings.stream().filter(ended -> ended.getCause() == Cause.MISPREDICTED))
+                .hasSizeLessThan(7);
+        assertThat(sizes()).hasSizeLessThan(70);
+    }
+
+    @Test
+    void predictionsEndWithTheirReducerOrTheirOutput() {
+        host.relay(output, 1, REMOTE);
+        host.relay(output, 2, REMOTE);
+        host.advise(Advice.newBuilder()
+                .addGone(Reducer.newBuilder().setShuffle(output.shuffle().key()).setFirstPartition(1)));
+        host.scheduler.outputRemoved(output, 0);
+        host.run(0.01);
+
+        assertThat(host.endings).containsExactly(ending(Cause.REDUCER_GONE, 0), ending(Cause.OUTPUT_REMOVED, 1));
+    }
+
+    @Test
+    void anAbandonedFetchIsPredictedAgainOnlyWhereReducersComeBack() {
+        MapOutput hadoops = new ListedOutput(Shuffle.of("job", 1), 0, 0, 10, partition -> 30 * MB) {
+            @Override
+            public boolean isAskedAgainIfAbandoned() {
+                return true;
+            }
+        };
+        host.scheduler.ended(host.request(output, 5), false, 0);
+        host.scheduler.ended(host.request(hadoops, 5), false, 0);
+        host.run(1);
+        assertThat(sizes()).containsExactly(10 * MB, 30 * MB, 30 * MB);
+
+        host.request(hadoops, 5);
+        host.run(1);
+        assertThat(sizes()).hasSize(3);
+        assertThat(host.scheduler.counts().predictedBytes()).isEqualTo(30 * MB);
+    }
+
+    @Test
+    void smallBlocksAndImpossibleReducersAreNotAnnounced() {
+        MapOutput small = host.write(1, 50_000);
+        host.relay(small, 1, REMOTE);
+        host.request(small, 2);
+        host.relay(output, 1000, REMOTE);
+        host.relay(output, -1, REMOTE);
+        host.relay(output, 1, 4);
+
+        assertThat(host.announced).isEmpty();
+    }
+
+    @Test
+    void sameHostBlocksArePredictedOnlyOnceTheFrameworkHasFetchedOne() {
+        host.relay(output, 1, 0);
+        assertThat(host.announced).isEmpty();
+
+        host.request(new Block(output, 2, 3), 0);
+        host.relay(output, 3, 0);
+        assertThat(sizes()).hasSize(2);
+    }
+
+    @Test
+    void aFetchFollowsTheStandingPlanThenItsAssignmentAndNothingAfterALapse() {
+        host.advise(Advice.newBuilder()
+                .setPlan(StandingPlan.newBuilder()
+                        .addAllUpWeight(List.of(0f, 1f, 1f, 1f))
+                        .addAllDownWeight(List.of(1f, 1f, 1f, 1f))));
+        host.relay(output, 2, REMOTE);
+        Pull pull = host.request(output, 1);
+        assertThat(pull.steering).isEqualTo(new Steering(Steering.Basis.STANDING_PLAN, 2, 0, 0));
+
+        host.run(0.01);
+        host.assignAll(1);
+        assertThat(pull.steering).isEqualTo(new Steering(Steering.Basis.ASSIGNMENT, 1, 3, 0));
+        assertThat(host.scheduler.counts().moves()).isEqualTo(1);
+
+        host.scheduler.lapsed(host.nowNanos);
+        assertThat(pull.steering).isEqualTo(Steering.DEFAULT);
+        Pull later = host.request(output, 2);
+        host.run(1);
+        assertThat(later.remainingBytes).isZero();
+        assertThat(later.steering).isEqualTo(Steering.DEFAULT);
+    }
+
+    @Test
+    void aNewLeaderHearsTheDemandAndTheRecentReducersAgain() {
+        host.scheduler.reducerSeen(output.shuffle(), 7, 8, 0);
+        host.request(output, 1);
+        host.run(3);
+        host.observations.clear();
+        host.scheduler.resumed(host.nowNanos);
+        host.run(0.01);
+
+        assertThat(host.observations.get(0).getDemands(0).getBytesByDiskList()).containsExactly(9990 * MB);
+        assertThat(host.observations.get(0).getReducers(0).getFirstPartition()).isEqualTo(7);
+    }
+
+    private List<Long> sizes() {
+        return host.announced.stream()
+                .map(Transfers::getSizeBytesList)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static Endings ending(Cause cause, long sequence) {
+        return Endings.newBuilder().setCause(cause).addSequence(sequence).build();
+    }
+}

@@ -1,0 +1,205 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.ListedOutput;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.Reports;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.Size;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
+import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+
+/** Host 0 of two racks of two, with one fluid disk, stepped by hand. */
+final class TestHost implements HostScheduler.Actions, Reports {
+    static final long MB = 1_000_000;
+    static final Size MEMORY = new Size(1000 * MB);
+    static final int REMOTE = 2;
+    private static final long STEP_NANOS = 10_000_000;
+
+    /** A fetch, and what the network would let it take. */
+    static final class Pull extends Fetch {
+        double networkRate = Double.MAX_VALUE;
+        Steering steering = Steering.DEFAULT;
+        long remainingBytes;
+        int rehashes;
+
+        Pull(Block block, int destination) {
+            super(block, destination);
+            remainingBytes = block.sizeBytes();
+        }
+
+        double wantedRate() {
+            long cap = steering.rateCapBytesPerSecond();
+            return cap == 0 ? networkRate : Math.min((double) cap, networkRate);
+        }
+    }
+
+    final PredictiveScheduler scheduler;
+    final List<Pull> running = new ArrayList<>();
+    final List<Pull> released = new ArrayList<>();
+    final List<Transfers> announced = new ArrayList<>();
+    final List<Endings> endings = new ArrayList<>();
+    final List<Observation> observations = new ArrayList<>();
+    final List<Block> readAhead = new ArrayList<>();
+    final List<Block> dropped = new ArrayList<>();
+    IntToDoubleFunction diskRate = disk(4, 40);
+    long nowNanos;
+    long deliveredBytes;
+
+    TestHost() {
+        this(SchedulerSettings.foreflow(MEMORY).withReadAhead(false));
+    }
+
+    TestHost(SchedulerSettings settings) {
+        Rate link = new Rate(1250 * MB);
+        scheduler = new PredictiveScheduler(settings, Topology.uniform(2, 2, 2, link, link, 100), 0, this, this);
+    }
+
+    static IntToDoubleFunction disk(int knee, int collapsedMegabytes) {
+        return streams -> MB
+                * (streams <= knee
+                        ? 150
+                        : collapsedMegabytes + (150 - collapsedMegabytes) / Math.pow(4, streams - knee));
+    }
+
+    MapOutput write(int shuffle, long partitionBytes) {
+        MapOutput output = new ListedOutput(Shuffle.of("job", shuffle), 0, 0, 1000, partition -> partitionBytes);
+        scheduler.outputWritten(output, nowNanos);
+        return output;
+    }
+
+    Pull request(MapOutput output, int partition) {
+        return request(new Block(output, partition, partition + 1), REMOTE);
+    }
+
+    Pull request(Block block, int destination) {
+        Pull pull = new Pull(block, destination);
+        scheduler.requested(pull, nowNanos);
+        scheduler.ready(pull, nowNanos);
+        scheduler.advance(nowNanos);
+        return pull;
+    }
+
+    void relay(MapOutput output, int partition, int host) {
+        Reducer.Builder reducer = Reducer.newBuilder()
+                .setShuffle(output.shuffle().key())
+                .setFirstPartition(partition)
+                .setEndPartition(partition + 1)
+                .setHost(host);
+        advise(Advice.newBuilder().addReducers(reducer));
+    }
+
+    /** Sends a standing plan with these shuffles in this order, in classes 1, 2 and so on. */
+    void order(MapOutput... outputs) {
+        StandingPlan.Builder plan = StandingPlan.newBuilder();
+        List<MapOutput> order = List.of(outputs);
+        order.stream()
+                .sorted(Comparator.comparingLong(output -> output.shuffle().key()))
+                .forEach(output -> plan.addKey(output.shuffle().key())
+                        .addRank(order.indexOf(output))
+                        .addPriority(1 + order.indexOf(output)));
+        advise(Advice.newBuilder().setPlan(plan));
+    }
+
+    void advise(Advice.Builder advice) {
+        scheduler.advised(advice.build(), nowNanos);
+        scheduler.advance(nowNanos);
+    }
+
+    /** Gives everything announced so far this label, and a cap of 2 MB/s. */
+    void assignAll(int label) {
+        for (Transfers batch : List.copyOf(announced)) {
+            Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(batch.getFirstSequence());
+            for (int i = 0; i < batch.getSizeBytesCount(); i++) {
+                rows.addLabel(label).addPriority(3).addRank(0).addRateCapBytesPerSecond(2 * MB);
+            }
+            scheduler.assigned(rows.build(), nowNanos);
+        }
+        scheduler.advance(nowNanos);
+    }
+
+    void run(double seconds) {
+        for (long step = 0; step < Math.round(seconds * 1e9 / STEP_NANOS); step++) {
+            nowNanos += STEP_NANOS;
+            List<Pull> pulls = new ArrayList<>(running);
+            pulls.sort(Comparator.comparingDouble(Pull::wantedRate));
+            double spare = diskRate.applyAsDouble(pulls.size());
+            for (int i = 0; i < pulls.size(); i++) {
+                Pull pull = pulls.get(i);
+                double rate = Math.min(pull.wantedRate(), spare / (pulls.size() - i));
+                spare -= rate;
+                deliver(pull, rate);
+            }
+            scheduler.advance(nowNanos);
+        }
+    }
+
+    private void deliver(Pull pull, double rate) {
+        long bytes = Math.min(pull.remainingBytes, (long) (rate * STEP_NANOS / 1e9));
+        pull.remainingBytes -= bytes;
+        deliveredBytes += bytes;
+        scheduler.progressed(pull, bytes, nowNanos);
+        scheduler.heldBack(pull, rate == pull.networkRate, nowNanos);
+        if (pull.remainingBytes == 0) {
+            running.remove(pull);
+            scheduler.ended(pull, true, nowNanos);
+        }
+    }
+
+    DiskStatus disk() {
+        return scheduler.disks().get(0);
+    }
+
+    @Override
+    public void release(Fetch fetch) {
+        running.add((Pull) fetch);
+        released.add((Pull) fetch);
+    }
+
+    @Override
+    public void steer(Fetch fetch, Steering steering) {
+        ((Pull) fetch).steering = steering;
+    }
+
+    @Override
+    public void rehash(Fetch fetch) {
+        ((Pull) fetch).rehashes++;
+    }
+
+    @Override
+    public void readAhead(Block range) {
+        readAhead.add(range);
+    }
+
+    @Override
+    public void drop(Block range) {
+        dropped.add(range);
+    }
+
+    @Override
+    public void announce(Transfers transfers) {
+        announced.add(transfers);
+    }
+
+    @Override
+    public void ended(Endings ended) {
+        endings.add(ended);
+    }
+
+    @Override
+    public void observed(Observation observation) {
+        observations.add(observation);
+    }
+}

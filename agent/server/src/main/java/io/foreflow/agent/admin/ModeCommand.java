@@ -1,0 +1,60 @@
+package io.foreflow.agent.admin;
+
+import io.foreflow.agent.server.Mode;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.settings.Scalars;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code foreflow mode}. */
+@Command(name = "mode", description = "Make running agents act, only observe, or pass everything through.")
+public final class ModeCommand implements Callable<Integer> {
+    /** Handshakes share one thread, and each request has only a few seconds. */
+    private static final int AT_ONCE = 100;
+
+    @Parameters(paramLabel = "MODE", description = "active, observe or pass-through.")
+    private String mode;
+
+    @Mixin
+    private Targets targets;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        String uri = "/api/mode?mode=" + Scalars.format(parseMode());
+        try (StatusClient client = targets.newClient()) {
+            List<RemoteAgent> agents = targets.resolve(client);
+            // A silent agent keeps one place, and holds up nobody else.
+            Semaphore places = new Semaphore(AT_ONCE);
+            List<CompletableFuture<Reply>> replies = new ArrayList<>();
+            for (RemoteAgent agent : agents) {
+                places.acquire();
+                replies.add(agent.post(uri).whenComplete((reply, failure) -> places.release()));
+            }
+            int unchanged = 0;
+            for (int i = 0; i < agents.size(); i++) {
+                unchanged += agents.get(i).report(replies.get(i).join()) ? 0 : 1;
+            }
+            if (unchanged > 0) {
+                System.err.println(
+                        "foreflow: " + unchanged + " of " + agents.size() + " agents did not confirm the change");
+            }
+            return unchanged == 0 ? 0 : 1;
+        }
+    }
+
+    private Object parseMode() {
+        try {
+            return Scalars.parse(Mode.class, mode);
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException("MODE: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.foreflow.agent.admin;
+
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.StateDirectory;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.status.StatusClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which agents an operator's command is for. */
+final class Targets {
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            required = true,
+            description = "An agent's settings. May be repeated, for several agents on this machine.")
+    private List<Path> files;
+
+    @Option(
+            names = "--host",
+            paramLabel = "NAME",
+            split = ",",
+            description = "These hosts of the topology instead, at the same status port.")
+    private List<String> names = List.of();
+
+    @Option(names = "--all", description = "Every host of the topology instead, at the same status port.")
+    private boolean all;
+
+    @Option(
+            names = "--certs",
+            paramLabel = "DIR",
+            description = "Where the authority's and the operator's certificates are, if the agents use TLS.")
+    private @Nullable Path certificates;
+
+    StatusClient newClient() {
+        return new StatusClient(Network.asOperator(Optional.ofNullable(certificates)));
+    }
+
+    List<RemoteAgent> resolve(StatusClient client) {
+        List<RemoteAgent> agents = new ArrayList<>();
+        for (Path file : files) {
+            SettingsFile<AgentConfig> settings = SettingsFile.read(file, AgentConfig.class);
+            AgentConfig config = settings.value();
+            Address status = config.status().orElseThrow(() -> settings.errorAt("commands need the key 'status'"));
+            if (config.tls().isPresent() && certificates == null) {
+                throw settings.errorAt("this agent uses TLS, so give --certs", "tls");
+            } else if (config.tls().isEmpty() && config.state().isEmpty()) {
+                throw settings.errorAt("without TLS, commands need the key 'state', for the admin token");
+            }
+            Optional<Path> token = config.state()
+                    .filter(directory -> config.tls().isEmpty())
+                    .map(directory -> new StateDirectory(directory).adminToken());
+            if (!all && names.isEmpty()) {
+                agents.add(new RemoteAgent("host " + config.host(), status, token, client));
+            }
+            for (Topology.Host host : chosen(config.topology())) {
+                agents.add(new RemoteAgent(host.name(), new Address(host.address(), status.port()), token, client));
+            }
+        }
+        return agents;
+    }
+
+    private List<Topology.Host> chosen(Path topologyFile) {
+        List<Topology.Host> hosts =
+                SettingsFile.read(topologyFile, Topology.class).value().hosts();
+        return all
+                ? hosts
+                : names.stream()
+                        .map(name -> hosts.stream()
+                                .filter(host -> host.name().equals(name))
+                                .findFirst()
+                                .orElseThrow(() -> new BadInputException(topologyFile + " has no host named " + name)))
+                        .toList();
+    }
+}

@@ -1,0 +1,53 @@
+package io.foreflow.agent.doctor;
+
+import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.FrameworkConf;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.SettingsFile;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code foreflow doctor}. */
+@Command(
+        name = "doctor",
+        description = {
+            "Check this host's ports, permissions, watch limits, certificates and framework settings.",
+            "Run it as the agent's user. It changes nothing."
+        },
+        footer = "Exits with 1 if any check fails.")
+public final class DoctorCommand implements Callable<Integer> {
+    @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
+    private Path file;
+
+    @Override
+    public Integer call() {
+        Findings findings = examine(
+                SettingsFile.read(file, AgentConfig.class).value(), Path.of("/proc/sys/fs/inotify"), Instant.now());
+        findings.all().forEach(finding -> System.out.printf("%-4s  %s%n", finding.level(), finding.text()));
+        return findings.all().stream().anyMatch(finding -> finding.level() == Level.FAIL) ? 1 : 0;
+    }
+
+    static Findings examine(AgentConfig config, Path inotifyLimits, Instant now) {
+        Findings findings = new Findings();
+        new PortChecks(config, findings)
+                .run(SettingsFile.read(config.topology(), Topology.class).value());
+        new FileChecks(findings, inotifyLimits).run(config.findFramework(), config.state());
+        config.tls()
+                .ifPresent(files ->
+                        CertificateChecks.run(files, new NodeId(NodeId.Role.AGENT, config.host()), now, findings));
+        config.frameworkConf()
+                .map(directory ->
+                        FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name)))
+                .ifPresentOrElse(
+                        conf -> new FrameworkChecks(conf, config.gateway(), findings).run(),
+                        () -> findings.add(
+                                Level.WARN, "the framework's settings were not checked", "set 'framework_conf'"));
+        return findings;
+    }
+}

@@ -1,0 +1,266 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.frameworks.Adapters;
+import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.proxy.BytesInTransit;
+import io.foreflow.agent.proxy.Duplex;
+import io.foreflow.agent.proxy.Gateway;
+import io.foreflow.agent.proxy.Relay;
+import io.foreflow.agent.proxy.Tunnel;
+import io.foreflow.agent.scheduler.PredictiveScheduler;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.history.History;
+import io.foreflow.common.history.HistoryFiles;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.settings.Scalars;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusServer;
+import io.foreflow.protocol.AgentClient;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.ProxySelector;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One host's agent: its gateway, adapter, scheduler and link to the controllers, all on one event loop. It ends with its process. */
+public final class Agent {
+    private static final long METRICS_NANOS = 1_000_000_000;
+    private static final long HISTORY_NANOS = 20_000_000;
+
+    /** Below a hard disk's knee, since such streams cannot be spread evenly over the disks. */
+    private static final int OPAQUE_STREAMS_PER_DISK = 3;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
+    private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
+    private final EventLoop loop = Network.dataLoop("agent");
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Timers timers = Timers.of(loop, stopped::completeExceptionally);
+    private final StatusServer statusServer = new StatusServer();
+    private final BytesInTransit transit = new BytesInTransit(this::transitLimitBytes);
+    private final AgentConfig config;
+    private final Optional<StateDirectory> state;
+    private final FrameworkSettings framework;
+    private final Network network;
+    private final History history;
+    private final AgentClient control;
+    private final Dispatcher dispatcher;
+    private final Gateway gateway;
+
+    /** Of the lease that chunks are being steered under. */
+    private long term;
+
+    public Agent(AgentConfig config) {
+        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        // Java reads its network settings at their first use, which would otherwise be on the loop.
+        ProxySelector.getDefault();
+        this.config = config;
+        this.state = config.state().map(StateDirectory::new);
+        this.framework = config.findFramework();
+        this.network = Network.of(config.tls());
+        this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
+        this.history = HistoryFiles.openWithoutWaiting(
+                config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
+        Cache cache = config.cache()
+                .<Cache>map(address -> new RemoteCache(loop, address))
+                .orElseGet(PageCache::new);
+        this.control =
+                new AgentClient(loop, network, config.controllers(), config.host(), history, statusServer.metrics());
+        this.dispatcher = new Dispatcher(
+                timers,
+                new Dispatcher.Limits(
+                        config.gateway().chunk().bytes(),
+                        config.scheduler().largeFetch().bytes(),
+                        framework.disks().size()
+                                * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK),
+                        config.scheduler().memory().bytes()),
+                transit,
+                cache,
+                actions ->
+                        new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control, history),
+                observer -> Adapters.open(framework, timers::afterIo, observer));
+    }
+
+    /** Blocks until every address is bound. */
+    public void start() {
+        Mode mode = state.flatMap(StateDirectory::loadMode).orElse(config.mode());
+        loop.submit(() -> startOnLoop(mode)).syncUninterruptibly();
+        gateway.start();
+        statusServer
+                .health(loop, gateway::isLinked)
+                .json("/api/status", loop, this::status)
+                .action(
+                        "/api/mode",
+                        Executors.newSingleThreadExecutor(new DefaultThreadFactory("state", true)),
+                        query -> setMode(parameter(query, "mode", Mode.class)))
+                .action("/api/drain", loop, query -> drain(parameter(query, "limit", Duration.class)))
+                .listen(config.status(), network, state.map(StateDirectory::adminToken));
+        LOG.info(
+                "Serving host {}: {} on {} disk(s), mode {}",
+                config.host(),
+                Scalars.format(framework.name()),
+                framework.disks().size(),
+                Scalars.format(mode));
+    }
+
+    /** Completes when the agent has been drained, and exceptionally if the agent can no longer be trusted to carry on. */
+    public CompletableFuture<Void> stopped() {
+        return stopped;
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    private void startOnLoop(Mode mode) {
+        dispatcher.setMode(mode);
+        control.start(new Leases());
+        dispatcher.start();
+        gateway.bindTo(statusServer.metrics());
+        AgentMetrics metrics =
+                new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
+        timers.every(METRICS_NANOS, () -> metrics.update(status()));
+        if (history.isKept() && !config.controllers().isEmpty()) {
+            timers.every(HISTORY_NANOS, this::recordSteered);
+        }
+    }
+
+    /** Not on the loop, because saving waits for a disk. */
+    private Reply setMode(Mode mode) {
+        LOG.info("An operator has set the mode to {}", Scalars.format(mode));
+        loop.submit(() -> dispatcher.setMode(mode)).syncUninterruptibly();
+        state.ifPresent(directory -> directory.saveMode(mode));
+        return Reply.text(Reply.OK, Scalars.format(mode));
+    }
+
+    private Reply drain(Duration limit) {
+        LOG.info("An operator has asked for a drain, within {}", Scalars.format(limit));
+        Drain.begin(timers, dispatcher.counts(), limit.toNanos(), () -> stopped.complete(null));
+        return Reply.text(Reply.OK, "draining");
+    }
+
+    private static <T> T parameter(Map<String, String> query, String name, Class<T> type) {
+        try {
+            return type.cast(Scalars.parse(type, query.getOrDefault(name, "")));
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(name + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Reading ahead and bytes on their way share one memory. However small it is set, one connection gets its window. */
+    private long transitLimitBytes() {
+        return Math.max(
+                        config.scheduler().memory().bytes(),
+                        2 * config.gateway().window().bytes())
+                - dispatcher.scheduler().cachedBytes();
+    }
+
+    private AgentStatus status() {
+        FetchCounts fetches = dispatcher.counts();
+        return new AgentStatus(
+                Scalars.format(dispatcher.mode()),
+                config.host(),
+                incarnation,
+                gateway.isLinked(),
+                gateway.connections(),
+                dispatcher.heldRequests(),
+                fetches.servedBytes,
+                fetches.completed,
+                fetches.abandoned,
+                fetches.readAheadBytes,
+                dispatcher.scheduler().cachedBytes(),
+                transit.heldBytes(),
+                dispatcher.scheduler().disks(),
+                dispatcher.scheduler().counts(),
+                dispatcher.adapter().sight(),
+                control.status());
+    }
+
+    private void recordSteered() {
+        gateway.tunnel()
+                .flatMap(tunnel -> tunnel.counts().takeSteered())
+                .ifPresent(steered -> history.record(
+                        "steered",
+                        "term",
+                        term,
+                        "first_us",
+                        wallMicros(steered.firstNanos()),
+                        "last_us",
+                        wallMicros(steered.lastNanos()),
+                        "chunks",
+                        steered.chunks()));
+    }
+
+    private static long wallMicros(long nanos) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minusNanos(System.nanoTime() - nanos));
+    }
+
+    private final class Interception implements Gateway.Interceptor {
+        @Override
+        public BytesInTransit transit() {
+            return transit;
+        }
+
+        @Override
+        public Consumer<ByteBuf> departing() {
+            return dispatcher.mode() == Mode.PASS_THROUGH
+                    ? Gateway.Interceptor.super.departing()
+                    : dispatcher.adapter().depart()::overhear;
+        }
+
+        @Override
+        public Relay serving(Duplex client, int clientHost, Duplex server) {
+            return dispatcher.serve(client, clientHost, server);
+        }
+
+        @Override
+        public boolean isLeased(long nowNanos) {
+            return control.isLeased(nowNanos);
+        }
+    }
+
+    /** Passes guidance on, and keeps the tunnel and the history in step with the lease. */
+    private final class Leases implements Guidance {
+        @Override
+        public void resumed(long nowNanos) {
+            recordSteered();
+            term = control.status().session().term();
+            LOG.info("Guided by the leader of term {}", term);
+            dispatcher.resumed(nowNanos);
+        }
+
+        @Override
+        public void advised(Advice advice, long nowNanos) {
+            dispatcher.advised(advice, nowNanos);
+        }
+
+        @Override
+        public void assigned(Assignments assignments, long nowNanos) {
+            dispatcher.assigned(assignments, nowNanos);
+        }
+
+        @Override
+        public void lapsed(long nowNanos) {
+            gateway.tunnel().ifPresent(Tunnel::unsteer);
+            dispatcher.lapsed(nowNanos);
+            LOG.info("The lease has lapsed: on default routing");
+            recordSteered();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.proxy.GatewayConfig;
+import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** The file that {@code foreflow agent} starts from. */
+public record AgentConfig(
+        @Setting(value = "This host's number in the topology.", max = 65535)
+        int host,
+
+        @Setting("The topology file.") Path topology,
+
+        @Setting("Where connections come from and go to.") GatewayConfig gateway,
+
+        @Setting("The framework's configuration directory, from which its disks and logs are found.")
+        Optional<Path> frameworkConf,
+
+        @Setting("The framework's disks and logs, where 'framework_conf' does not give them.")
+        Optional<FrameworkSettings> framework,
+
+        @Setting(value = "What to do until an operator sets another mode.", byDefault = "active")
+        Mode mode,
+
+        @Setting("A directory for the admin token, and for the mode that an operator last set.")
+        Optional<Path> state,
+
+        @Setting(value = "The disk gate, prediction and read-ahead.", byDefault = "{}")
+        SchedulerSettings scheduler,
+
+        @Setting(value = "Where the controllers take agents. With none, the agent works alone.", byDefault = "[]")
+        List<Address> controllers,
+
+        @Setting("A cache server that reads ahead in place of the page cache, as an emulated disk does.")
+        Optional<Address> cache,
+
+        @Setting("Certificates, for any address beyond loopback.")
+        Optional<TlsFiles> tls,
+
+        @Setting("A directory to record this node's history in.")
+        Optional<Path> history,
+
+        @Setting("Where to serve metrics, health and status.")
+        Optional<Address> status) {
+
+    public AgentConfig {
+        if (framework.isEmpty() && frameworkConf.isEmpty()) {
+            throw new IllegalArgumentException("the file needs the key 'framework_conf' or 'framework'");
+        }
+    }
+
+    /** May read the framework's files. */
+    public FrameworkSettings findFramework() {
+        return framework.orElseGet(() -> FrameworkConf.read(frameworkConf.orElseThrow(), Optional.empty())
+                .toSettings());
+    }
+}

@@ -1,0 +1,70 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.scheduler.DiskStatus;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.ToDoubleFunction;
+
+/** Publishes an agent's latest status as metrics, so that a scrape never touches the event loop's state. */
+final class AgentMetrics {
+    private final MeterRegistry registry;
+    private volatile AgentStatus latest;
+
+    AgentMetrics(MeterRegistry registry, int disks, AgentStatus first) {
+        this.registry = registry;
+        this.latest = first;
+        counter("served_bytes", "Shuffle payload passed to clients.", AgentStatus::servedBytes);
+        counter("fetches_completed", "Fetches answered in full.", AgentStatus::fetchesCompleted);
+        counter("fetches_abandoned", "Fetches refused or given up.", AgentStatus::fetchesAbandoned);
+        counter("read_ahead_bytes", "Bytes read ahead of their fetches.", AgentStatus::readAheadBytes);
+        counter("large_bytes", "Bytes of large fetches.", status -> status.counts()
+                .largeBytes());
+        counter("predicted_bytes", "Bytes of large fetches announced in time.", status -> status.counts()
+                .predictedBytes());
+        counter("moves", "Path changes of running fetches.", status -> status.counts()
+                .moves());
+        counter("opaque_connections", "Connections that could not be parsed.", status -> status.sight()
+                .opaqueConnections());
+        gauge("cached_bytes", "Memory taken by what was read ahead.", AgentStatus::cachedBytes);
+        gauge("in_transit_bytes", "Memory taken by bytes that are not yet delivered.", AgentStatus::inTransitBytes);
+        gauge("held_requests", "Requests that wait for a disk.", AgentStatus::heldRequests);
+        gauge(
+                "hold_max_seconds",
+                "The longest hold so far.",
+                status -> status.counts().holdMaxNanos() / 1e9);
+        gauge("map_outputs", "Map outputs on this host.", status -> status.sight()
+                .outputs());
+        for (int disk = 0; disk < disks; disk++) {
+            diskGauge(disk, "streams", "Reads that are running.", DiskStatus::streams);
+            diskGauge(disk, "waiting", "Fetches at the gate.", DiskStatus::waiting);
+            diskGauge(disk, "limit", "Reads that the gate allows.", DiskStatus::limit);
+            diskGauge(disk, "bytes_per_second", "The best throughput measured lately.", DiskStatus::bytesPerSecond);
+        }
+    }
+
+    void update(AgentStatus status) {
+        latest = status;
+    }
+
+    private void counter(String name, String help, ToDoubleFunction<AgentStatus> value) {
+        FunctionCounter.builder("foreflow_agent_" + name, this, metrics -> value.applyAsDouble(metrics.latest))
+                .description(help)
+                .register(registry);
+    }
+
+    private void gauge(String name, String help, ToDoubleFunction<AgentStatus> value, String... tags) {
+        Gauge.builder("foreflow_agent_" + name, () -> value.applyAsDouble(latest))
+                .description(help)
+                .tags(tags)
+                .register(registry);
+    }
+
+    private void diskGauge(int disk, String name, String help, ToDoubleFunction<DiskStatus> value) {
+        ToDoubleFunction<AgentStatus> ofDisk = status -> status.disks().stream()
+                .filter(each -> each.disk() == disk)
+                .mapToDouble(value)
+                .sum();
+        gauge("disk_" + name, help, ofDisk, "disk", Integer.toString(disk));
+    }
+}

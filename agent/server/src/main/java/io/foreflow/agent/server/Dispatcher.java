@@ -1,0 +1,280 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.frameworks.Adapter;
+import io.foreflow.agent.frameworks.Conversation;
+import io.foreflow.agent.proxy.BytesInTransit;
+import io.foreflow.agent.proxy.Deferred;
+import io.foreflow.agent.proxy.Duplex;
+import io.foreflow.agent.proxy.Relay;
+import io.foreflow.agent.scheduler.Fetch;
+import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.plan.Observer;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Stands between the pure scheduler and everything that talks to it: passes events in, carries decisions out, and lets
+ * it advance after each batch. Nothing here calls the scheduler from within one of its actions.
+ */
+final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
+    private static final long SAMPLE_NANOS = 30_000_000;
+    /** This part of the memory is never read ahead into, since the cache is emptied only by sending. */
+    private static final int TRANSIT_RESERVE_DIVISOR = 20;
+
+    private static final long NO_ALARM = Long.MIN_VALUE;
+
+    /** So that a scheduler which asks again at once does not spin. */
+    private static final long REFUSAL_NANOS = 1_000_000_000;
+
+    /**
+     * The sizes that connections go by.
+     *
+     * @param pipelineBytes what a server may still owe on a connection when its next request is offered
+     * @param opaqueStreams how many connections that cannot be parsed may stream at once
+     * @param memoryBytes what reading ahead and bytes in transit may take together
+     */
+    record Limits(long pipelineBytes, long largeBytes, int opaqueStreams, long memoryBytes) {}
+
+    private final Timers timers;
+    private final Limits limits;
+    private final OpaqueTurns opaqueTurns;
+    private final BytesInTransit transit;
+    private final Cache cache;
+    private final Deferred settle;
+    private final FetchCounts counts = new FetchCounts();
+    private final Set<ServedConnection> connections = new ReferenceLinkedOpenHashSet<>();
+    private final ReferenceLinkedOpenHashSet<ServedConnection> wantingTurn = new ReferenceLinkedOpenHashSet<>();
+    private final HostScheduler scheduler;
+    private final Adapter adapter;
+
+    private Mode mode = Mode.ACTIVE;
+    private long nowNanos;
+    private long alarmNanos = NO_ALARM;
+
+    Dispatcher(
+            Timers timers,
+            Limits limits,
+            BytesInTransit transit,
+            Cache cache,
+            Function<HostScheduler.Actions, HostScheduler> newScheduler,
+            Function<Observer, Adapter> newAdapter) {
+        this.timers = timers;
+        this.limits = limits;
+        this.opaqueTurns = new OpaqueTurns(limits.opaqueStreams, limits.pipelineBytes);
+        this.transit = transit;
+        this.cache = cache;
+        this.settle = new Deferred(timers, this::settle);
+        this.scheduler = newScheduler.apply(this);
+        this.adapter = newAdapter.apply(this);
+    }
+
+    void start() {
+        adapter.watch();
+        timers.every(SAMPLE_NANOS, () -> {
+            opaqueTurns.rotate(readClock());
+            connections.forEach(ServedConnection::sampleBackPressure);
+            settle.request();
+        });
+    }
+
+    Mode mode() {
+        return mode;
+    }
+
+    void setMode(Mode mode) {
+        this.mode = mode;
+        readClock();
+        connections.forEach(ServedConnection::applySteering);
+        connections.forEach(this::wantsTurn);
+    }
+
+    Relay serve(Duplex client, int clientHost, Duplex server) {
+        if (mode == Mode.PASS_THROUGH) {
+            return new Relay(client, server);
+        }
+        readClock();
+        ServedConnection connection = new ServedConnection(client, clientHost, server, this);
+        connections.add(connection);
+        return connection;
+    }
+
+    @Override
+    public void release(Fetch fetch) {
+        ServedFetch served = (ServedFetch) fetch;
+        served.connection.release(served);
+    }
+
+    @Override
+    public void steer(Fetch fetch, Steering steering) {
+        ServedFetch served = (ServedFetch) fetch;
+        served.connection.steer(served, steering);
+    }
+
+    @Override
+    public void rehash(Fetch fetch) {
+        ServedFetch served = (ServedFetch) fetch;
+        served.connection.rehash(served);
+    }
+
+    @Override
+    public void readAhead(Block range) {
+        if (isActive()) {
+            cache.read(adapter.fileOf(range.output()), range.offset(), range.sizeBytes())
+                    .thenAccept(complete -> timers.execute(() -> readAheadEnded(range, complete)));
+        } else {
+            timers.after(REFUSAL_NANOS, () -> readAheadEnded(range, false));
+        }
+    }
+
+    @Override
+    public void drop(Block range) {
+        cache.drop(adapter.fileOf(range.output()), range.offset(), range.sizeBytes());
+    }
+
+    @Override
+    public long transitBytes() {
+        return Math.max(transit.heldBytes(), limits.memoryBytes / TRANSIT_RESERVE_DIVISOR);
+    }
+
+    @Override
+    public void outputWritten(MapOutput output, long nowNanos) {
+        scheduler.outputWritten(output, heard(nowNanos));
+    }
+
+    @Override
+    public void outputRemoved(MapOutput output, long nowNanos) {
+        scheduler.outputRemoved(output, heard(nowNanos));
+    }
+
+    @Override
+    public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
+        scheduler.reducerSeen(shuffle, firstPartition, endPartition, heard(nowNanos));
+    }
+
+    @Override
+    public void resumed(long nowNanos) {
+        scheduler.resumed(heard(nowNanos));
+    }
+
+    @Override
+    public void advised(Advice advice, long nowNanos) {
+        scheduler.advised(advice, heard(nowNanos));
+    }
+
+    @Override
+    public void assigned(Assignments assignments, long nowNanos) {
+        scheduler.assigned(assignments, heard(nowNanos));
+    }
+
+    @Override
+    public void lapsed(long nowNanos) {
+        heard(nowNanos);
+        // The promise to fall back does not rest on the scheduler remembering every fetch that it steered.
+        connections.forEach(ServedConnection::unsteer);
+        scheduler.lapsed(this.nowNanos);
+    }
+
+    HostScheduler scheduler() {
+        return scheduler;
+    }
+
+    Adapter adapter() {
+        return adapter;
+    }
+
+    FetchCounts counts() {
+        return counts;
+    }
+
+    int heldRequests() {
+        return connections.stream().mapToInt(ServedConnection::heldRequests).sum();
+    }
+
+    Conversation converse(Conversation.Listener listener) {
+        return adapter.serve(listener);
+    }
+
+    OpaqueTurns opaqueTurns() {
+        return opaqueTurns;
+    }
+
+    boolean isActive() {
+        return mode == Mode.ACTIVE;
+    }
+
+    boolean hasFreeMemory() {
+        return transit.freeBytes() > 0;
+    }
+
+    long pipelineBytes() {
+        return limits.pipelineBytes;
+    }
+
+    boolean isLarge(ServedFetch fetch) {
+        return fetch.sizeBytes >= limits.largeBytes;
+    }
+
+    /** As of the last {@link #readClock}, which one read of many small messages does only once. */
+    long nowNanos() {
+        return nowNanos;
+    }
+
+    long readClock() {
+        nowNanos = timers.nanoTime();
+        return nowNanos;
+    }
+
+    void after(long delayNanos, Runnable task) {
+        timers.after(delayNanos, task);
+    }
+
+    void wantsTurn(ServedConnection connection) {
+        wantingTurn.add(connection);
+        settle.request();
+    }
+
+    void closed(ServedConnection connection) {
+        connections.remove(connection);
+    }
+
+    private void readAheadEnded(Block range, boolean complete) {
+        counts.readAheadBytes += complete ? range.sizeBytes() : 0;
+        scheduler.readAheadEnded(range, complete, readClock());
+        settle.request();
+    }
+
+    /** Keeps the scheduler's time from running backwards, whichever of two clock readings was taken first. */
+    private long heard(long eventNanos) {
+        nowNanos = eventNanos - nowNanos > 0 ? eventNanos : nowNanos;
+        settle.request();
+        return nowNanos;
+    }
+
+    private void settle() {
+        readClock();
+        long delayNanos;
+        do {
+            while (!wantingTurn.isEmpty()) {
+                wantingTurn.removeFirst().takeTurn();
+            }
+            delayNanos = scheduler.advance(nowNanos);
+        } while (!wantingTurn.isEmpty());
+        // The next sample comes in time for any longer delay.
+        long dueNanos = nowNanos + delayNanos;
+        if (delayNanos < SAMPLE_NANOS && (alarmNanos == NO_ALARM || dueNanos - alarmNanos < 0)) {
+            alarmNanos = dueNanos;
+            timers.after(delayNanos, () -> {
+                alarmNanos = alarmNanos == dueNanos ? NO_ALARM : alarmNanos;
+                settle.request();
+            });
+        }
+    }
+}

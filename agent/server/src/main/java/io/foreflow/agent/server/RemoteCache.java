@@ -1,0 +1,90 @@
+package io.foreflow.agent.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LineBasedFrameDecoder;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cache server on this machine. It is sent lines of {@code read ID OFFSET LENGTH PATH} and {@code drop OFFSET LENGTH
+ * PATH}, answers {@code done ID} or {@code refused ID}, and drops everything when the connection closes.
+ */
+final class RemoteCache implements Cache {
+    private static final int ANSWER_MAX_BYTES = 64;
+
+    private final EventLoop loop;
+    private final Address address;
+    private final Map<String, CompletableFuture<Boolean>> readsById = new HashMap<>();
+
+    private @Nullable ChannelFuture connection;
+    private long lastId;
+
+    RemoteCache(EventLoop loop, Address address) {
+        Network.PLAIN.requireAllowed(address);
+        this.loop = loop;
+        this.address = address;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> read(Path file, long offset, long lengthBytes) {
+        String id = Long.toString(++lastId);
+        CompletableFuture<Boolean> read = new CompletableFuture<>();
+        readsById.put(id, read);
+        send("read " + id + " " + offset + " " + lengthBytes + " " + file);
+        return read;
+    }
+
+    @Override
+    public void drop(Path file, long offset, long lengthBytes) {
+        if (connection != null) {
+            send("drop " + offset + " " + lengthBytes + " " + file);
+        }
+    }
+
+    private void send(String line) {
+        ChannelFuture current = connection;
+        if (current == null) {
+            current = Network.PLAIN.connect(loop, address, fresh -> fresh.pipeline()
+                    .addLast(new LineBasedFrameDecoder(ANSWER_MAX_BYTES), new Answers(), CloseOnError.INSTANCE));
+            connection = current;
+            current.channel().closeFuture().addListener(closed -> lost());
+        }
+        Channel channel = current.channel();
+        current.addListener(connected -> channel.writeAndFlush(ByteBufUtil.writeUtf8(channel.alloc(), line + "\n")));
+    }
+
+    private void lost() {
+        connection = null;
+        List<CompletableFuture<Boolean>> reads = List.copyOf(readsById.values());
+        readsById.clear();
+        reads.forEach(read -> read.complete(false));
+    }
+
+    private final class Answers extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf line) {
+            String answer = line.toString(UTF_8);
+            CompletableFuture<Boolean> read = readsById.remove(answer.substring(answer.indexOf(' ') + 1));
+            if (read == null) {
+                context.close();
+            } else {
+                read.complete(answer.startsWith("done "));
+            }
+        }
+    }
+}

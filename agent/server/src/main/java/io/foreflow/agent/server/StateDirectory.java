@@ -1,0 +1,37 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.DurableFile;
+import io.foreflow.common.settings.Scalars;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The little that outlives an agent's process: its admin token, and the mode that an operator last set. */
+public record StateDirectory(Path directory) {
+    public Path adminToken() {
+        return directory.resolve("admin.token");
+    }
+
+    /** Creates the directory if it is missing. */
+    Optional<Mode> loadMode() {
+        Path file = directory.resolve("mode");
+        try {
+            Files.createDirectories(directory);
+            return Files.exists(file)
+                    ? Optional.of((Mode) Scalars.parse(Mode.class, Files.readString(file)))
+                    : Optional.empty();
+        } catch (IOException | IllegalArgumentException e) {
+            throw new BadInputException("cannot read " + file + ": " + e, e);
+        }
+    }
+
+    void saveMode(Mode mode) {
+        try {
+            DurableFile.write(directory.resolve("mode"), Scalars.format(mode) + "\n");
+        } catch (IOException e) {
+            throw BadInputException.ofFile("the mode is set, but will not outlast a restart", e);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.foreflow.agent.doctor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.HostFiles;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.settings.SettingsFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DoctorTest {
+    private HostFiles host;
+    private Instant now = Instant.now();
+
+    @BeforeEach
+    void install(@TempDir Path directory) throws IOException {
+        host = new HostFiles(directory);
+        host.write("inotify/max_user_watches", "100000\n");
+        host.write("inotify/max_queued_events", "16384\n");
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        host.close();
+    }
+
+    @Test
+    void aSoundHostHasNoProblems() throws IOException {
+        assertThat(problems("")).isEmpty();
+    }
+
+    @Test
+    void namesATakenPortAndAServerThatIsDown() throws IOException {
+        host.server.close();
+        try (ServerSocket taken = new ServerSocket(host.port, 1, InetAddress.getLoopbackAddress())) {
+            assertProblems("", "FAIL cannot listen on 127.0.0.1:" + taken.getLocalPort(), "FAIL no server answers");
+        }
+    }
+
+    @Test
+    void namesMissingAndSharedDisksAndLowWatchLimits() throws IOException {
+        host.write("inotify/max_user_watches", "8192\n");
+        assertProblems(
+                "framework: {disks: [disk, work, missing], logs: [work]}",
+                "are on one device",
+                "FAIL cannot read the disk",
+                "sysctl fs.inotify.max_user_watches=12480");
+    }
+
+    @Test
+    void namesSparkSettingsThatDefeatTheAgent() throws IOException {
+        host.write("conf/spark-defaults.conf", """
+                spark.shuffle.io.retryWait=1
+                spark.network.timeout 1min
+                spark.network.crypto.enabled true
+                """);
+        assertProblems(
+                "",
+                "FAIL Spark's fetches would go around",
+                "retries for only 3000 ms",
+                "spark.network.timeout is close",
+                "hides fetches");
+    }
+
+    @Test
+    void namesHadoopSettingsThatDefeatTheAgent() throws IOException {
+        host.write("conf/mapred-site.xml", "<configuration/>");
+        assertProblems(
+                "framework: {name: hadoop, disks: [disk], logs: [work]}",
+                "FAIL no proxy carries Hadoop's shuffle port 13562",
+                "fetch.retry.enabled=true");
+    }
+
+    @Test
+    void namesAnExecutorsPortThatTheAgentWouldTakeAndSaslEncryption() throws IOException {
+        host.write(
+                "conf/spark-defaults.conf",
+                "spark.authenticate.enableSaslEncryption true\nspark.blockManager.port " + host.port);
+
+        assertProblems("", "FAIL Spark's fetches would go around", "enableSaslEncryption hides fetches");
+    }
+
+    @Test
+    void knowsThatRecoveryTurnsOnHadoopsRetriesAndThatHoldsOutlastAShortReadTimeout() throws IOException {
+        host.write("conf/mapred-site.xml", """
+                <configuration>
+                  <property><name>yarn.nodemanager.recovery.enabled</name><value>true</value></property>
+                  <property><name>mapreduce.reduce.shuffle.read.timeout</name><value>150000</value></property>
+                </configuration>
+                """);
+
+        assertProblems(
+                "framework: {name: hadoop, disks: [disk], logs: [work]}", "FAIL no proxy", "read.timeout is close");
+    }
+
+    @Test
+    void namesCertificatesThatAreAnothersOrForeignOrExpired() throws IOException {
+        Authority authority = Authority.in(host.directory.resolve("certs"));
+        authority.issue(new NodeId(NodeId.Role.AGENT, 0));
+        authority.issue(new NodeId(NodeId.Role.AGENT, 1));
+        Authority.in(host.directory.resolve("other"));
+        String tls = "tls: {authority: %s/authority.pem, certificate: certs/agent%d.pem, key: certs/agent%<d.key}";
+
+        assertThat(problems(tls.formatted("certs", 0))).isEmpty();
+        assertProblems(tls.formatted("certs", 1), "is for CN=agent1");
+        assertProblems(tls.formatted("certs", 2), "cannot use the files");
+        assertProblems(tls.formatted("other", 0), "is not signed by");
+        now = now.plus(Duration.ofDays(20 * 365));
+        assertProblems(tls.formatted("certs", 0), "is valid until");
+    }
+
+    private void assertProblems(String moreKeys, String... expected) throws IOException {
+        List<String> problems = problems(moreKeys);
+        assertThat(problems).hasSameSizeAs(expected);
+        for (int i = 0; i < expected.length; i++) {
+            assertThat(problems.get(i)).contains(expected[i]).contains("Fix: ");
+        }
+    }
+
+    private List<String> problems(String moreKeys) throws IOException {
+        AgentConfig config =
+                SettingsFile.read(host.agentConfig(moreKeys), AgentConfig.class).value();
+        return DoctorCommand.examine(config, host.directory.resolve("inotify"), now).all().stream()
+                .filter(finding -> finding.level() != Level.OK)
+                .map(finding -> finding.level() + " " + finding.text())
+                .toList();
+    }
+}

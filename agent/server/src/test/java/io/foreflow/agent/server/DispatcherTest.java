@@ -1,0 +1,297 @@
+package io.foreflow.agent.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.proxy.BytesInTransit;
+import io.foreflow.agent.scheduler.DiskStatus;
+import io.foreflow.agent.scheduler.Fetch;
+import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.agent.scheduler.PredictiveScheduler;
+import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.Reports;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.Size;
+import io.netty.buffer.Unpooled;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** The serving side, with the real scheduler as a first-come gate of two streams. */
+class DispatcherTest {
+    private static final int PIPELINE_BYTES = 100;
+    private static final Steering CAPPED = new Steering(Steering.Basis.ASSIGNMENT, 2, 5, 1000);
+
+    private final FakeTimers timers = new FakeTimers();
+    private final List<Fetch> fetches = new ArrayList<>();
+    private final List<Boolean> heldBack = new ArrayList<>();
+    private final Dispatcher dispatcher = new Dispatcher(
+            timers,
+            new Dispatcher.Limits(PIPELINE_BYTES, 1000, 1, 0),
+            BytesInTransit.unlimited(),
+            new PageCache(),
+            this::overheard,
+            ToyAdapter::new);
+
+    DispatcherTest() {
+        dispatcher.start();
+    }
+
+    @Test
+    void requestsWaitForTheDiskAndControlMessagesDoNot() {
+        Link first = new Link().ask("get a 500");
+        new Link().ask("get b 500");
+        Link third = new Link().ask("get c 500").ask("register");
+        assertThat(third.server.written).containsExactly("register");
+
+        first.answer(500);
+        assertThat(third.server.written).containsExactly("register", "get c 500");
+    }
+
+    @Test
+    void aConnectionsLargeFetchesTakeOneSlotBetweenThemAndKeepTheirOrder() {
+        Link link = new Link().ask("get a 500").ask("get b 500").ask("get c 500");
+        assertThat(link.server.written).containsExactly("get a 500");
+        assertThat(disk().streams()).isOne();
+
+        link.answer(500 - PIPELINE_BYTES);
+        assertThat(link.server.written).containsExactly("get a 500", "get b 500");
+    }
+
+    @Test
+    void smallFetchesPipeline() {
+        Link link = new Link().ask("get a 10").ask("get b 10");
+        assertThat(link.server.written).containsExactly("get a 10", "get b 10");
+    }
+
+    @Test
+    void aClientThatStallsKeepsOneSlotHoweverManyFetchesItHadPipelined() {
+        Link link = new Link().ask("get a 10").ask("get b 10");
+        link.client.writable = false;
+        assertThat(link.ask("get c 10").server.reading).isTrue();
+
+        assertThat(link.answer(10).server.reading).isFalse();
+        assertThat(disk().streams()).isOne();
+        assertThat(disk().waiting()).isZero();
+    }
+
+    @Test
+    void aRequestForSeveralBlocksIsOneFetchAfterAnother() {
+        Link link = new Link().ask("get a 500 300").answer(500).answer(100);
+        assertThat(disk().streams()).isOne();
+        assertThat(dispatcher.counts().completed).isOne();
+        assertThat(link.client.rehashes).isEqualTo(2);
+
+        link.answer(200);
+        assertThat(disk().streams()).isZero();
+    }
+
+    @Test
+    void aReducerThatVanishesLeavesNothingBehind() {
+        Link gone = new Link().ask("get a 500").ask("get b 500").answer(100);
+        new Link().ask("get c 500");
+        Link waiting = new Link().ask("get d 500");
+
+        gone.client.listener.closed();
+        timers.passMillis(0);
+
+        assertThat(gone.server.aborted).isTrue();
+        assertThat(waiting.server.written).containsExactly("get d 500");
+        assertThat(dispatcher.counts().abandoned).isEqualTo(2);
+        assertThat(dispatcher.heldRequests()).isZero();
+    }
+
+    @Test
+    void aHalfCloseComesAfterEveryHeldRequest() {
+        Link link = new Link().ask("get a 500").ask("get b 500");
+        link.client.listener.inputEnded();
+        timers.passMillis(0);
+
+        assertThat(link.server.written).containsExactly("get a 500", "get b 500");
+        assertThat(link.server.ended).isTrue();
+        assertThat(disk().streams()).isZero();
+        assertThat(link.answer(500).client.written).hasSize(1);
+    }
+
+    @Test
+    void aServerThatDiesFailsItsClientEvenWhileRequestsAreHeld() {
+        new Link().ask("get a 500");
+        new Link().ask("get b 500");
+        Link link = new Link().ask("get c 500");
+        link.server.listener.closed();
+        timers.passMillis(0);
+
+        assertThat(link.client.aborted).isTrue();
+        assertThat(disk().waiting()).isZero();
+    }
+
+    @Test
+    void aClientThatAsksForTooMuchIsNotRead() {
+        Link link = new Link();
+        for (int i = 0; i < ServedConnection.REQUESTS_MAX; i++) {
+            link.ask("get a 500");
+        }
+        assertThat(link.client.reading).isFalse();
+        assertThat(link.answer(500).client.reading).isTrue();
+    }
+
+    @Test
+    void theServerIsReadOnlyAsTheClientHasRoomAndTheSchedulerHearsOfIt() {
+        Link link = new Link().ask("get a 5000");
+        link.client.writable = false;
+        assertThat(link.answer(100).server.reading).isFalse();
+        timers.passMillis(60);
+        assertThat(heldBack).containsExactly(true);
+
+        link.client.writable = true;
+        link.client.listener.drained();
+        assertThat(link.server.reading).isTrue();
+        timers.passMillis(60);
+        assertThat(heldBack).containsExactly(true, false);
+    }
+
+    @Test
+    void aRateCapPacesReads() {
+        Link link = steered().answer(500);
+        timers.passMillis(490);
+        assertThat(link.server.reading).isFalse();
+        timers.passMillis(20);
+        assertThat(link.server.reading).isTrue();
+    }
+
+    @Test
+    void noCapKeepsAClientWaitingForLong() {
+        Link link = steered().answer(900_000);
+        timers.passMillis(ReadPacer.WAIT_MAX_NANOS / 1_000_000);
+        assertThat(link.server.reading).isTrue();
+    }
+
+    @Test
+    void aLapseClearsPathClassAndPacingAtOnceForRunningAndWaitingFetches() {
+        Link running = steered().answer(5000);
+        Link waiting = new Link().ask("get b 500");
+        dispatcher.steer(fetches.get(1), CAPPED);
+        assertThat(running.client.steering).isEqualTo(CAPPED);
+
+        dispatcher.lapsed(timers.nanoTime());
+        timers.passMillis(0);
+
+        assertThat(running.client.steering).isEqualTo(Steering.DEFAULT);
+        assertThat(running.server.reading).isTrue();
+        assertThat(waiting.answer(10).client.steering).isEqualTo(Steering.DEFAULT);
+    }
+
+    @Test
+    void observingChangesNothingAndStillCounts() {
+        Link running = steered().answer(5000).ask("get b 500");
+        dispatcher.setMode(Mode.OBSERVE);
+        timers.passMillis(0);
+        assertThat(running.server.written).hasSize(2);
+        assertThat(running.server.reading).isTrue();
+        assertThat(running.client.steering).isEqualTo(Steering.DEFAULT);
+
+        for (int i = 0; i < 3; i++) {
+            assertThat(new Link().ask("get c 500").answer(1).server.written).hasSize(1);
+        }
+        assertThat(disk().streams()).isEqualTo(4);
+    }
+
+    @Test
+    void passThroughDoesNotParseNewConnections() {
+        dispatcher.setMode(Mode.PASS_THROUGH);
+        assertThat(new Link().ask("get a 500").ask("get b 500").server.written).hasSize(2);
+        assertThat(fetches).isEmpty();
+    }
+
+    @Test
+    void aConnectionThatTurnsOpaqueLetsItsRequestsGoInOrder() {
+        Link link = new Link().ask("get a 500").ask("get b 500").ask("encrypt");
+        assertThat(link.server.written).containsExactly("get a 500", "get b 500", "encrypt");
+        assertThat(disk().streams()).isZero();
+    }
+
+    @Test
+    void opaqueConnectionsStreamInTurnsAndShortRepliesNeverWait() {
+        Link first = new Link().ask("encrypt").answer(500);
+        Link second = new Link().ask("encrypt").answer(500);
+        assertThat(first.server.reading).isTrue();
+        assertThat(second.server.reading).isFalse();
+        assertThat(new Link().ask("encrypt").answer(20).server.reading).isTrue();
+
+        for (int millis = 0; millis < 600 && first.server.reading; millis += 10) {
+            timers.passMillis(10);
+            first.answer(500);
+        }
+        assertThat(first.server.reading).isFalse();
+        assertThat(second.server.reading).isTrue();
+
+        timers.passMillis(200);
+        assertThat(first.server.reading).as("once the second has gone idle").isTrue();
+    }
+
+    @Test
+    void aDrainWaitsForOpenFetchesButNotPastItsLimit() {
+        Link link = new Link().ask("get a 500");
+        AtomicBoolean patient = new AtomicBoolean();
+        AtomicBoolean hasty = new AtomicBoolean();
+        Drain.begin(timers, dispatcher.counts(), 30_000_000_000L, () -> patient.set(true));
+        Drain.begin(timers, dispatcher.counts(), 1_000_000_000L, () -> hasty.set(true));
+        timers.passMillis(2000);
+        assertThat(hasty).isTrue();
+        assertThat(patient).isFalse();
+
+        link.answer(500);
+        timers.passMillis(400);
+        assertThat(patient).isTrue();
+    }
+
+    private Link steered() {
+        Link link = new Link().ask("get a 1000000");
+        dispatcher.steer(fetches.get(0), CAPPED);
+        return link;
+    }
+
+    private DiskStatus disk() {
+        return dispatcher.scheduler().disks().get(0);
+    }
+
+    private HostScheduler overheard(HostScheduler.Actions actions) {
+        Topology topology = Topology.uniform(1, 2, 1, new Rate(1000), new Rate(1000), 1);
+        HostScheduler real = new PredictiveScheduler(
+                SchedulerSettings.local(new Size(1 << 30), 2), topology, 0, actions, Reports.NONE);
+        return (HostScheduler) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {HostScheduler.class}, (proxy, method, arguments) -> {
+                    switch (method.getName()) {
+                        case "requested" -> fetches.add((Fetch) arguments[0]);
+                        case "heldBack" -> heldBack.add((Boolean) arguments[1]);
+                        default -> {}
+                    }
+                    return method.invoke(real, arguments);
+                });
+    }
+
+    private final class Link {
+        final FakeDuplex client = new FakeDuplex();
+        final FakeDuplex server = new FakeDuplex();
+
+        Link() {
+            dispatcher.serve(client, 1, server).start(() -> {});
+        }
+
+        Link ask(String message) {
+            client.listener.received(Unpooled.copiedBuffer(message, UTF_8));
+            timers.passMillis(0);
+            return this;
+        }
+
+        Link answer(int bytes) {
+            server.listener.received(Unpooled.wrappedBuffer(new byte[bytes]));
+            timers.passMillis(0);
+            return this;
+        }
+    }
+}

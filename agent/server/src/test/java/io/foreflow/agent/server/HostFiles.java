@@ -1,0 +1,61 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.SettingsWriter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A host with a Spark installation and no fabric. Its shuffle server is a socket that the test owns. */
+public final class HostFiles implements AutoCloseable {
+    public final Path directory;
+    public final ServerSocket server = bind();
+    public final int port;
+    public final int statusPort;
+
+    public HostFiles(Path directory) throws IOException {
+        this.directory = directory;
+        try (ServerSocket first = bind();
+                ServerSocket second = bind()) {
+            port = first.getLocalPort();
+            statusPort = second.getLocalPort();
+        }
+        Files.createDirectories(directory.resolve("disk"));
+        Files.createDirectories(directory.resolve("work"));
+        SettingsWriter.write(
+                directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
+        write("conf/spark-env.sh", "export SPARK_LOCAL_DIRS=" + directory.resolve("disk"));
+        write("conf/spark-defaults.conf", "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + port);
+    }
+
+    /** Writes the agent's settings, with more keys if given. */
+    public Path agentConfig(String more) throws IOException {
+        return write("agent.yaml", """
+                host: 0
+                topology: topology.yaml
+                framework_conf: conf
+                state: state
+                status: %d
+                gateway: {services: [{port: %d, listen: %d, server: %d}]}
+                %s
+                """.formatted(statusPort, port, port, server.getLocalPort(), more));
+    }
+
+    public Path write(String name, String text) throws IOException {
+        Path file = directory.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.writeString(file, text);
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    private static ServerSocket bind() throws IOException {
+        return new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    }
+}

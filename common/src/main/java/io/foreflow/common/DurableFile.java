@@ -1,0 +1,24 @@
+package io.foreflow.common;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** A small file that a node needs in order to start. After a power loss it holds its old text or its new, never part. */
+public final class DurableFile {
+    private DurableFile() {}
+
+    /** Only its owner can read the result. */
+    public static void write(Path file, String text) throws IOException {
+        Path directory = file.toAbsolutePath().resolveSibling("");
+        Path draft = Files.createTempFile(directory, file.getFileName() + ".", ".new");
+        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel entries = FileChannel.open(directory)) {
+            entries.force(true);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.foreflow.common.history;
+
+import io.foreflow.common.Json;
+import io.foreflow.common.Spool;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Writes a {@link History} to a file, as lines of JSON. */
+public final class HistoryFiles {
+    /** How far a disk may fall behind. */
+    private static final int SPOOL_BYTES = 16 << 20;
+
+    private HistoryFiles() {}
+
+    /** Starts {@code NODE.PID.jsonl} in the directory, if there is one. Lines are unbuffered, and so outlive a kill. */
+    public static History open(Optional<Path> directory, String node) {
+        return open(directory, node, false);
+    }
+
+    /**
+     * For a thread that must never wait for a disk. Unless the directory is in memory, another thread writes the lines,
+     * and a kill may lose the last few.
+     */
+    public static History openWithoutWaiting(Optional<Path> directory, String node) {
+        return open(directory, node, true);
+    }
+
+    private static History open(Optional<Path> directory, String node, boolean mustNotWait) {
+        if (directory.isEmpty()) {
+            return History.NONE;
+        }
+        try {
+            Path file = Files.createDirectories(directory.get())
+                    .resolve(node + "." + ProcessHandle.current().pid() + ".jsonl");
+            OutputStream direct = new FileOutputStream(file.toFile(), true);
+            boolean spooled = mustNotWait && !Files.getFileStore(file).type().equals("tmpfs");
+            OutputStream out = spooled ? Spool.before(direct, "history", SPOOL_BYTES) : direct;
+            return (event, fields) -> append(out, node, event, fields);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void append(OutputStream out, String node, String event, Object[] fields) {
+        Map<Object, Object> line = new LinkedHashMap<>();
+        line.put("at_us", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        line.put("node", node);
+        line.put("event", event);
+        for (int i = 0; i < fields.length; i += 2) {
+            line.put(fields[i], fields[i + 1]);
+        }
+        try {
+            out.write((Json.MAPPER.writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.foreflow.common.model;
+
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+
+/**
+ * One exchange between a job's maps and its reducers.
+ *
+ * @param key the same on every host, and all that the wire and the log carry
+ * @param name for people: the framework's application or job id, a slash, and the shuffle's number within it
+ */
+public record Shuffle(long key, String name) {
+    public static Shuffle of(String application, int number) {
+        String name = application + "/" + number;
+        return new Shuffle(
+                UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits(), name);
+    }
+}

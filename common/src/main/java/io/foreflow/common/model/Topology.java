@@ -1,0 +1,83 @@
+package io.foreflow.common.model;
+
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.Setting;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The operator's description of the cluster. Rates are nominal: the product measures what is really there. */
+public record Topology(
+        @Setting(value = "Spine switches. Every leaf has one uplink to each.", byDefault = "1", min = 1, max = 254)
+        int spines,
+
+        @Setting(value = "The rate of each host's link.", byDefault = "10Gbit/s")
+        Rate nic,
+
+        @Setting("The rate of one uplink from a leaf to a spine.")
+        Rate uplink,
+
+        @Setting(value = "Path rules that one switch holds.", byDefault = "4000")
+        int ruleCapacity,
+
+        @Setting(value = "The hosts, numbered from 0 in this order.", min = 1, max = 65535)
+        List<Host> hosts) {
+
+    public Topology {
+        Set<String> names = new HashSet<>();
+        for (Host host : hosts) {
+            if (!names.add(host.name())) {
+                throw new IllegalArgumentException("two hosts are named '" + host.name() + "'");
+            }
+        }
+    }
+
+    /** One machine with an agent. */
+    public record Host(
+            @Setting("The name that the framework knows it by.")
+            String name,
+
+            @Setting("The IP address that its connections come from.")
+            String address,
+
+            @Setting(
+                    value = "Its rack, numbered from 0. The planner's memory grows with the square of the highest.",
+                    max = 4095)
+            int rack) {
+
+        /** Spells the address as a socket does, because agents know a client's host by comparing the two. */
+        public Host {
+            InetAddress parsed = NetUtil.createInetAddressFromIpAddressString(address);
+            if (parsed == null) {
+                throw new IllegalArgumentException(
+                        "address: '" + address + "' is not an IP address such as 192.0.2.10");
+            }
+            address = parsed.getHostAddress();
+        }
+    }
+
+    /** Equal racks of hosts named {@code h0, h1, ...}, each with a loopback address of its own. */
+    public static Topology uniform(int racks, int hostsPerRack, int spines, Rate nic, Rate uplink, int ruleCapacity) {
+        List<Host> hosts = IntStream.range(0, racks * hostsPerRack)
+                .mapToObj(i -> new Host("h" + i, loopbackAddress(i), i / hostsPerRack))
+                .toList();
+        return new Topology(spines, nic, uplink, ruleCapacity, hosts);
+    }
+
+    private static String loopbackAddress(int host) {
+        int subnet = 1 + host / 250;
+        return "127." + subnet / 256 + "." + subnet % 256 + "." + (1 + host % 250);
+    }
+
+    /** Takes a pass over the hosts, so keep the result. */
+    public int countRacks() {
+        return hosts.stream().mapToInt(Host::rack).max().orElse(-1) + 1;
+    }
+
+    public int rackOf(int host) {
+        return hosts.get(host).rack();
+    }
+}

@@ -1,0 +1,202 @@
+package io.foreflow.common.net;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.settings.Address;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Opens Foreflow's own connections: in the clear on loopback, and with mutual TLS anywhere else. */
+public final class Network {
+    /** Loopback only. */
+    public static final Network PLAIN = new Network(Optional.empty());
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    private record Contexts(SslContext server, SslContext client) {}
+
+    private final Optional<Contexts> tls;
+    /** So that reconnecting from an event loop looks nothing up. */
+    private final Set<String> loopbackHosts = ConcurrentHashMap.newKeySet();
+
+    private Network(Optional<Contexts> tls) {
+        this.tls = tls;
+    }
+
+    public static Network of(Optional<TlsFiles> files) {
+        return new Network(files.map(Network::load));
+    }
+
+    /** With the operator's certificate from a directory that {@code foreflow certs} wrote, or without TLS. */
+    public static Network asOperator(Optional<Path> certificates) {
+        return of(certificates.map(directory -> Authority.filesOf(directory, NodeId.OPERATOR.toString())));
+    }
+
+    /** Daemon threads, named for what they serve. */
+    public static EventLoopGroup eventLoops(String name, int threads) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+
+    /** One daemon thread that spends no CPU on waiting. In the last half millisecond before a timer it hears nothing. */
+    public static EventLoop dataLoop(String name) {
+        return new SleepingLoop(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), 0);
+    }
+
+    /**
+     * For loops with hundreds of sockets each, where waking for every message would cost as much as handling it. They
+     * let a millisecond's messages gather, as a network card moderates its interrupts.
+     */
+    public static EventLoopGroup crowdedLoops(String name, int threads) {
+        return new MultiThreadIoEventLoopGroup(
+                threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory unused, Object... arguments) {
+                return new SleepingLoop(this, executor, TimeUnit.MILLISECONDS.toNanos(1));
+            }
+        };
+    }
+
+    /** Blocks until the loops have closed their channels and ended, so never call it on one of them. */
+    public static void stop(EventLoopGroup loops) {
+        // With no quiet period at all, a busy loop can end without closing its channels.
+        loops.shutdownGracefully(20, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    }
+
+    /** A client with no TLS and no limit on its address, for a framework's own traffic. */
+    public static Bootstrap client(EventLoopGroup loops) {
+        return new Bootstrap()
+                .group(loops)
+                .channel(NioSocketChannel.class)
+                .resolver(BackgroundResolver.GROUP)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    }
+
+    /** A server with no TLS and no limit on its address, for a framework's own traffic. */
+    public static ServerBootstrap server(EventLoopGroup loops) {
+        return new ServerBootstrap().group(loops).channel(NioServerSocketChannel.class);
+    }
+
+    /** Blocks until bound, so never call it on an event loop. */
+    public static Channel bind(ServerBootstrap server, Address address) {
+        ChannelFuture bound = server.bind(address.resolve()).awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new BadInputException(
+                    "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+        }
+        return bound.channel();
+    }
+
+    public static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setUp.accept(channel);
+            }
+        };
+    }
+
+    /** Blocks until bound. {@code setUp} adds each accepted connection's handlers, which see only decrypted bytes. */
+    public Channel listen(EventLoopGroup loops, Address address, Consumer<Channel> setUp) {
+        requireAllowed(address);
+        return bind(server(loops).childHandler(secured(tls.map(Contexts::server), setUp)), address);
+    }
+
+    public ChannelFuture connect(EventLoopGroup loops, Address address, Consumer<Channel> setUp) {
+        requireAllowed(address);
+        return client(loops).handler(secured(tls.map(Contexts::client), setUp)).connect(address.host(), address.port());
+    }
+
+    /** Refuses an address beyond loopback unless there are certificates. */
+    public void requireAllowed(Address address) {
+        if (tls.isPresent() || loopbackHosts.contains(address.host())) {
+            return;
+        }
+        InetSocketAddress resolved = address.resolve();
+        if (resolved.isUnresolved() || !resolved.getAddress().isLoopbackAddress()) {
+            throw new BadInputException(address + " is not a loopback address, so it needs mutual TLS: "
+                    + "make certificates with 'foreflow certs' and add the 'tls' section");
+        }
+        loopbackHosts.add(address.host());
+    }
+
+    /**
+     * Whether the other end may speak as a node. Both ends ask, once the first bytes have arrived. Without TLS the
+     * other end is a process on this machine, and is believed.
+     */
+    public static boolean isFrom(Channel channel, NodeId node) {
+        return channel.pipeline().get(SslHandler.class) == null
+                || certified(channel).equals(Optional.of(node));
+    }
+
+    /** The node that the other end's certificate names, if there is one. */
+    public static Optional<NodeId> certified(Channel channel) {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        if (handler == null) {
+            return Optional.empty();
+        }
+        try {
+            return NodeId.parse(
+                    handler.engine().getSession().getPeerPrincipal().getName().replaceFirst("^CN=", ""));
+        } catch (SSLPeerUnverifiedException e) {
+            return Optional.empty();
+        }
+    }
+
+    private static ChannelInitializer<Channel> secured(Optional<SslContext> context, Consumer<Channel> setUp) {
+        return initializer(channel -> {
+            context.ifPresent(present -> channel.pipeline().addLast(present.newHandler(channel.alloc())));
+            setUp.accept(channel);
+        });
+    }
+
+    private static Contexts load(TlsFiles files) {
+        try {
+            return new Contexts(
+                    SslContextBuilder.forServer(
+                                    files.certificate().toFile(), files.key().toFile())
+                            .trustManager(files.authority().toFile())
+                            .clientAuth(ClientAuth.REQUIRE)
+                            .protocols("TLSv1.3")
+                            .build(),
+                    // A certificate names a node and not a host, so isFrom takes the place of the host name check.
+                    SslContextBuilder.forClient()
+                            .keyManager(
+                                    files.certificate().toFile(), files.key().toFile())
+                            .trustManager(files.authority().toFile())
+                            .endpointIdentificationAlgorithm(null)
+                            .protocols("TLSv1.3")
+                            .build());
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new BadInputException("tls: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.foreflow.common.net;
+
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.nio.NioIoHandler;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Java's selector counts in milliseconds, and Netty spins through a wait that rounds to none. This loop sleeps. */
+final class SleepingLoop extends SingleThreadIoEventLoop {
+    private static final long SELECT_MIN_NANOS = 500_000;
+
+    private final long gapNanos;
+    private long foundNanos = System.nanoTime();
+
+    /** @param gapNanos the least time from one look that finds something on the sockets to the next */
+    SleepingLoop(@Nullable IoEventLoopGroup group, Executor threads, long gapNanos) {
+        super(group, threads, NioIoHandler.newFactory());
+        this.gapNanos = gapNanos;
+    }
+
+    @Override
+    protected int runIo() {
+        if (gapNanos > 0 && !hasTasks()) {
+            long nowNanos = System.nanoTime();
+            LockSupport.parkNanos(Math.min(delayNanos(nowNanos), foundNanos + gapNanos - nowNanos));
+        }
+        int handled = super.runIo();
+        if (handled > 0 && gapNanos > 0) {
+            foundNanos = System.nanoTime();
+        }
+        // A look that finds nothing, just before a timer, is the first turn of that spin.
+        if (handled == 0 && !hasTasks()) {
+            long dueNanos = delayNanos(System.nanoTime());
+            if (dueNanos < SELECT_MIN_NANOS) {
+                LockSupport.parkNanos(dueNanos);
+            }
+        }
+        return handled;
+    }
+}

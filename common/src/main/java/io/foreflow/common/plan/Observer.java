@@ -1,0 +1,17 @@
+package io.foreflow.common.plan;
+
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+
+/** What watching a framework from outside reveals on one host. */
+public interface Observer {
+    void outputWritten(MapOutput output, long nowNanos);
+
+    void outputRemoved(MapOutput output, long nowNanos);
+
+    /**
+     * A reducer on this host is about to fetch partitions {@code [firstPartition, endPartition)}. It is a hint, from a
+     * log line or from the reducer's first request: it may be wrong, and it may be repeated.
+     */
+    void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos);
+}

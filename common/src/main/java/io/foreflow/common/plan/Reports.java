@@ -1,0 +1,28 @@
+package io.foreflow.common.plan;
+
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Transfers;
+
+/** What an agent tells the controller. No call blocks or fails, whether or not a controller is there. */
+public interface Reports {
+    /** For a host that has no controller. */
+    Reports NONE = new Reports() {
+        @Override
+        public void announce(Transfers transfers) {}
+
+        @Override
+        public void ended(Endings endings) {}
+
+        @Override
+        public void observed(Observation observation) {}
+    };
+
+    /** Batches are dense and numbered from 0 without gaps. Each is offered until it is acknowledged or has ended. */
+    void announce(Transfers transfers);
+
+    void ended(Endings endings);
+
+    /** Dropped if no leader is listening; {@link Guidance#resumed} asks for it again. */
+    void observed(Observation observation);
+}

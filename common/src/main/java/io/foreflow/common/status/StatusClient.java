@@ -1,0 +1,99 @@
+package io.foreflow.common.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Asks nodes' {@link StatusServer}s. A future fails if its node cannot be reached or stays silent. */
+public final class StatusClient implements AutoCloseable {
+    private static final int BODY_MAX_BYTES = 1 << 26;
+    private static final int ANSWER_SECONDS = 3;
+
+    private final Network network;
+    private final EventLoopGroup loop = Network.eventLoops("status-client", 1);
+
+    public StatusClient(Network network) {
+        this.network = network;
+    }
+
+    public CompletableFuture<Reply> get(Address node, String uri) {
+        return send(node, new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, uri));
+    }
+
+    /** With TLS the certificate is the proof, and no token is needed. */
+    public CompletableFuture<Reply> post(Address node, String uri, Optional<Path> adminToken) {
+        FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, uri);
+        request.headers()
+                .set(
+                        HttpHeaderNames.AUTHORIZATION,
+                        adminToken
+                                .map(file -> "Bearer " + AdminToken.read(file))
+                                .orElse("Certificate"));
+        return send(node, request);
+    }
+
+    @Override
+    public void close() {
+        Network.stop(loop);
+    }
+
+    private CompletableFuture<Reply> send(Address node, FullHttpRequest request) {
+        request.headers().set(HttpHeaderNames.HOST, node.toString());
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        ChannelFuture connected = network.connect(loop, node, channel -> channel.pipeline()
+                .addLast(new HttpClientCodec(), new HttpObjectAggregator(BODY_MAX_BYTES), new Receiver(reply)));
+        connected.addListener(attempt -> {
+            if (attempt.isSuccess()) {
+                connected.channel().writeAndFlush(request);
+            } else {
+                reply.completeExceptionally(attempt.cause());
+            }
+        });
+        return reply.orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS)
+                .whenComplete((answer, failure) -> connected.channel().close());
+    }
+
+    private static final class Receiver extends SimpleChannelInboundHandler<FullHttpResponse> {
+        private final CompletableFuture<Reply> reply;
+
+        Receiver(CompletableFuture<Reply> reply) {
+            this.reply = reply;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+            reply.complete(new Reply(
+                    response.status().code(),
+                    response.headers().get(HttpHeaderNames.CONTENT_TYPE, ""),
+                    response.content().toString(UTF_8)));
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            reply.completeExceptionally(new IOException("closed without an answer"));
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            reply.completeExceptionally(cause);
+        }
+    }
+}

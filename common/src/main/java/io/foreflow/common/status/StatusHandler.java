@@ -1,0 +1,114 @@
+package io.foreflow.common.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Network;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers one request on a status connection, and closes it. */
+final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private static final Logger LOG = LoggerFactory.getLogger(StatusHandler.class);
+    private static final int ANSWER_SECONDS = 2;
+
+    private final Map<String, Route> routes;
+    private final Optional<String> adminToken;
+
+    StatusHandler(Map<String, Route> routes, Optional<String> adminToken) {
+        this.routes = routes;
+        this.adminToken = adminToken;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+        answer(context.channel(), request)
+                .completeOnTimeout(Reply.text(503, "the node does not answer"), ANSWER_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(StatusHandler::failure)
+                .thenAccept(reply -> context.writeAndFlush(encode(reply)).addListener(ChannelFutureListener.CLOSE));
+    }
+
+    private CompletableFuture<Reply> answer(Channel channel, FullHttpRequest request) {
+        if (request.decoderResult().isFailure()) {
+            return refuse(400, "not an HTTP request");
+        }
+        QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+        Route route = routes.get(uri.path());
+        if (route == null) {
+            return refuse(
+                    404,
+                    "no such page; this node has "
+                            + routes.keySet().stream().sorted().toList());
+        }
+        HttpMethod method = route.changesState() ? HttpMethod.POST : HttpMethod.GET;
+        if (!request.method().equals(method)) {
+            return refuse(405, "use " + method);
+        }
+        if (route.changesState() && !isOperator(channel, request)) {
+            return refuse(403, "this takes an operator's certificate or, without TLS, the node's admin token");
+        }
+        Map<String, String> query = new HashMap<>();
+        uri.parameters().forEach((name, values) -> query.put(name, values.get(0)));
+        return route.handler().apply(query);
+    }
+
+    private boolean isOperator(Channel channel, FullHttpRequest request) {
+        // A browser offers its certificate to any page's request, but cannot add this header across origins.
+        String offered = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        if (offered == null) {
+            return false;
+        }
+        return Network.certified(channel)
+                .map(peer -> peer.role() == NodeId.Role.OPERATOR)
+                .orElseGet(() -> adminToken
+                        .filter(token ->
+                                MessageDigest.isEqual(("Bearer " + token).getBytes(UTF_8), offered.getBytes(UTF_8)))
+                        .isPresent());
+    }
+
+    private static CompletableFuture<Reply> refuse(int code, String message) {
+        return CompletableFuture.completedFuture(Reply.text(code, message));
+    }
+
+    private static Reply failure(Throwable wrapped) {
+        if (wrapped.getCause() instanceof BadInputException refusal) {
+            return Reply.text(400, String.valueOf(refusal.getMessage()));
+        }
+        LOG.warn("A status request failed", wrapped);
+        return Reply.text(500, "failed; see the node's log");
+    }
+
+    private static FullHttpResponse encode(Reply reply) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(reply.code()),
+                Unpooled.wrappedBuffer(reply.body().getBytes(UTF_8)));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType() + "; charset=utf-8")
+                .set(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes())
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .set("x-content-type-options", "nosniff");
+        return response;
+    }
+}

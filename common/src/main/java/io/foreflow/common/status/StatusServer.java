@@ -1,0 +1,94 @@
+package io.foreflow.common.status;
+
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A node's HTTP port: metrics, health, state and operators' actions. It has a thread of its own, and each route runs on
+ * the executor that owns the state it reads, so that a hung node answers 503.
+ */
+public final class StatusServer implements AutoCloseable {
+    private static final int BODY_MAX_BYTES = 1 << 16;
+    private static final int IDLE_SECONDS = 60;
+
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
+    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final EventLoopGroup loop = Network.eventLoops("status", 1);
+
+    /** Gauges are read on the server's thread, so give them values that are safe to read there. */
+    public MeterRegistry metrics() {
+        return metrics;
+    }
+
+    /** Answers {@code /health}. */
+    public StatusServer health(Executor owner, BooleanSupplier healthy) {
+        return get(
+                "/health",
+                owner,
+                query -> healthy.getAsBoolean() ? Reply.text(Reply.OK, "ok") : Reply.text(503, "not ready"));
+    }
+
+    /** The state must not change after it is returned, because it is written out on another thread. */
+    public StatusServer json(String path, Executor owner, Supplier<Object> state) {
+        routes.put(path, new Route(false, query -> CompletableFuture.supplyAsync(state, owner)
+                .thenApplyAsync(Reply::json, loop)));
+        return this;
+    }
+
+    public StatusServer get(String path, Executor owner, Function<Map<String, String>, Reply> handler) {
+        return add(path, false, owner, handler);
+    }
+
+    /** A POST that changes state. It takes an operator's certificate or, without TLS, the node's admin token. */
+    public StatusServer action(String path, Executor owner, Function<Map<String, String>, Reply> handler) {
+        return add(path, true, owner, handler);
+    }
+
+    /** Starts serving if there is an address, and blocks until it is bound. */
+    public StatusServer listen(Optional<Address> address, Network network, Optional<Path> adminToken) {
+        if (address.isPresent()) {
+            new JvmMemoryMetrics().bindTo(metrics);
+            get("/metrics", Runnable::run, query -> new Reply(Reply.OK, "text/plain; version=0.0.4", metrics.scrape()));
+            Optional<String> token = adminToken.map(AdminToken::readOrCreate);
+            network.listen(loop, address.get(), channel -> channel.pipeline()
+                    .addLast(
+                            new ReadTimeoutHandler(IDLE_SECONDS),
+                            new HttpServerCodec(),
+                            new HttpObjectAggregator(BODY_MAX_BYTES),
+                            new StatusHandler(routes, token),
+                            CloseOnError.INSTANCE));
+        }
+        return this;
+    }
+
+    @Override
+    public void close() {
+        Network.stop(loop);
+    }
+
+    private StatusServer add(
+            String path, boolean changesState, Executor owner, Function<Map<String, String>, Reply> handler) {
+        routes.put(
+                path,
+                new Route(changesState, query -> CompletableFuture.supplyAsync(() -> handler.apply(query), owner)));
+        return this;
+    }
+}

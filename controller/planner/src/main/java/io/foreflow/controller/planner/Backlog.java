@@ -1,0 +1,135 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.controller.planner.PlanView.Holdup;
+import io.foreflow.controller.planner.PlanView.Resource;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.Arrays;
+
+/** The seconds of work that some shuffles leave for each disk, host link and rack. */
+final class Backlog {
+    /** Disks' worth that one reducer can draw. Spark and Hadoop keep five fetches open, and some wait. */
+    private static final double REDUCER_DISKS = 4;
+
+    final double[][] diskSeconds;
+    final double[] upSeconds;
+    final double[] downSeconds;
+    private final double[] sendSeconds;
+    final double[] receiveSeconds;
+    double meanReceiveSeconds;
+    private final FlatTopology layout;
+    private final Links links;
+    private final DiskReadings disks;
+    private final double[] upSecondsPerByte;
+    private final double[] downSecondsPerByte;
+    private final double reducerBytesPerSecond;
+    private double longestSeconds;
+
+    // The worst that the shuffle being added has met.
+    private Resource resource = Resource.DISK;
+    private int index;
+    private int detail;
+    private double worstSeconds;
+
+    Backlog(FlatTopology layout, Links links, DiskReadings disks) {
+        this.layout = layout;
+        this.links = links;
+        this.disks = disks;
+        diskSeconds = new double[layout.hosts][0];
+        sendSeconds = new double[layout.hosts];
+        receiveSeconds = new double[layout.hosts];
+        upSeconds = new double[layout.racks];
+        downSeconds = new double[layout.racks];
+        upSecondsPerByte = secondsPerByte(links, links.upRate);
+        downSecondsPerByte = secondsPerByte(links, links.downRate);
+        reducerBytesPerSecond = Math.min(layout.nicBytesPerSecond, REDUCER_DISKS * disks.typicalRate());
+    }
+
+    Backlog emptyCopy() {
+        return new Backlog(layout, links, disks);
+    }
+
+    /** Returns what holds the shuffle up, if those added before it go first. */
+    Holdup add(ShuffleState shuffle) {
+        worstSeconds = -1;
+
+        for (Int2ObjectMap.Entry<long[]> held : Int2ObjectMaps.fastIterable(shuffle.demand)) {
+            addOutput(held.getIntKey(), held.getValue());
+        }
+        for (ReducerState reducer : shuffle.reducers.values()) {
+            int rack = layout.rackOf(reducer.host);
+            double bytes = (double) reducer.remainingBytes;
+            note(
+                    Resource.RECEIVING_HOST,
+                    reducer.host,
+                    0,
+                    receiveSeconds[reducer.host] += bytes / layout.nicBytesPerSecond);
+            meanReceiveSeconds += bytes / layout.nicBytesPerSecond / layout.hosts;
+            note(Resource.DOWNLINKS, rack, 0, downSeconds[rack] += bytes * downSecondsPerByte[rack]);
+            note(Resource.REDUCER, reducer.host, reducer.partition, seconds(reducer));
+        }
+        longestSeconds = Math.max(longestSeconds, worstSeconds);
+        return new Holdup(resource, where(), Math.max(0, worstSeconds));
+    }
+
+    /** The least time in which all that was added can be done. */
+    double longestSeconds() {
+        return longestSeconds;
+    }
+
+    /** How long the reducer needs if nothing is ahead of it. */
+    double seconds(ReducerState reducer) {
+        return (double) reducer.remainingBytes / reducerBytesPerSecond;
+    }
+
+    private void addOutput(int host, long[] bytesByDisk) {
+        if (diskSeconds[host].length < bytesByDisk.length) {
+            diskSeconds[host] = Arrays.copyOf(diskSeconds[host], bytesByDisk.length);
+        }
+        double bytes = 0;
+        for (int disk = 0; disk < bytesByDisk.length; disk++) {
+            if (bytesByDisk[disk] > 0) {
+                bytes += (double) bytesByDisk[disk];
+                note(
+                        Resource.DISK,
+                        host,
+                        disk,
+                        diskSeconds[host][disk] += (double) bytesByDisk[disk] / disks.rate(host, disk));
+            }
+        }
+        int rack = layout.rackOf(host);
+        note(Resource.SENDING_HOST, host, 0, sendSeconds[host] += bytes / layout.nicBytesPerSecond);
+        note(Resource.UPLINKS, rack, 0, upSeconds[rack] += bytes * upSecondsPerByte[rack]);
+    }
+
+    private void note(Resource kind, int where, int within, double seconds) {
+        if (seconds > worstSeconds) {
+            worstSeconds = seconds;
+            resource = kind;
+            index = where;
+            detail = within;
+        }
+    }
+
+    private String where() {
+        return switch (resource) {
+            case DISK -> layout.nameOf(index) + "/disk" + detail;
+            case SENDING_HOST, RECEIVING_HOST -> layout.nameOf(index);
+            case UPLINKS, DOWNLINKS -> "rack" + index;
+            case REDUCER -> "partition " + detail + " on " + layout.nameOf(index);
+        };
+    }
+
+    /**
+     * Most destinations are not known yet, so bytes are taken to cross racks as evenly spread ones would. A rack that is
+     * cut off says nothing about when the rest should end.
+     */
+    private double[] secondsPerByte(Links links, double[] rates) {
+        double[] seconds = new double[layout.racks];
+        for (int rack = 0; rack < layout.racks; rack++) {
+            double rate = links.rackRate(rates, rack);
+            seconds[rack] = rate > 0 ? (1 - 1.0 / layout.racks) / rate : 0;
+        }
+        return seconds;
+    }
+}

@@ -1,0 +1,264 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.wire.Accuracy;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Cause;
+import io.foreflow.wire.Counters;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Rules;
+import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.Transfers;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Places each transfer at once by the plan in force, and makes a new plan a few times a second. */
+public final class ClusterPlanner implements Planner {
+    private static final long ROUND_MIN_NANOS = 200_000_000;
+    /** A plan goes to every host, so larger clusters get fewer. */
+    private static final long ROUND_NANOS_PER_HOST = 500_000;
+
+    private static final long ROUND_MAX_NANOS = 2_000_000_000;
+    private static final double ROUNDS_PER_BACKLOG = 250;
+    private static final long SWEEP_NANOS = 10_000_000_000L;
+    /** Paths stay as they are for this long after a change, unless a link dies. */
+    private static final long PATH_HOLD_NANOS = 1_000_000_000;
+    /** Uneven weights also depend on the traffic, so they are worked out again now and then. */
+    private static final long PATH_REFRESH_NANOS = 10_000_000_000L;
+    /** A stream that yields keeps this part of its disk, so that its reader never sees silence. */
+    private static final double TRICKLE = 1.0 / 64;
+
+    private final PlannerSettings settings;
+    private final FlatTopology layout;
+    private final Shuffles shuffles = new Shuffles();
+    private final TransferLoad ledger;
+    private final Links links;
+    private final DiskReadings disks;
+    private final Supplier<List<JobRule>> jobRules;
+    private final Precedence precedence = new Precedence();
+    private final Ordering ordering;
+    private final Paths paths;
+    private final Placer placer;
+    private final Mover mover;
+    private final BitSet agents = new BitSet();
+    private final BitSet agentsWithoutPlan = new BitSet();
+    private final BitSet leaves = new BitSet();
+    private final BitSet leavesWithoutRules = new BitSet();
+    private final Rules[] rules;
+    private final Accuracy[] accuracy;
+
+    private SpineWeights weights;
+    private Advice advice =
+            Advice.newBuilder().setPlan(StandingPlan.getDefaultInstance()).build();
+    private boolean started;
+    private long roundNanos;
+    private long roundIntervalNanos = ROUND_MIN_NANOS;
+
+    private long sweepNanos;
+    private long pathNanos;
+
+    public ClusterPlanner(PlannerSettings settings, Topology topology) {
+        this(settings, topology, settings::jobs);
+    }
+
+    /** @param jobRules asked before each plan, in place of the settings' rules */
+    public ClusterPlanner(PlannerSettings settings, Topology topology, Supplier<List<JobRule>> jobRules) {
+        this.settings = settings;
+        this.jobRules = jobRules;
+        layout = new FlatTopology(topology);
+        ledger = new TransferLoad(layout);
+        links = new Links(layout, ledger);
+        disks = new DiskReadings(layout);
+        ordering = new Ordering(layout, disks, settings.brakes());
+
+        paths = new Paths(layout, ledger);
+        placer = new Placer(layout, paths, settings.order() ? Ranks.FIRST_CLASS : 0);
+        mover = new Mover(layout, ledger, paths, placer::assign);
+        rules = new Rules[layout.racks];
+        accuracy = new Accuracy[layout.hosts];
+        Arrays.fill(accuracy, Accuracy.getDefaultInstance());
+        weights = new SpineWeights(layout, links, ledger);
+        applyWeights();
+        setTrickle();
+    }
+
+    @Override
+    public void joined(NodeId node, long nowNanos) {
+        if (node.role() == NodeId.Role.AGENT && layout.isHost(node.index())) {
+            shuffles.forget(node.index());
+            ledger.forget(node.index(), nowNanos);
+            agents.set(node.index());
+            agentsWithoutPlan.set(node.index());
+        } else if (node.role() == NodeId.Role.LEAF && node.index() < layout.racks) {
+            leaves.set(node.index());
+            leavesWithoutRules.set(node.index());
+        }
+    }
+
+    @Override
+    public void left(NodeId node, long nowNanos) {
+        // An agent's work is still there, and goes on without guidance.
+        if (node.role() == NodeId.Role.AGENT) {
+            agents.clear(node.index());
+        } else if (node.role() == NodeId.Role.LEAF) {
+            leaves.clear(node.index());
+        }
+    }
+
+    @Override
+    public void observed(int host, Observation observation, long nowNanos) {
+        for (int i = 0; i < observation.getDemandsCount(); i++) {
+            rankIfNew(shuffles.demanded(host, observation.getDemands(i), nowNanos));
+        }
+        for (int i = 0; i < observation.getReducersCount(); i++) {
+            shuffles.hinted(observation.getReducers(i), nowNanos);
+        }
+        if (observation.getDisksCount() > 0) {
+            disks.observed(host, observation.getDisksList());
+            accuracy[host] = observation.getAccuracy();
+        }
+    }
+
+    @Override
+    public Assignments choose(int host, Transfers transfers) {
+        return placer.choose(host, transfers);
+    }
+
+    @Override
+    public void placed(int host, Transfers transfers, Assignments assignments, long nowNanos) {
+        ShuffleState[] named = new ShuffleState[transfers.getShufflesCount()];
+        for (int i = 0; i < named.length; i++) {
+            named[i] = shuffles.touch(transfers.getShuffles(i), nowNanos);
+            rankIfNew(named[i]);
+        }
+        for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
+            long sequence = transfers.getFirstSequence() + i;
+            long sizeBytes = transfers.getSizeBytes(i);
+            int destination = transfers.getDestination(i);
+            if (ledger.row(host, sequence) != 0) {
+                ledger.relabel(host, sequence, assignments.getLabel(i));
+            } else if (sizeBytes > 0 && layout.isHost(destination)) {
+                ReducerState reducer = ledger.reducer(
+                        named[transfers.getShuffle(i)], transfers.getPartition(i), destination, nowNanos);
+                if (reducer != null) {
+                    ledger.add(host, sequence, reducer, assignments.getLabel(i), sizeBytes);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void ended(int host, Endings endings, long nowNanos) {
+        boolean completed = endings.getCause() == Cause.COMPLETED;
+        for (int i = 0; i < endings.getSequenceCount(); i++) {
+            ledger.end(host, endings.getSequence(i), completed, nowNanos);
+        }
+    }
+
+    @Override
+    public void counted(NodeId fabricSwitch, Counters counters, long nowNanos) {
+        links.counted(fabricSwitch, counters, nowNanos);
+    }
+
+    @Override
+    public void advance(long nowNanos, Output output) {
+        if (!started) {
+            started = true;
+            roundNanos = sweepNanos = pathNanos = nowNanos;
+        }
+        shuffles.relay(output);
+        links.advance(nowNanos);
+        if (nowNanos - roundNanos >= roundIntervalNanos) {
+            roundNanos = nowNanos;
+            reconsiderPaths(nowNanos);
+            replan(nowNanos, output);
+        }
+        if (nowNanos - sweepNanos >= SWEEP_NANOS) {
+            sweepNanos = nowNanos;
+            shuffles.sweep(nowNanos, output);
+        }
+        if (!leavesWithoutRules.isEmpty()) {
+            leavesWithoutRules.stream().filter(leaves::get).forEach(rack -> output.install(rack, rules[rack]));
+            leavesWithoutRules.clear();
+        }
+        if (!agentsWithoutPlan.isEmpty()) {
+            agentsWithoutPlan.stream().filter(agents::get).forEach(host -> output.advise(host, advice));
+            agentsWithoutPlan.clear();
+        }
+
+        mover.advance(output);
+    }
+
+    @Override
+    public PlanView view(long nowNanos) {
+        return new Viewer(layout, links, disks, weights, rules, accuracy)
+                .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves(), agents);
+    }
+
+    private void rankIfNew(ShuffleState shuffle) {
+        // Once its transfers have come, it keeps that rank until the next round.
+        if (settings.order() && shuffle.reducers.isEmpty() && !placer.isPlanned(shuffle.key)) {
+            ordering.rankNewcomer(shuffle);
+            placer.admit(shuffle);
+        }
+    }
+
+    private void reconsiderPaths(long nowNanos) {
+        if (mover.isBusy() || nowNanos - pathNanos < PATH_HOLD_NANOS) {
+            return;
+        }
+        boolean changed = links.settle();
+        if (settings.paths() && (changed || (nowNanos - pathNanos >= PATH_REFRESH_NANOS && !links.areEven()))) {
+            pathNanos = nowNanos;
+            weights = new SpineWeights(layout, links, ledger);
+            applyWeights();
+            mover.begin();
+        }
+    }
+
+    private void applyWeights() {
+        if (settings.paths()) {
+            paths.follow(weights);
+        }
+        for (int rack = 0; rack < layout.racks; rack++) {
+            Rules table = paths.rules(rack);
+            if (!table.equals(rules[rack])) {
+                rules[rack] = table;
+                leavesWithoutRules.set(rack);
+            }
+        }
+    }
+
+    private void replan(long nowNanos, Output output) {
+        setTrickle();
+        StandingPlan.Builder plan = StandingPlan.newBuilder();
+        if (settings.order()) {
+            List<ShuffleState> active = shuffles.active(nowNanos);
+            Backlog backlog = new Backlog(layout, links, disks);
+            ordering.rank(precedence.lineUp(active, jobRules.get(), backlog, nowNanos), backlog);
+            Shuffles.stage(active, output);
+            roundIntervalNanos = Math.max(
+                    Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts),
+                    Math.min(ROUND_MAX_NANOS, (long) (backlog.longestSeconds() * 1e9 / ROUNDS_PER_BACKLOG)));
+            PlanWriter.addOrder(plan, active);
+        }
+        if (settings.paths() && !links.areEven()) {
+            PlanWriter.addWeights(plan, weights);
+        }
+        Advice next = Advice.newBuilder().setPlan(plan).build();
+        placer.follow(next.getPlan());
+        if (!next.equals(advice)) {
+            advice = next;
+            agentsWithoutPlan.or(agents);
+        }
+    }
+
+    private void setTrickle() {
+        placer.setRateCap(settings.rateCaps() ? (long) Math.ceil(TRICKLE * disks.typicalRate()) : 0);
+    }
+}

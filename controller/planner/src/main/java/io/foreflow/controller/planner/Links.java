@@ -1,0 +1,120 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.wire.Counters;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/** Every uplink's estimate, and the steadier figures that plans are made from. */
+final class Links {
+    private static final long SNAPSHOT_NANOS = 100_000_000;
+    private static final int SNAPSHOTS_MAX = 128;
+    /** A figure follows its estimate only once they are this many times apart. */
+    private static final double CHANGE_FACTOR = 1.15;
+
+    /** The ledger's totals at one time, to compare with counters that are as old. */
+    private record Snapshot(long nanos, long[] upBytes, long[] downBytes) {}
+
+    final LinkEstimate[] up;
+    final LinkEstimate[] down;
+    /** Bytes a second that each port can carry for Foreflow; 0 if either direction is down. */
+    final double[] upRate;
+
+    final double[] downRate;
+    private final FlatTopology layout;
+    private final TransferLoad ledger;
+    /** Newest first. */
+    private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
+
+    Links(FlatTopology layout, TransferLoad ledger) {
+        this.layout = layout;
+        this.ledger = ledger;
+        up = new LinkEstimate[layout.ports()];
+        down = new LinkEstimate[layout.ports()];
+        Arrays.setAll(up, port -> new LinkEstimate(layout.uplinkBytesPerSecond));
+        Arrays.setAll(down, port -> new LinkEstimate(layout.uplinkBytesPerSecond));
+        upRate = new double[layout.ports()];
+        Arrays.fill(upRate, layout.uplinkBytesPerSecond);
+        downRate = upRate.clone();
+    }
+
+    void advance(long nowNanos) {
+        if (snapshots.isEmpty() || nowNanos - snapshots.getFirst().nanos() >= SNAPSHOT_NANOS) {
+            snapshots.addFirst(
+                    new Snapshot(nowNanos, ledger.completedUpBytes.clone(), ledger.completedDownBytes.clone()));
+            if (snapshots.size() > SNAPSHOTS_MAX) {
+                snapshots.removeLast();
+            }
+        }
+    }
+
+    void counted(NodeId node, Counters counters, long nowNanos) {
+        advance(nowNanos);
+        Snapshot own = snapshotAt(nowNanos - counters.getAgeNanos());
+        boolean leaf = node.role() == NodeId.Role.LEAF;
+        if (node.index() >= (leaf ? layout.racks : layout.spines)) {
+            return;
+        }
+        for (int i = 0; i < Math.min(counters.getPortsCount(), leaf ? layout.spines : layout.racks); i++) {
+            int port = leaf ? layout.port(node.index(), i) : layout.port(i, node.index());
+            long ownBytes = (leaf ? own.upBytes() : own.downBytes())[port];
+            (leaf ? up : down)[port].counted(counters.getPorts(i), counters.getSampledNanos(), ownBytes);
+        }
+    }
+
+    /** Lets the figures follow estimates that have moved far enough. Returns whether any did. */
+    boolean settle() {
+        boolean upChanged = settle(up, upRate);
+        boolean downChanged = settle(down, downRate);
+        return upChanged || downChanged;
+    }
+
+    boolean areEven() {
+        for (int port = 0; port < layout.ports(); port++) {
+            if (upRate[port] != layout.uplinkBytesPerSecond || downRate[port] != layout.uplinkBytesPerSecond) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    double rackRate(double[] rates, int rack) {
+        double sum = 0;
+        for (int spine = 0; spine < layout.spines; spine++) {
+            sum += rates[layout.port(rack, spine)];
+        }
+        return sum;
+    }
+
+    private boolean settle(LinkEstimate[] estimates, double[] rates) {
+        boolean changed = false;
+        for (int rack = 0; rack < layout.racks; rack++) {
+            double evenlyUnseen = Double.MAX_VALUE;
+            for (int port = layout.port(rack, 0); port < layout.port(rack + 1, 0); port++) {
+                if (estimates[port].isUp()) {
+                    evenlyUnseen = Math.min(evenlyUnseen, estimates[port].unseenBytesPerSecond());
+                }
+            }
+            for (int port = layout.port(rack, 0); port < layout.port(rack + 1, 0); port++) {
+                double rate = up[port].isUp() && down[port].isUp()
+                        ? estimates[port].availableBytesPerSecond(evenlyUnseen)
+                        : 0;
+                boolean recovered = rate == layout.uplinkBytesPerSecond && rates[port] != rate;
+                if (recovered || rate > rates[port] * CHANGE_FACTOR || rate < rates[port] / CHANGE_FACTOR) {
+                    rates[port] = rate;
+                    changed = true;
+                }
+            }
+        }
+        return changed;
+    }
+
+    private Snapshot snapshotAt(long nanos) {
+        for (Snapshot snapshot : snapshots) {
+            if (snapshot.nanos() - nanos <= SNAPSHOT_NANOS / 2) {
+                return snapshot;
+            }
+        }
+        return snapshots.getLast();
+    }
+}

@@ -1,0 +1,126 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.wire.Assignments;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * After the spine weights have changed, moves the fewest live transfers that bring each rack pair back in line with
+ * them. It goes through the hosts once, a bounded number of transfers in each call.
+ */
+final class Mover {
+    /** Adds one row for a transfer. */
+    interface Assigner {
+        void assign(Assignments.Builder rows, ReducerState reducer, int label);
+    }
+
+    private static final int VISITS_PER_CALL = 20_000;
+    /** A label is relieved only if it carries this many times its share. */
+    private static final double OVERLOAD_FACTOR = 1.12;
+    /** A longer run of unmoved transfers ends a message. */
+    private static final int GAP_MAX = 16;
+
+    private final FlatTopology layout;
+    private final TransferLoad ledger;
+    private final Paths paths;
+    private final Assigner assigner;
+    private final int labels;
+    /** By pair and label: the part of its transfers that must leave, or if negative the bytes that it lacks. */
+    private final double[] surplus;
+    /** By pair and label. It spreads the moves evenly over hosts and reducers. */
+    private final double[] credit;
+
+    private final LongArrayList moved = new LongArrayList();
+    private int nextHost;
+    private long moves;
+
+    Mover(FlatTopology layout, TransferLoad ledger, Paths paths, Assigner assigner) {
+        this.layout = layout;
+        this.ledger = ledger;
+        this.paths = paths;
+        this.assigner = assigner;
+        labels = layout.spines + 1;
+        surplus = new double[layout.racks * layout.racks * labels];
+        credit = new double[surplus.length];
+        nextHost = layout.hosts;
+    }
+
+    boolean isBusy() {
+        return nextHost < layout.hosts;
+    }
+
+    /** Live transfers given a new path, most of which had not started. */
+    long moves() {
+        return moves;
+    }
+
+    void begin() {
+        Arrays.fill(credit, 0.5);
+        for (int pair = 0; pair < layout.racks * layout.racks; pair++) {
+            double total = (double) ledger.bytes(pair);
+            for (int label = 0; label < labels; label++) {
+                double has = (double) ledger.bytes(pair, label);
+                double due = total * paths.share(pair, label);
+                surplus[pair * labels + label] = has > OVERLOAD_FACTOR * due ? 1 - due / has : Math.min(0, has - due);
+            }
+        }
+        nextHost = 0;
+    }
+
+    void advance(Planner.Output output) {
+        for (int visits = 0; isBusy() && visits < VISITS_PER_CALL; nextHost++) {
+            int host = nextHost;
+            visits += ledger.transfers(host);
+            ledger.forEach(host, sequence -> consider(host, sequence));
+            send(host, output);
+        }
+    }
+
+    private void consider(int host, long sequence) {
+        long row = ledger.row(host, sequence);
+        int pair = layout.pair(layout.rackOf(host), layout.rackOf(ledger.reducerOf(row).host));
+        int from = pair * labels + TransferLoad.labelOf(row);
+        if (surplus[from] <= 0) {
+            return;
+        }
+        credit[from] += surplus[from];
+        int to = credit[from] >= 1 ? neediest(pair) : -1;
+        if (to >= 0) {
+            credit[from]--;
+            credit[to] += (double) TransferLoad.sizeOf(row);
+            ledger.relabel(host, sequence, to - pair * labels);
+            moved.add(sequence);
+            moves++;
+        }
+    }
+
+    /** The label that has had the least part of what it lacks. */
+    private int neediest(int pair) {
+        int best = -1;
+        for (int at = pair * labels; at < (pair + 1) * labels; at++) {
+            if (surplus[at] < 0 && (best < 0 || credit[at] / -surplus[at] < credit[best] / -surplus[best])) {
+                best = at;
+            }
+        }
+        return best;
+    }
+
+    private void send(int host, Planner.Output output) {
+        for (int first = 0, last = 0; first < moved.size(); first = ++last) {
+            while (last + 1 < moved.size() && moved.getLong(last + 1) - moved.getLong(last) <= GAP_MAX) {
+                last++;
+            }
+            Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(moved.getLong(first));
+            for (long sequence = moved.getLong(first); sequence <= moved.getLong(last); sequence++) {
+                long row = ledger.row(host, sequence);
+                if (row == 0) {
+                    Placer.addBlank(rows);
+                } else {
+                    assigner.assign(rows, ledger.reducerOf(row), TransferLoad.labelOf(row));
+                }
+            }
+            output.reassign(host, rows.build());
+        }
+        moved.clear();
+    }
+}

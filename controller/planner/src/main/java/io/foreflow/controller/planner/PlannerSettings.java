@@ -1,0 +1,30 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.common.settings.Setting;
+import java.util.List;
+
+/** Which of its tools the planner uses, and whom it favours. */
+public record PlannerSettings(
+        @Setting(value = "Choose a spine for each large transfer.", byDefault = "true")
+        boolean paths,
+
+        @Setting(value = "Order shuffles and reducers at disks and on links.", byDefault = "true")
+        boolean order,
+
+        @Setting(
+                value = "Cap the rates of transfers that would otherwise crowd out more urgent ones.",
+                byDefault = "true")
+        boolean rateCaps,
+
+        @Setting(
+                value = "Hold back shuffles whose fetches would otherwise queue at a busy disk for over a minute.",
+                byDefault = "true")
+        boolean brakes,
+
+        @Setting(
+                value = "Priorities, deadlines and tenants. The first rule that matches a job applies.",
+                byDefault = "[]",
+                max = 1000)
+        List<JobRule> jobs) {
+    public static final PlannerSettings DEFAULT = new PlannerSettings(true, true, true, true, List.of());
+}

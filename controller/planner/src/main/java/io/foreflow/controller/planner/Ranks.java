@@ -1,0 +1,71 @@
+package io.foreflow.controller.planner;
+
+import static io.foreflow.common.plan.StandingPlans.TIER_SHIFT;
+
+import io.foreflow.common.model.Steering;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/**
+ * Turns tier and slack into a rank for the disks and one of the few classes that links have.
+ *
+ * @param classLimits the last rank of each class but the lowest
+ */
+record Ranks(int[] classLimits) {
+    static final Ranks NONE = new Ranks(new int[0]);
+
+    /** Class 0 is left to control messages, small fetches and those that have waited too long. */
+    static final int FIRST_CLASS = 1;
+
+    private static final int LIMITS = Steering.CLASSES - FIRST_CLASS - 1;
+    /** Ranks move in steps of 9% of the slack, so that they change seldom. */
+    private static final double STEPS_PER_NEPER = 8 / Math.log(2);
+
+    /** Nine bits of steps cover any slack. */
+    private static final int TIE_BITS = TIER_SHIFT - 9;
+
+    private static final int TIER_MAX = Integer.MAX_VALUE >> TIER_SHIFT;
+    private static final double CLASS_GROWTH = 2;
+
+    /** Each class holds twice the reducers of the one above, since links fill up long before the last is served. */
+    static Ranks of(List<ShuffleState> shuffles) {
+        IntArrayList ranks = new IntArrayList();
+        for (ShuffleState shuffle : shuffles) {
+            int shuffleRank = rank(shuffle.tier, shuffle.slackSeconds, shuffle.serial);
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                ranks.add(reducer.lifted ? rank(shuffle.tier, reducer.slackSeconds, reducer.index) : shuffleRank);
+            }
+        }
+        ranks.unstableSort(null);
+        int[] limits = new int[ranks.isEmpty() ? 0 : LIMITS];
+        for (int i = 0; i < limits.length; i++) {
+            limits[i] = ranks.getInt((int) (ranks.size() * Math.pow(CLASS_GROWTH, i - LIMITS)));
+        }
+        return new Ranks(limits);
+    }
+
+    void apply(ShuffleState shuffle) {
+        shuffle.rank = rank(shuffle.tier, shuffle.slackSeconds, shuffle.serial);
+        shuffle.priority = classOf(shuffle.rank);
+        for (ReducerState reducer : shuffle.reducers.values()) {
+            if (reducer.lifted) {
+                reducer.ownRank = rank(shuffle.tier, reducer.slackSeconds, reducer.index);
+                reducer.ownPriority = classOf(reducer.ownRank);
+            }
+        }
+    }
+
+    private int classOf(int rank) {
+        int above = 0;
+        while (above < classLimits.length && rank > classLimits[above]) {
+            above++;
+        }
+        return FIRST_CLASS + above;
+    }
+
+    private static int rank(int tier, double slackSeconds, int tieBreak) {
+        return Math.min(tier, TIER_MAX) << TIER_SHIFT
+                | (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds)) << TIE_BITS
+                | (tieBreak & ((1 << TIE_BITS) - 1));
+    }
+}

@@ -1,0 +1,60 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the planner knows of one shuffle. */
+final class ShuffleState {
+    final long key;
+    /** In order of first sight. */
+    final int serial;
+
+    String name = "";
+    /** The name without the shuffle's number. */
+    String job = "";
+    /** When its job's first output was seen. */
+    long jobStartNanos;
+    /** Bytes still to be fetched, by host and disk. */
+    final Int2ObjectLinkedOpenHashMap<long[]> demand = new Int2ObjectLinkedOpenHashMap<>();
+
+    long remainingBytes;
+    long totalBytes;
+    long activeNanos;
+
+    /** Those that have live transfers, by {@link ReducerState#idOf}. */
+    final Long2ObjectOpenHashMap<ReducerState> reducers = new Long2ObjectOpenHashMap<>();
+    /** How many have ever been among those. */
+    int reducersAnnounced;
+    /** Every reducer that an agent has reported, by first partition. */
+    final Int2ObjectLinkedOpenHashMap<Reducer> hints = new Int2ObjectLinkedOpenHashMap<>();
+
+    final List<Reducer> unrelayed = new ArrayList<>();
+
+    // What Ordering has decided.
+    JobRule rule = JobRule.DEFAULT;
+    /** Every shuffle of a lower tier goes first, whatever its slack. */
+    int tier;
+    /** What remained when its tenant was last charged. */
+    long chargedRemainingBytes;
+
+    double slackSeconds;
+    /** When it would end if only the shuffles ahead of it went first. */
+    double finishSeconds;
+
+    int rank;
+    int priority;
+    Supply supply = Supply.FREE;
+
+    ShuffleState(long key, int serial) {
+        this.key = key;
+        this.serial = serial;
+    }
+
+    /** Most of its reducers read only blocks too small to be announced. It need not have had a byte yet. */
+    boolean isMostlySmallBlocks() {
+        return 2 * reducersAnnounced < hints.size();
+    }
+}

@@ -1,0 +1,172 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Demand;
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps each shuffle's demand, and relays its reducers to the hosts that hold its output. */
+final class Shuffles {
+    /**
+     * A reducer or shuffle that stands still this long has been given up, or reads from elsewhere. It is several times
+     * the longest that a gate holds a fetch.
+     */
+    private static final long IDLE_MAX_NANOS = 180_000_000_000L;
+
+    private static final int HINTS_MAX = 1 << 20;
+
+    private record Newcomer(int host, ShuffleState shuffle) {}
+
+    private final Long2ObjectLinkedOpenHashMap<ShuffleState> byKey = new Long2ObjectLinkedOpenHashMap<>();
+    private final List<ShuffleState> withNewReducers = new ArrayList<>();
+    private final List<Newcomer> newcomers = new ArrayList<>();
+    private int serials;
+
+    ShuffleState touch(long key, long nowNanos) {
+        ShuffleState shuffle = byKey.get(key);
+        if (shuffle == null) {
+            shuffle = new ShuffleState(key, serials++);
+            byKey.put(key, shuffle);
+        }
+        shuffle.activeNanos = nowNanos;
+        return shuffle;
+    }
+
+    ShuffleState demanded(int host, Demand demand, long nowNanos) {
+        ShuffleState shuffle = touch(demand.getShuffle(), nowNanos);
+        if (shuffle.name.isEmpty() && !demand.getName().isEmpty()) {
+            name(shuffle, demand.getName(), nowNanos);
+        }
+        long[] bytesByDisk = new long[demand.getBytesByDiskCount()];
+        for (int disk = 0; disk < bytesByDisk.length; disk++) {
+            bytesByDisk[disk] = Math.max(0, demand.getBytesByDisk(disk));
+        }
+        long bytes = sum(bytesByDisk);
+        long[] earlier = bytes == 0 ? shuffle.demand.remove(host) : shuffle.demand.put(host, bytesByDisk);
+        shuffle.remainingBytes += bytes - (earlier == null ? 0 : sum(earlier));
+        shuffle.totalBytes = Math.max(shuffle.totalBytes, shuffle.remainingBytes);
+        if (earlier == null && bytes > 0 && shuffle.hints.size() > shuffle.unrelayed.size()) {
+            newcomers.add(new Newcomer(host, shuffle));
+        }
+        return shuffle;
+    }
+
+    void hinted(Reducer reducer, long nowNanos) {
+        ShuffleState shuffle = touch(reducer.getShuffle(), nowNanos);
+        if (shuffle.hints.size() < HINTS_MAX
+                && !reducer.equals(shuffle.hints.put(reducer.getFirstPartition(), reducer))) {
+            if (shuffle.unrelayed.isEmpty()) {
+                withNewReducers.add(shuffle);
+            }
+            shuffle.unrelayed.add(reducer);
+        }
+    }
+
+    void forget(int host) {
+        for (ShuffleState shuffle : byKey.values()) {
+            long[] earlier = shuffle.demand.remove(host);
+            shuffle.remainingBytes -= earlier == null ? 0 : sum(earlier);
+        }
+    }
+
+    void relay(Planner.Output output) {
+        for (int i = 0; i < newcomers.size(); i++) {
+            Newcomer newcomer = newcomers.get(i);
+            output.advise(
+                    newcomer.host(),
+                    Advice.newBuilder()
+                            .addAllReducers(newcomer.shuffle().hints.values())
+                            .build());
+        }
+        newcomers.clear();
+        for (int i = 0; i < withNewReducers.size(); i++) {
+            ShuffleState shuffle = withNewReducers.get(i);
+            tellHolders(
+                    shuffle,
+                    Advice.newBuilder().addAllReducers(shuffle.unrelayed).build(),
+                    output);
+            shuffle.unrelayed.clear();
+        }
+        withNewReducers.clear();
+    }
+
+    /** Drops finished shuffles, and has the predictions for idle reducers cancelled. */
+    void sweep(long nowNanos, Planner.Output output) {
+        byKey.values()
+                .removeIf(shuffle -> shuffle.demand.isEmpty()
+                        && shuffle.reducers.isEmpty()
+                        && nowNanos - shuffle.activeNanos > IDLE_MAX_NANOS);
+        for (ShuffleState shuffle : byKey.values()) {
+            Advice.Builder gone = Advice.newBuilder();
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                if (nowNanos - reducer.activeNanos > IDLE_MAX_NANOS) {
+                    reducer.activeNanos = nowNanos;
+                    shuffle.hints.remove(reducer.partition);
+                    gone.addGone(Reducer.newBuilder()
+                            .setShuffle(shuffle.key)
+                            .setFirstPartition(reducer.partition)
+                            .setHost(reducer.host));
+                }
+            }
+            if (gone.getGoneCount() > 0) {
+                tellHolders(shuffle, gone.build(), output);
+            }
+        }
+    }
+
+    /** Has the blocks of reducers that have just become critical read ahead. */
+    static void stage(List<ShuffleState> active, Planner.Output output) {
+        for (ShuffleState shuffle : active) {
+            Advice.Builder advice = Advice.newBuilder();
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                if (reducer.critical && !reducer.staged) {
+                    reducer.staged = true;
+                    advice.addStage(Reducer.newBuilder()
+                            .setShuffle(shuffle.key)
+                            .setFirstPartition(reducer.partition)
+                            .setHost(reducer.host));
+                }
+            }
+            if (advice.getStageCount() > 0) {
+                tellHolders(shuffle, advice.build(), output);
+            }
+        }
+    }
+
+    /** Those with work to do, in order of first sight. */
+    List<ShuffleState> active(long nowNanos) {
+        List<ShuffleState> active = new ArrayList<>();
+        for (ShuffleState shuffle : byKey.values()) {
+            boolean recent = nowNanos - shuffle.activeNanos <= IDLE_MAX_NANOS;
+            if (!shuffle.reducers.isEmpty() || (recent && shuffle.remainingBytes > 0)) {
+                active.add(shuffle);
+            }
+        }
+        return active;
+    }
+
+    private void name(ShuffleState shuffle, String name, long nowNanos) {
+        String job = name.substring(0, Math.max(0, name.lastIndexOf('/')));
+        shuffle.jobStartNanos = byKey.values().stream()
+                .filter(other -> !other.name.isEmpty() && other.job.equals(job))
+                .findFirst()
+                .map(other -> other.jobStartNanos)
+                .orElse(nowNanos);
+        shuffle.name = name;
+        shuffle.job = job;
+    }
+
+    private static void tellHolders(ShuffleState shuffle, Advice advice, Planner.Output output) {
+        shuffle.demand.keySet().forEach(host -> output.advise(host, advice));
+    }
+
+    private static long sum(long[] values) {
+        long sum = 0;
+        for (long value : values) {
+            sum += value;
+        }
+        return sum;
+    }
+}

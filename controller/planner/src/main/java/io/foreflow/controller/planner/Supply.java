@@ -1,0 +1,72 @@
+package io.foreflow.controller.planner;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+
+/**
+ * What a shuffle must do to keep the queues at busy disks neither empty nor too long. A reducer asks for its blocks in
+ * an order of its own, so the only way to bring a disk more requests, or fewer, is to speed up or slow down a whole
+ * shuffle.
+ *
+ * @param feeder a critical disk is about to run out of requests that this shuffle could bring it
+ * @param braked its fetches would only lengthen a long queue
+ * @param stopped the queue is so long that even its lifted reducers must wait
+ */
+record Supply(boolean feeder, boolean braked, boolean stopped) {
+    static final Supply FREE = new Supply(false, false, false);
+
+    /** A disk with this part of the night's longest backlog cannot afford to idle. */
+    private static final double CRITICAL_SHARE = 0.6;
+
+    private static final double HUNGRY_SECONDS = 5;
+    /** A disk with more streams open is waiting for the network, not for requests. */
+    private static final int HUNGRY_STREAMS_MAX = 8;
+    /** Of the hungry disk's backlog. */
+    private static final double FEEDER_SHARE = 0.25;
+
+    /** Queues go on growing for a moment after a brake, and must stay under the longest that a gate may hold. */
+    private static final double BRAKE_SECONDS = 40;
+
+    private static final double STOP_SECONDS = 42;
+    /** The shuffle that has all of a disk's work brakes this much sooner, so that those with little of it run on. */
+    private static final double OWNER_LEAD_SECONDS = 10;
+    /** A shuffle with less than this on a disk is no cause of its queue. */
+    private static final double OWN_MIN_SECONDS = 3;
+
+    /** The backlog must hold every shuffle. */
+    static Supply of(ShuffleState shuffle, Backlog backlog, DiskReadings disks) {
+        boolean feeder = false;
+        double queueSeconds = 0;
+        double blameSeconds = 0;
+        for (Int2ObjectMap.Entry<long[]> held : Int2ObjectMaps.fastIterable(shuffle.demand)) {
+            int host = held.getIntKey();
+            for (int disk = 0; disk < held.getValue().length; disk++) {
+                if (held.getValue()[disk] == 0) {
+                    continue;
+                }
+                double ownSeconds = (double) held.getValue()[disk] / disks.rate(host, disk);
+                double allSeconds = backlog.diskSeconds[host][disk];
+                double queued = disks.queuedSeconds(host, disk);
+                feeder |= queued < HUNGRY_SECONDS
+                        && disks.state(host, disk).getStreams() <= HUNGRY_STREAMS_MAX
+                        && allSeconds > CRITICAL_SHARE * backlog.longestSeconds()
+                        && ownSeconds > FEEDER_SHARE * allSeconds;
+                if (ownSeconds > OWN_MIN_SECONDS) {
+                    queueSeconds = Math.max(queueSeconds, queued);
+                    blameSeconds = Math.max(blameSeconds, queued + OWNER_LEAD_SECONDS * ownSeconds / allSeconds);
+                }
+            }
+        }
+        feeder &= !shuffle.reducers.isEmpty();
+        // What will be over before a gate's longest hold cannot make a fetch wait longer than that.
+        boolean lasting = shuffle.finishSeconds > STOP_SECONDS;
+        return new Supply(
+                feeder,
+                lasting && (feeder ? queueSeconds : blameSeconds) > BRAKE_SECONDS,
+                lasting && queueSeconds > STOP_SECONDS);
+    }
+
+    Supply withoutBrakes() {
+        return new Supply(feeder, false, false);
+    }
+}

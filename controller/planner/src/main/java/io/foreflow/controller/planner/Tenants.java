@@ -1,0 +1,64 @@
+package io.foreflow.controller.planner;
+
+import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Gives the first turn to the tenant that has had least. Each round's time is charged to tenants by their shares of the
+ * bytes that were fetched in it. What they have queued does not count, so neither many jobs nor small ones gain anything.
+ */
+final class Tenants {
+    /** The most that one tenant can be owed, so that it cannot save up while its maps run and then shut others out. */
+    private static final double OWED_MAX_SECONDS = 20;
+
+    /** How much less each tenant with work has had than the one that has had most. */
+    private final Object2DoubleOpenHashMap<String> owedSeconds = new Object2DoubleOpenHashMap<>();
+
+    private final Object2IntOpenHashMap<String> turns = new Object2IntOpenHashMap<>();
+    private double owedMostSeconds;
+    private long chargedNanos;
+
+    /** Takes every shuffle that has work, with its rule. A tenant that had none starts level with the most owed. */
+    void charge(List<ShuffleState> shuffles, long nowNanos) {
+        Object2LongOpenHashMap<String> fetchedBytes = new Object2LongOpenHashMap<>();
+        long allBytes = 0;
+        for (ShuffleState shuffle : shuffles) {
+            long bytes = Math.max(0, shuffle.chargedRemainingBytes - shuffle.remainingBytes);
+            shuffle.chargedRemainingBytes = shuffle.remainingBytes;
+            fetchedBytes.addTo(shuffle.rule.tenant(), bytes);
+            allBytes += bytes;
+        }
+        // Agents report less often than plans are made, so a round with no news is charged with the next.
+        double secondsPerByte = allBytes == 0 ? 0 : (double) (nowNanos - chargedNanos) / 1e9 / (double) allBytes;
+        if (allBytes > 0 || owedSeconds.isEmpty()) {
+            chargedNanos = nowNanos;
+        }
+        owedSeconds.keySet().retainAll(fetchedBytes.keySet());
+        for (String tenant : fetchedBytes.keySet()) {
+            double before = owedSeconds.getOrDefault(tenant, owedMostSeconds);
+            owedSeconds.put(tenant, before - secondsPerByte * (double) fetchedBytes.getLong(tenant));
+        }
+        double least = owedSeconds.values().doubleStream().min().orElse(0);
+        owedSeconds.replaceAll((tenant, owed) -> Math.min(OWED_MAX_SECONDS, owed - least));
+        owedMostSeconds = owedSeconds.values().doubleStream().max().orElse(0);
+
+        turns.clear();
+        owedSeconds.keySet().stream()
+                .sorted(Comparator.<String>comparingDouble(tenant -> -owedSeconds.getDouble(tenant))
+                        .thenComparing(Comparator.naturalOrder()))
+                .forEachOrdered(tenant -> turns.put(tenant, turns.size()));
+    }
+
+    /** From 0, which goes first. */
+    int turn(String tenant) {
+        return turns.getInt(tenant);
+    }
+
+    /** Whether it may go out of turn, and pay later. */
+    boolean mayBorrow(String tenant) {
+        return owedMostSeconds - owedSeconds.getDouble(tenant) < OWED_MAX_SECONDS;
+    }
+}

@@ -1,0 +1,159 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.common.plan.SequenceTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every live transfer, charged to its reducer and its path the moment that it is placed. A transfer is one long: its
+ * reducer's index (24 bits), its label (8) and its size as a float (32).
+ */
+final class TransferLoad {
+    static final int REDUCERS_MAX = 1 << 24;
+
+    private static final int LABEL_SHIFT = 32;
+    private static final int REDUCER_SHIFT = 40;
+
+    private final FlatTopology layout;
+    private final SequenceTable[] byHost;
+    private final List<@Nullable ReducerState> reducers = new ArrayList<>();
+    private final IntArrayList freeIndexes = new IntArrayList();
+    /** Live cross-rack bytes by pair and label. */
+    private final long[] pathBytes;
+    /** Completed bytes by port, since the start. */
+    final long[] completedUpBytes;
+
+    final long[] completedDownBytes;
+    private long transfers;
+
+    TransferLoad(FlatTopology layout) {
+        this.layout = layout;
+        byHost = new SequenceTable[layout.hosts];
+        for (int host = 0; host < layout.hosts; host++) {
+            byHost[host] = new SequenceTable(1);
+        }
+        pathBytes = new long[layout.racks * layout.racks * (layout.spines + 1)];
+        completedUpBytes = new long[layout.ports()];
+        completedDownBytes = new long[layout.ports()];
+    }
+
+    /** Null when the ledger is full. */
+    @Nullable
+    ReducerState reducer(ShuffleState shuffle, int partition, int host, long nowNanos) {
+        long id = ReducerState.idOf(partition, host);
+        ReducerState reducer = shuffle.reducers.get(id);
+        if (reducer != null || (freeIndexes.isEmpty() && reducers.size() == REDUCERS_MAX)) {
+            return reducer;
+        }
+        if (freeIndexes.isEmpty()) {
+            freeIndexes.add(reducers.size());
+            reducers.add(null);
+        }
+        reducer = new ReducerState(shuffle, partition, host, freeIndexes.popInt());
+        reducer.activeNanos = nowNanos;
+        reducers.set(reducer.index, reducer);
+        shuffle.reducers.put(id, reducer);
+        shuffle.reducersAnnounced++;
+        return reducer;
+    }
+
+    void add(int host, long sequence, ReducerState reducer, int label, long sizeBytes) {
+        long row = (long) reducer.index << REDUCER_SHIFT
+                | (long) label << LABEL_SHIFT
+                | Float.floatToRawIntBits((float) sizeBytes);
+        byHost[host].add(sequence, row);
+        charge(host, reducer, row, 1);
+    }
+
+    void end(int host, long sequence, boolean completed, long nowNanos) {
+        long row = byHost[host].remove(sequence);
+        if (row == 0) {
+            return;
+        }
+        ReducerState reducer = reducerOf(row);
+        charge(host, reducer, row, -1);
+        if (completed) {
+            reducer.activeNanos = nowNanos;
+            int spine = labelOf(row) - 1;
+            if (spine >= 0) {
+                completedUpBytes[layout.port(layout.rackOf(host), spine)] += sizeOf(row);
+                completedDownBytes[layout.port(layout.rackOf(reducer.host), spine)] += sizeOf(row);
+            }
+        }
+        if (reducer.transfers == 0) {
+            reducer.shuffle.reducers.remove(ReducerState.idOf(reducer.partition, reducer.host));
+            reducers.set(reducer.index, null);
+            freeIndexes.add(reducer.index);
+        }
+    }
+
+    void relabel(int host, long sequence, int label) {
+        long row = row(host, sequence);
+        long moved = (row & ~(0xffL << LABEL_SHIFT)) | (long) label << LABEL_SHIFT;
+        charge(host, reducerOf(row), row, -1);
+        charge(host, reducerOf(row), moved, 1);
+        byHost[host].set(sequence, 0, moved);
+    }
+
+    void forget(int host, long nowNanos) {
+        forEach(host, sequence -> end(host, sequence, false, nowNanos));
+    }
+
+    /** A host's live sequence numbers, ascending. */
+    void forEach(int host, LongConsumer visitor) {
+        byHost[host].forEach(visitor);
+    }
+
+    /** 0 unless it is live. */
+    long row(int host, long sequence) {
+        return byHost[host].get(sequence, 0);
+    }
+
+    long transfers() {
+        return transfers;
+    }
+
+    int transfers(int host) {
+        return byHost[host].size();
+    }
+
+    long bytes(int pair, int label) {
+        return pathBytes[pair * (layout.spines + 1) + label];
+    }
+
+    long bytes(int pair) {
+        long sum = 0;
+        for (int label = 0; label <= layout.spines; label++) {
+            sum += bytes(pair, label);
+        }
+        return sum;
+    }
+
+    ReducerState reducerOf(long row) {
+        return Objects.requireNonNull(reducers.get((int) (row >>> REDUCER_SHIFT)));
+    }
+
+    static int labelOf(long row) {
+        return (int) (row >>> LABEL_SHIFT) & 0xff;
+    }
+
+    static long sizeOf(long row) {
+        return (long) Float.intBitsToFloat((int) row);
+    }
+
+    private void charge(int host, ReducerState reducer, long row, int sign) {
+        long bytes = sign * sizeOf(row);
+        transfers += sign;
+        reducer.transfers += sign;
+        reducer.remainingBytes += bytes;
+        int source = layout.rackOf(host);
+        int destination = layout.rackOf(reducer.host);
+        if (source != destination) {
+            pathBytes[layout.pair(source, destination) * (layout.spines + 1) + labelOf(row)] += bytes;
+        }
+    }
+}

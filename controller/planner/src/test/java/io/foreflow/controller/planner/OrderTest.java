@@ -1,0 +1,207 @@
+package io.foreflow.controller.planner;
+
+import static io.foreflow.controller.planner.TestCluster.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.plan.StandingPlans;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OrderTest {
+    private static final Reducer REDUCER = Reducer.newBuilder()
+            .setShuffle(1)
+            .setFirstPartition(3)
+            .setEndPartition(4)
+            .setHost(5)
+            .build();
+
+    private final TestCluster cluster = new TestCluster(100);
+
+    @Test
+    void aReducerIsRelayedOnceToEachHolderOfItsShuffleEvenALateOne() {
+        cluster.demand(0, 1, 100 * MB);
+        cluster.demand(1, 2, 100 * MB);
+        cluster.observe(5, Observation.newBuilder().addReducers(REDUCER));
+        cluster.observe(5, Observation.newBuilder().addReducers(REDUCER));
+        cluster.demand(2, 1, 100 * MB);
+
+        assertThat(cluster.advice).containsOnlyKeys(0, 2);
+        assertThat(cluster.advice.values()).allSatisfy(heard -> assertThat(heard)
+                .containsExactly(Advice.newBuilder().addReducers(REDUCER).build()));
+    }
+
+    @Test
+    void predictionsForAReducerThatNeverFetchesAreCalledOff() {
+        cluster.demand(0, 1, 100 * MB);
+        cluster.place(0, 1, 3, 5, 1, 10 * MB);
+        cluster.run(120);
+        assertThat(cluster.advice).isEmpty();
+
+        cluster.run(80);
+        assertThat(cluster.advice.get(0).get(0).getGone(0).getFirstPartition()).isEqualTo(3);
+    }
+
+    @Test
+    void smallShufflesGoFirstButAfterAReducerThatWouldEndTheNightLate() {
+        for (int host = 0; host < 8; host++) {
+            cluster.demand(host, 1, 4000 * MB, 4000 * MB, 4000 * MB, 4000 * MB);
+            cluster.demand(host, 2, 10 * MB);
+            cluster.place(host, 1, 0, 7, 4, 1500 * MB);
+            cluster.place(host, 1, 1, 6, 4, 10 * MB);
+            cluster.place(host, 2, 0, 5, 1, 10 * MB);
+        }
+        cluster.run(1);
+
+        assertThat(rank(1, 0)).isLessThan(rank(1, 1));
+        assertThat(rank(2, 0)).isLessThan(rank(1, 1));
+        PlanView.ShuffleView large =
+                cluster.planner.view(cluster.nowNanos).shuffles().get(1);
+        assertThat(large.holdup().where()).isEqualTo("partition 0 on h7");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "8, false"})
+    void reducersAreHurriedForSharingALinkOnlyIfItIsBusierThanMost(int receivers, boolean hurried) {
+        // The last reducer on each host is short, and takes the hurrying that frees a slot.
+        for (int partition = 0; partition < 9 * receivers; partition++) {
+            cluster.place(0, 1, partition, partition % receivers, 1, (partition < 8 * receivers ? 1000 : 1) * MB);
+        }
+        for (int host = 0; host < 8; host++) {
+            cluster.demand(host, 1, 200 * MB, 200 * MB, 200 * MB, 200 * MB);
+        }
+        cluster.demand(0, 2, 500 * MB);
+        cluster.run(1);
+
+        assertThat(rank(1, 0) < rank(2, 0)).isEqualTo(hurried);
+    }
+
+    @Test
+    void aShuffleOfSmallBlocksStaysAheadOfOneThatFeedsACriticalDisk() {
+        cluster.demand(0, 1, 4000 * MB);
+        cluster.place(0, 1, 0, 7, 1, 10 * MB);
+        cluster.demand(1, 2, 2000 * MB);
+        cluster.run(1);
+        assertThat(rank(1, 1)).isLessThan(rank(2, 3));
+
+        cluster.observe(
+                5, Observation.newBuilder().addReducers(REDUCER.toBuilder().setShuffle(2)));
+        cluster.run(1);
+        assertThat(rank(2, 3)).isLessThan(rank(1, 1));
+    }
+
+    @Test
+    void anAgentThatJoinsAgainStartsFromNothing() {
+        cluster.demand(0, 1, 100 * MB);
+        cluster.place(0, 1, 3, 5, 4, 10 * MB);
+        cluster.planner.joined(new NodeId(NodeId.Role.AGENT, 0), 0);
+
+        assertThat(cluster.planner.view(0).liveTransfers()).isZero();
+        assertThat(cluster.planner.view(0).shuffles()).isEmpty();
+    }
+
+    @Test
+    void aShuffleIsBrakedOnlyWhileItWouldLengthenALongQueue() {
+        cluster.demand(0, 1, 30_000 * MB);
+        cluster.demand(0, 2, 600 * MB);
+        cluster.demand(1, 3, 40_000 * MB);
+        cluster.queue(0, 35);
+        cluster.run(2);
+        assertThat(List.of(braked(1), braked(2), braked(3))).containsExactly(true, false, false);
+
+        cluster.queue(0, 10);
+        cluster.run(2);
+        assertThat(braked(1)).isFalse();
+    }
+
+    @Test
+    void aShuffleOvertakesASmallerOneWhileTheBusiestDiskIdlesForIt() {
+        cluster.demand(0, 1, 30_000 * MB);
+        cluster.place(0, 1, 0, 2, 1, 10 * MB);
+        for (int host = 1; host < 8; host++) {
+            cluster.demand(host, 2, 3000 * MB);
+        }
+        cluster.queue(0, 0);
+        cluster.run(2);
+        assertThat(rank(1, 9)).isLessThan(rank(2, 9));
+
+        cluster.queue(0, 20);
+        cluster.run(2);
+        assertThat(rank(1, 9)).isGreaterThan(rank(2, 9));
+    }
+
+    @Test
+    void theShortestReducerOfAFullHostIsHurried() {
+        cluster.demand(0, 1, 30_000 * MB);
+        cluster.place(0, 1, 0, 2, 1, 200 * MB);
+        cluster.place(0, 1, 1, 2, 1, 100 * MB);
+        cluster.place(0, 1, 2, 3, 1, 50 * MB);
+        cluster.run(2);
+
+        assertThat(rank(1, 1)).isLessThan(rank(1, 0));
+        assertThat(rank(1, 2)).isEqualTo(rank(1, 0));
+    }
+
+    @Test
+    void aPriorityPutsALargeJobFirstButNotAheadOfAnotherTenantsShare() {
+        cluster.demand(0, 1, 9000 * MB);
+        cluster.demand(1, 2, 100 * MB);
+        cluster.demand(2, 3, 2000 * MB);
+        cluster.jobRules = List.of(
+                new JobRule("job1", "a", 5, Optional.empty()),
+                new JobRule("job3", "b", 0, Optional.empty()),
+                new JobRule("job*", "a", 0, Optional.empty()));
+        cluster.run(2);
+        cluster.demand(0, 1, 8900 * MB);
+        cluster.run(1);
+
+        assertThat(List.of(rank(3, 0), rank(1, 0), rank(2, 0))).isSorted().doesNotHaveDuplicates();
+    }
+
+    @Test
+    void tenantsTakeTurnsByWhatTheyHaveHadAndNotByWhatTheyAskFor() {
+        cluster.demand(0, 1, 1000 * MB);
+        for (int shuffle = 20; shuffle < 60; shuffle++) {
+            cluster.demand(shuffle % 8, shuffle, 100 * MB);
+        }
+        cluster.jobRules = List.of(new JobRule("job1", "b", 0, Optional.empty()));
+        cluster.run(1);
+
+        cluster.demand(4, 20, 50 * MB);
+        cluster.run(1);
+        assertThat(rank(1, 0)).isLessThan(rank(20, 0));
+
+        cluster.demand(0, 1, 900 * MB);
+        cluster.run(1);
+        cluster.demand(0, 1, 800 * MB);
+        cluster.run(1);
+        assertThat(rank(1, 0)).isGreaterThan(rank(59, 0));
+    }
+
+    @Test
+    void aJobMovesUpAsItsDeadlineNears() {
+        cluster.demand(0, 1, 3000 * MB);
+        cluster.demand(1, 2, 1000 * MB);
+        cluster.jobRules = List.of(new JobRule("job1", "default", 0, Optional.of(Duration.ofSeconds(100))));
+        cluster.run(10);
+        assertThat(rank(1, 0)).isGreaterThan(rank(2, 0));
+
+        cluster.run(55);
+        assertThat(rank(1, 0)).isLessThan(rank(2, 0));
+    }
+
+    private boolean braked(long shuffle) {
+        return cluster.plan.getBraked(StandingPlans.rowOf(cluster.plan, shuffle, 0));
+    }
+
+    private int rank(long shuffle, int partition) {
+        return cluster.plan.getRank(StandingPlans.rowOf(cluster.plan, shuffle, partition));
+    }
+}

@@ -1,0 +1,139 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Counters;
+import io.foreflow.wire.Demand;
+import io.foreflow.wire.DiskState;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.PortCounters;
+import io.foreflow.wire.Rules;
+import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Four racks of two hosts under four spines. It keeps what the planner has told each node. */
+final class TestCluster implements Planner.Output {
+    static final long MB = 1_000_000;
+    static final long UPLINK = 1000 * MB;
+    static final int SPINES = 4;
+    private static final long STEP_NANOS = 250_000_000;
+
+    /** What one of rack 0's uplinks shows in its counters. */
+    static final class Uplink {
+        long bytesPerSecond;
+        boolean queued;
+        boolean up = true;
+        private long bytes;
+    }
+
+    final ClusterPlanner planner;
+    final Uplink[] uplinks = {new Uplink(), new Uplink(), new Uplink(), new Uplink()};
+    final Map<Integer, List<Advice>> advice = new HashMap<>();
+    final Map<Integer, Rules> rules = new HashMap<>();
+    /** Of host 0's transfers, by sequence number. */
+    final List<Integer> labels = new ArrayList<>();
+
+    StandingPlan plan = StandingPlan.getDefaultInstance();
+    List<JobRule> jobRules = List.of();
+    long nowNanos;
+    private final long[] sequences = new long[8];
+
+    TestCluster(int ruleCapacity) {
+        Topology topology = Topology.uniform(4, 2, SPINES, new Rate(1250 * MB), new Rate(UPLINK), ruleCapacity);
+        planner = new ClusterPlanner(PlannerSettings.DEFAULT, topology, () -> jobRules);
+        for (int i = 0; i < 8; i++) {
+            planner.joined(new NodeId(NodeId.Role.AGENT, i), 0);
+            planner.joined(new NodeId(NodeId.Role.LEAF, i / 2), 0);
+        }
+        planner.advance(0, this);
+    }
+
+    void demand(int host, long shuffle, long... bytesByDisk) {
+        Demand.Builder demand = Demand.newBuilder().setShuffle(shuffle).setName("job" + shuffle + "/0");
+        for (long bytes : bytesByDisk) {
+            demand.addBytesByDisk(bytes);
+        }
+        observe(host, Observation.newBuilder().addDemands(demand));
+    }
+
+    void queue(int host, int seconds) {
+        observe(
+                host,
+                Observation.newBuilder()
+                        .addDisks(DiskState.newBuilder()
+                                .setBytesPerSecond(150 * MB)
+                                .setQueuedMillis(1000 * seconds)));
+    }
+
+    void observe(int host, Observation.Builder observation) {
+        planner.observed(host, observation.build(), nowNanos);
+        planner.advance(nowNanos, this);
+    }
+
+    Assignments place(int host, long shuffle, int partition, int destination, int count, long sizeBytes) {
+        Transfers.Builder transfers =
+                Transfers.newBuilder().setFirstSequence(sequences[host]).addShuffles(shuffle);
+        for (int i = 0; i < count; i++) {
+            transfers
+                    .addShuffle(0)
+                    .addPartition(partition)
+                    .addDestination(destination)
+                    .addDisk(0)
+                    .addSizeBytes(sizeBytes);
+        }
+        sequences[host] += count;
+        Assignments assignments = planner.place(host, transfers.build(), nowNanos);
+        if (host == 0) {
+            labels.addAll(assignments.getLabelList());
+        }
+        return assignments;
+    }
+
+    void run(int seconds) {
+        for (long step = 0; step < seconds * 1_000_000_000L / STEP_NANOS; step++) {
+            nowNanos += STEP_NANOS;
+            Counters.Builder counters = Counters.newBuilder().setSampledNanos(nowNanos);
+            for (Uplink uplink : uplinks) {
+                uplink.bytes += uplink.bytesPerSecond / 4;
+                counters.addPorts(PortCounters.newBuilder()
+                        .setBytes(uplink.bytes)
+                        .setQueuedBytes(uplink.queued ? 10 * MB : 0)
+                        .setUp(uplink.up));
+            }
+            planner.counted(new NodeId(NodeId.Role.LEAF, 0), counters.build(), nowNanos);
+            planner.advance(nowNanos, this);
+        }
+    }
+
+    double shareOfLabel(int label) {
+        return (double) labels.stream().filter(other -> other == label).count() / labels.size();
+    }
+
+    @Override
+    public void advise(int host, Advice next) {
+        if (next.hasPlan()) {
+            plan = next.getPlan();
+        } else {
+            advice.computeIfAbsent(host, key -> new ArrayList<>()).add(next);
+        }
+    }
+
+    @Override
+    public void reassign(int host, Assignments assignments) {
+        for (int i = 0; host == 0 && i < assignments.getLabelCount(); i++) {
+            labels.set((int) assignments.getFirstSequence() + i, assignments.getLabel(i));
+        }
+    }
+
+    @Override
+    public void install(int rack, Rules table) {
+        rules.put(rack, table);
+    }
+}

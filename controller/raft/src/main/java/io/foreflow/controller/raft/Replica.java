@@ -1,0 +1,168 @@
+package io.foreflow.controller.raft;
+
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.controller.raft.disk.DiskStorage;
+import io.foreflow.controller.raft.disk.Moves;
+import io.foreflow.controller.raft.logic.Loop;
+import io.foreflow.controller.raft.logic.RaftTiming;
+import io.foreflow.controller.raft.logic.ReplicaLogic;
+import io.foreflow.controller.raft.net.PeerLinks;
+import io.foreflow.controller.raft.net.PeerServer;
+import io.foreflow.wire.replica.Hello;
+import io.foreflow.wire.replica.PeerMessage;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A running replica: {@link ReplicaLogic} with real threads, sockets and files. */
+public final class Replica implements ReplicatedLog {
+    private final ReplicaLogic logic;
+    private final Deque<Runnable> closers;
+
+    private Replica(ReplicaLogic logic, Deque<Runnable> closers) {
+        this.logic = logic;
+        this.closers = closers;
+    }
+
+    /**
+     * Returns once the disk is read and the port is open. The replica takes part when its peers have answered.
+     *
+     * @param onFailure is told why the replica has stopped for good, such as a full disk. It must not block
+     */
+    public static Replica start(
+            ReplicaConfig config, Network network, StateMachine machine, Consumer<Throwable> onFailure) {
+        Deque<Runnable> closers = new ArrayDeque<>();
+        try {
+            DiskStorage storage = new DiskStorage(config.directory(), config.quota());
+            closers.push(storage::close);
+            Moves moves = new Moves(config.directory(), config.peers());
+            PeerLinks links = new PeerLinks(network, config.id(), moves.addresses());
+            closers.push(links::close);
+            Worker applyThread = new Worker("replica-apply");
+            closers.push(applyThread::finish);
+            Worker loop = new Worker("replica-raft");
+            closers.push(loop::finish);
+            ReplicaLogic logic = new ReplicaLogic(
+                    config.id(),
+                    config.peers().size(),
+                    RaftTiming.standard(config.electionTimeout()),
+                    storage.recover(),
+                    machine,
+                    new ReplicaLogic.Environment(loop, applyThread, storage, links, new SecureRandom(), onFailure));
+            closers.push(logic::close);
+            PeerServer server =
+                    new PeerServer(config.id(), config.peers().size(), new Inbox(config, network, logic, links, moves));
+            closers.push(server::close);
+            server.listen(network, config.peers().get(config.id()));
+            storage.prepare();
+            links.start();
+            logic.start();
+            return new Replica(logic, closers);
+        } catch (RuntimeException e) {
+            closers.forEach(Runnable::run);
+            throw e;
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> append(long term, byte[] entry) {
+        return logic.append(term, entry);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership(long term) {
+        return logic.confirmLeadership(term);
+    }
+
+    @Override
+    public OptionalInt leaderHint() {
+        return logic.leaderHint();
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        return logic.status();
+    }
+
+    /** Waits for the replica's threads, so never call it from one of them. */
+    @Override
+    public synchronized void close() {
+        while (!closers.isEmpty()) {
+            closers.pop().run();
+        }
+    }
+
+    private record Inbox(ReplicaConfig config, Network network, ReplicaLogic logic, PeerLinks links, Moves moves)
+            implements PeerServer.Listener {
+        @Override
+        public void received(int replica, PeerMessage message) {
+            logic.receive(replica, message);
+        }
+
+        @Override
+        public void disconnected(int replica) {
+            logic.disconnected(replica);
+        }
+
+        @Override
+        public void move(int replica, Address address) throws IOException {
+            if (replica < 0 || replica >= config.peers().size() || replica == config.id()) {
+                throw new IllegalArgumentException("replica " + replica + " is not a peer of this one");
+            }
+            network.requireAllowed(address);
+            moves.record(replica, address);
+            links.move(replica, address);
+        }
+
+        @Override
+        public Hello.Standing standing() {
+            ReplicaStatus status = logic.status();
+            return Hello.Standing.newBuilder()
+                    .setRole(status.role().name().toLowerCase(Locale.ROOT))
+                    .setTerm(status.term())
+                    .setAppliedIndex(status.appliedIndex())
+                    .addAllAwaited(status.awaited())
+                    .build();
+        }
+    }
+
+    /** One thread, which drops what it is given after it has finished. */
+    private static final class Worker implements Loop {
+        private final ScheduledThreadPoolExecutor executor;
+
+        Worker(String name) {
+            executor = new ScheduledThreadPoolExecutor(
+                    1, new DefaultThreadFactory(name, true), new ThreadPoolExecutor.DiscardPolicy());
+            executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            executor.execute(task);
+        }
+
+        @Override
+        public void schedule(Runnable task, long delayNanos) {
+            executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+        }
+
+        void finish() {
+            executor.shutdown();
+            try {
+                executor.awaitTermination(1, TimeUnit.MINUTES);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+}

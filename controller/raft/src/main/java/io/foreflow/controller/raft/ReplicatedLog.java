@@ -1,0 +1,37 @@
+package io.foreflow.controller.raft;
+
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One replica's view of the controllers' shared log. Every method is safe from any thread and returns at once. Futures
+ * complete on the log's own threads, so their callbacks must not block; they fail with {@link NotLeaderException}.
+ */
+public interface ReplicatedLog extends AutoCloseable {
+    /** The largest entry. */
+    int ENTRY_MAX_BYTES = 4 << 20;
+
+    /**
+     * Proposes an entry, as the leader of {@code term}. The array must not change afterwards. An empty entry commits
+     * like any other, but is not applied.
+     *
+     * <p>The future completes once a quorum has synced the entry to disk and this replica has applied it. Entries of
+     * one term commit in the order of the calls, with no gaps. After a failure the entry may still commit, under a
+     * later leader. The caller bounds the bytes that it has outstanding.
+     */
+    CompletableFuture<Void> append(long term, byte[] entry);
+
+    /**
+     * Completes once a quorum, asked after this call, has said that it knows of no term beyond {@code term}. So no later
+     * leader had been elected when the call was made. It waits for no entry and no disk.
+     */
+    CompletableFuture<Void> confirmLeadership(long term);
+
+    /** The number of the replica that last led, as far as this one knows. */
+    OptionalInt leaderHint();
+
+    ReplicaStatus status();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,109 @@
+package io.foreflow.controller.raft.command;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.settings.Address;
+import io.foreflow.controller.raft.net.OperatorClient;
+import io.foreflow.wire.replica.Hello;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code foreflow replica replace}. */
+@Command(
+        name = "replace",
+        description = {
+            "Give a replica's place to a new machine, with no restart of the others.",
+            "First start the new controller with the same number and an empty directory."
+                    + " Then give its address in that number's place in --peers."
+        })
+final class ReplaceCommand implements Callable<Integer> {
+    private static final long POLL_MILLIS = 100;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "NUMBER", description = "The replica that is gone.")
+    private int replaced;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            defaultValue = "60",
+            description = "How long it may take to catch up (default: ${DEFAULT-VALUE}).")
+    private int waitSeconds;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        List<Address> peers = cluster.peers();
+        if (replaced < 0 || replaced >= peers.size()) {
+            throw new BadInputException("--peers has no replica " + replaced + "; numbers start at 0");
+        }
+        PrintWriter out = spec.commandLine().getOut();
+        Address address = peers.get(replaced);
+        try (OperatorClient client = cluster.connect()) {
+            // The newcomer hears from all or joins none, so nothing is changed unless all are there.
+            IntStream.range(0, peers.size()).forEach(replica -> requireRunning(client, replica));
+            for (int replica = 0; replica < peers.size(); replica++) {
+                if (replica != replaced
+                        && client.tellOfMove(peers.get(replica), replaced, address)
+                                .isEmpty()) {
+                    out.println("Replica " + replica + " did not take the new address. See its log, and try again.");
+                    return 1;
+                }
+            }
+            out.println("The others now reach replica " + replaced + " at " + address + ".");
+            out.println("Put that in 'replica.peers' of every controller, and its client port in 'controllers' of"
+                    + " agents and switches.");
+            return awaitCatchingUp(client, address, out);
+        }
+    }
+
+    private void requireRunning(OperatorClient client, int replica) {
+        Address address = cluster.peers().get(replica);
+        Hello answer = client.ask(address)
+                .orElseThrow(() -> new BadInputException(
+                        "replica " + replica + " does not answer at " + address + "; every replica must be running"));
+        if (answer.getReplica() != replica
+                || answer.getReplicaCount() != cluster.peers().size()) {
+            throw new BadInputException(address + " is replica " + answer.getReplica() + " of "
+                    + answer.getReplicaCount() + ", which is not its place in --peers");
+        }
+    }
+
+    private int awaitCatchingUp(OperatorClient client, Address address, PrintWriter out) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        long index = Long.MAX_VALUE;
+        while (true) {
+            Optional<Hello> answer = client.ask(address);
+            // The old machine may go on committing until the newcomer has joined, so only then is the goal known.
+            if (index == Long.MAX_VALUE
+                    && answer.filter(newcomer -> newcomer.getStanding().getAppliedIndex() > 0)
+                            .isPresent()) {
+                index = cluster.peers().stream()
+                        .flatMap(peer -> client.ask(peer).stream())
+                        .filter(ListCommand::leads)
+                        .mapToLong(leader -> leader.getStanding().getAppliedIndex())
+                        .max()
+                        .orElse(index);
+            }
+            boolean caughtUp = answer.isPresent() && answer.get().getStanding().getAppliedIndex() >= index;
+            if (caughtUp || System.nanoTime() - startNanos > TimeUnit.SECONDS.toNanos(waitSeconds)) {
+                out.println("It has " + (caughtUp ? "" : "not yet ") + "caught up: " + ListCommand.describe(answer));
+                return caughtUp ? 0 : 1;
+            }
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package io.foreflow.controller.raft.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.settings.Size;
+import io.foreflow.controller.raft.StateMachine;
+import io.foreflow.controller.raft.logic.Storage;
+import io.foreflow.controller.raft.logic.StoredState;
+import io.foreflow.wire.replica.LogRecord;
+import io.foreflow.wire.replica.Piece;
+import io.foreflow.wire.replica.PieceRequest;
+import io.foreflow.wire.replica.Position;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** A replica's directory, locked against other processes. The log has a thread to itself, and snapshots another. */
+public final class DiskStorage implements Storage, AutoCloseable {
+    /** Where the last record ends. The file's length does not say, because it is filled in advance. */
+    public record LogEnd(Path file, int offset) {}
+
+    private static final int SEGMENT_BYTES = 16 << 20;
+    private static final long MEASURE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Directory directory;
+    private final Optional<Size> quota;
+    private final FileChannel lock;
+    private final ExecutorService logThread = thread("replica-log");
+    private final ExecutorService snapshotThread = thread("replica-snapshot");
+    private final ExecutorService spareThread = thread("replica-spare");
+    private final SegmentLog log;
+    private final SnapshotFiles snapshots;
+    private volatile long storedBytes;
+    private long measuredNanos = System.nanoTime() - MEASURE_EVERY_NANOS;
+
+    /** Creates the directory if need be. Call {@link #recover} next. */
+    public DiskStorage(Path path, Optional<Size> quota) {
+        this.quota = quota;
+        directory = new Directory(path);
+        log = new SegmentLog(directory, SEGMENT_BYTES, spareThread);
+        snapshots = new SnapshotFiles(directory);
+        lock = lock(path);
+    }
+
+    /** Reads what the directory holds, and changes nothing. */
+    public StoredState recover() {
+        try {
+            List<LogRecord> records = new ArrayList<>();
+            log.recover(records::add);
+            return StoredState.replay(snapshots.recover(), records);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new BadInputException(
+                    directory.path() + " cannot be used: " + e.getMessage()
+                            + ". If the other replicas are sound, empty it, and it will be filled from them",
+                    e);
+        }
+    }
+
+    /** As {@link #recover} found it. */
+    public LogEnd logEnd() {
+        return log.end();
+    }
+
+    /** Gets a file ready, so that the first write is as quick as any. */
+    public void prepare() {
+        logThread.execute(log::prepareNext);
+    }
+
+    @Override
+    public CompletableFuture<Void> write(List<LogRecord> records) {
+        return on(logThread, () -> {
+            checkQuota();
+            log.write(records);
+            return null;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Long> saveSnapshot(Position position, StateMachine.Snapshot snapshot) {
+        return on(snapshotThread, () -> snapshots.save(position, snapshot));
+    }
+
+    @Override
+    public InputStream openSnapshot(long index) throws IOException {
+        return snapshots.open(index);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Piece>> readPiece(PieceRequest request) {
+        return on(snapshotThread, () -> snapshots.read(request));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> writePiece(Piece piece) {
+        return on(snapshotThread, () -> snapshots.write(piece));
+    }
+
+    @Override
+    public CompletableFuture<Void> trim(long index) {
+        return CompletableFuture.allOf(
+                on(logThread, () -> log.trim(index)).thenCompose(retired -> retired), on(snapshotThread, () -> {
+                    snapshots.deleteBefore(index);
+                    return index;
+                }));
+    }
+
+    @Override
+    public long storedBytes() {
+        return storedBytes;
+    }
+
+    @Override
+    public void close() {
+        try (lock;
+                log) {
+            for (ExecutorService thread : List.of(logThread, snapshotThread, spareThread)) {
+                thread.shutdown();
+                thread.awaitTermination(1, TimeUnit.MINUTES);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void checkQuota() throws IOException {
+        if (System.nanoTime() - measuredNanos >= MEASURE_EVERY_NANOS) {
+            measuredNanos = System.nanoTime();
+            storedBytes = directory.sizeBytes();
+        }
+        if (quota.isPresent() && storedBytes > quota.get().bytes()) {
+            throw new IOException("No space left: " + directory.path() + " holds " + new Size(storedBytes).rounded()
+                    + ", and its quota is " + quota.get());
+        }
+    }
+
+    private static FileChannel lock(Path path) {
+        try {
+            FileChannel file = FileChannel.open(Files.createDirectories(path).resolve("lock"), CREATE, WRITE);
+            if (!tryLock(file)) {
+                file.close();
+                throw new BadInputException(path + " is in use by a running replica");
+            }
+            return file;
+        } catch (IOException e) {
+            throw BadInputException.ofFile(path + " cannot be opened", e);
+        }
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
+        }
+    }
+
+    private static <T> CompletableFuture<T> on(ExecutorService thread, Callable<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        thread.execute(() -> {
+            try {
+                result.complete(work.call());
+            } catch (Exception | Error e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    private static ExecutorService thread(String name) {
+        return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
+    }
+}

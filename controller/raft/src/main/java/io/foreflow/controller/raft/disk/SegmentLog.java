@@ -1,0 +1,223 @@
+package io.foreflow.controller.raft.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.foreflow.wire.replica.LogRecord;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log on disk, as numbered {@link Segment} files. Each is filled before it is needed, or is an old one reused, so a
+ * sync writes data alone and does not wait for the file system's journal. Owned by one thread.
+ */
+final class SegmentLog implements Closeable {
+    private static final String LOG = "log";
+    private static final String SPARE = "spare";
+    private static final int SPARES_MAX = 8;
+    private static final int FILL_STEP_BYTES = 1 << 20;
+    private static final int LULL_BYTES = 16 << 10;
+
+    /** The file being written. */
+    private record Open(Segment segment, FileChannel file) {}
+
+    private final Directory directory;
+    private final int segmentBytes;
+    private final Executor background;
+    private final NavigableMap<Long, Long> highestIndexBySequence = new TreeMap<>();
+    private ByteBuffer buffer;
+    private long lastSequence;
+    private int usedBytes;
+    private @Nullable LogRecord ballot;
+    private @Nullable Open open;
+    private @Nullable CompletableFuture<FileChannel> next;
+
+    /** {@code background} runs one task at a time. */
+    SegmentLog(Directory directory, int segmentBytes, Executor background) {
+        this.directory = directory;
+        this.segmentBytes = segmentBytes;
+        this.background = background;
+        this.buffer = ByteBuffer.allocateDirect(segmentBytes / 4);
+    }
+
+    /**
+     * Reads every record, and changes nothing. Only the newest file may end early, as a power cut leaves it; writing
+     * then goes on in a new file, whose header fixes where that one ends.
+     */
+    void recover(Consumer<LogRecord> records) throws IOException {
+        for (long sequence : directory.numbers(LOG)) {
+            ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(directory.file(LOG, sequence)));
+            Optional<Segment> header = Segment.readHeader(bytes, sequence);
+            if (header.isEmpty()) {
+                continue;
+            }
+            Segment segment = header.get();
+            if (lastSequence > 0 && (sequence != lastSequence + 1 || segment.previousUsedBytes() != usedBytes)) {
+                throw new IOException("the log is damaged before " + LOG + "-" + sequence);
+            }
+            lastSequence = sequence;
+            highestIndexBySequence.put(sequence, 0L);
+            for (LogRecord record : segment.readRecords(bytes)) {
+                note(record);
+                records.accept(record);
+            }
+            usedBytes = bytes.position();
+        }
+    }
+
+    DiskStorage.LogEnd end() {
+        return new DiskStorage.LogEnd(directory.file(LOG, lastSequence), usedBytes);
+    }
+
+    /** Starts making the next file, which the first write would otherwise wait for. */
+    CompletableFuture<FileChannel> prepareNext() {
+        if (next == null) {
+            long sequence = lastSequence + 1;
+            next = CompletableFuture.supplyAsync(() -> prepare(sequence), background);
+        }
+        return next;
+    }
+
+    /** Returns once the records would survive a power cut. */
+    void write(List<LogRecord> records) throws IOException {
+        Open current = open == null ? roll() : open;
+        int usedBefore = usedBytes;
+        for (LogRecord record : records) {
+            if ((long) usedBytes + Segment.sizeBytes(record) > segmentBytes) {
+                sync(current);
+                current = roll();
+            }
+            add(current, record);
+        }
+        sync(current);
+        // Filling a file slows the syncs of this one, so it waits for the end of a burst if it can.
+        if (usedBytes > segmentBytes / 2 || Math.abs(usedBytes - usedBefore) < LULL_BYTES) {
+            prepareNext();
+        }
+    }
+
+    /** Retires the files that hold no entry beyond an index. */
+    CompletableFuture<Void> trim(long index) {
+        List<Long> retired = new ArrayList<>();
+        while (highestIndexBySequence.size() > 1
+                && highestIndexBySequence.firstEntry().getValue() <= index) {
+            retired.add(highestIndexBySequence.pollFirstEntry().getKey());
+        }
+        return CompletableFuture.runAsync(() -> retired.forEach(this::retire), background);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (open != null) {
+            open.file().close();
+        }
+        if (next != null && !next.isCompletedExceptionally()) {
+            awaitNext().close();
+        }
+    }
+
+    private void add(Open current, LogRecord record) throws IOException {
+        int sizeBytes = Segment.sizeBytes(record);
+        if (buffer.remaining() < sizeBytes) {
+            buffer = ByteBuffer.allocateDirect(2 * (buffer.position() + sizeBytes))
+                    .put(buffer.flip());
+        }
+        current.segment().write(record, buffer);
+        usedBytes += sizeBytes;
+        note(record);
+    }
+
+    private void note(LogRecord record) {
+        if (record.hasBallot()) {
+            ballot = record;
+        }
+        highestIndexBySequence.merge(lastSequence, record.getEntry().getIndex(), Math::max);
+    }
+
+    private void sync(Open current) throws IOException {
+        Directory.writeFully(current.file(), buffer.flip());
+        buffer.clear();
+        current.file().force(false);
+    }
+
+    private Open roll() throws IOException {
+        if (open != null) {
+            open.file().close();
+        } else if (lastSequence > 0) {
+            // A killed process may have left what was recovered in the page cache alone.
+            try (FileChannel recovered = FileChannel.open(directory.file(LOG, lastSequence), WRITE)) {
+                recovered.force(false);
+            }
+        }
+        FileChannel file = awaitNext();
+        Open begun =
+                new Open(new Segment(++lastSequence, ThreadLocalRandom.current().nextLong(), usedBytes), file);
+        open = begun;
+        next = null;
+        begun.segment().writeHeader(buffer);
+        usedBytes = Segment.HEADER_BYTES;
+        // Each file repeats the ballot, so that older ones can go.
+        if (ballot != null) {
+            add(begun, ballot);
+        }
+        return begun;
+    }
+
+    private FileChannel awaitNext() throws IOException {
+        try {
+            return prepareNext().join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof UncheckedIOException io ? io.getCause() : new IOException(e);
+        }
+    }
+
+    private FileChannel prepare(long sequence) {
+        try {
+            Path path = directory.file(LOG, sequence);
+            List<Long> spares = directory.numbers(SPARE);
+            if (!spares.isEmpty() && !Files.exists(path)) {
+                directory.rename(directory.file(SPARE, spares.get(0)), path);
+            }
+            try (FileChannel file = FileChannel.open(path, CREATE, WRITE)) {
+                // Small steps keep the syncs of the file in use from waiting behind this one.
+                ByteBuffer zeros = ByteBuffer.allocate(Math.min(FILL_STEP_BYTES, segmentBytes));
+                for (file.position(file.size()); file.position() < segmentBytes; file.force(false)) {
+                    Directory.writeFully(file, zeros.clear());
+                }
+            }
+            directory.sync();
+            return FileChannel.open(path, WRITE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void retire(long sequence) {
+        try {
+            if (directory.numbers(SPARE).size() < SPARES_MAX) {
+                directory.rename(directory.file(LOG, sequence), directory.file(SPARE, sequence));
+            } else {
+                Files.delete(directory.file(LOG, sequence));
+                directory.sync();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,427 @@
+package io.foreflow.controller.raft.logic;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.controller.raft.ReplicaStatus.Role;
+import io.foreflow.wire.replica.Ballot;
+import io.foreflow.wire.replica.PeerMessage;
+import io.foreflow.wire.replica.Position;
+import io.foreflow.wire.replica.Refused;
+import io.foreflow.wire.replica.SnapshotOffer;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.RaftStateSummaryPublishTask;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.InstallSnapshotResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.statemachine.StateMachine;
+import io.microraft.transport.Transport;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs MicroRaft, which elects, matches logs and commits, and fits it to a controller. It exists from the moment that
+ * the vote floor is known. Owned by the loop.
+ *
+ * <p>MicroRaft's timeouts are whole seconds, and it sends a follower no heartbeat while an append is outstanding. So its
+ * clock stands still here, and leaps past its timeout only when {@link Heartbeats} finds silence.
+ */
+final class Raft {
+    private static final int TIMEOUT_SECONDS = 2;
+
+    private final ReplicaIncarnations seats;
+    private final VoteFloor floor;
+    private final Heartbeats pulse;
+    private final Applier applier;
+    private final RaftTiming tuning;
+    private final Storage storage;
+    private final GuardedLoop loop;
+    private final WriteBehind store;
+    private final RaftMessages messages;
+    private final Snapshots snapshots;
+    private final SnapshotFetch fetch;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private Instant now = Instant.EPOCH.plusSeconds(TIMEOUT_SECONDS);
+    private SnapshotFetch.@Nullable Offer offer;
+    private int ticksUntilMayStand;
+    private boolean startSynced;
+    private @Nullable Throwable swallowed;
+
+    Raft(ReplicaLogic.Parts parts, StoredState stored) {
+        seats = parts.seats();
+        floor = parts.floor();
+        pulse = parts.pulse();
+        applier = parts.applier();
+        tuning = parts.tuning();
+        storage = parts.storage();
+        loop = parts.loop();
+        store = new WriteBehind(storage, loop, pulse, floor);
+        messages = new RaftMessages(seats.count(), tuning.appendMaxBytes());
+        snapshots = new Snapshots(stored.snapshot(), tuning, applier, storage, store, messages, loop);
+        fetch = new SnapshotFetch(seats, storage, loop, this::install);
+
+        // A forgotten vote in the floor's term may still count, so this replica treats its vote as spent.
+        Ballot ballot = Ballot.newBuilder()
+                .setTerm(floor.term())
+                .setVotedFor(seats.self())
+                .setAcceptsLoss(stored.acceptsLoss())
+                .build();
+        store.persist(ballot);
+        if (stored.entries().isEmpty()) {
+            // The disk may still hold entries that its snapshot overrules.
+            store.truncateLogEntriesFrom(1);
+        }
+        store.flush();
+        Clock clock = ((InstantSource) () -> now).withZone(ZoneOffset.UTC);
+        node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(RaftMessages.GROUP)
+                .setRestoredState(messages.restored(seats.self(), ballot, stored))
+                .setConfig(config(tuning, stored.entries().size()))
+                .setExecutor(new Tasks())
+                .setTransport(new Outbox())
+                .setStateMachine(new Commits())
+                .setStore(store)
+                .setClock(clock)
+                .setRandom(new Random(parts.random().nextLong()))
+                .build();
+        state = node.state();
+    }
+
+    private static RaftConfig config(RaftTiming tuning, int storedEntries) {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(TIMEOUT_SECONDS)
+                .setLeaderElectionTimeoutMillis(tuning.electionTimeout().toMillis() / 4)
+                .setCommitCountToTakeSnapshot(tuning.forcedSnapshotEveryEntries())
+                .setMaxPendingLogEntryCount(2 * tuning.snapshotAfterEntries() + storedEntries)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .build();
+    }
+
+    static Position positionAt(RaftLog log, long index) {
+        return Positions.of(
+                (index == log.snapshotIndex() ? log.snapshotEntry() : log.getLogEntry(index)).getTerm(), index);
+    }
+
+    void start() {
+        node.start().join();
+        // A lone replica has just elected itself, and must not act before its term is on the disk.
+        store.afterSync(() -> startSynced = true);
+    }
+
+    int term() {
+        return state.term();
+    }
+
+    Role role() {
+        return switch (state.role()) {
+            case LEADER -> Role.LEADER;
+            case CANDIDATE -> Role.CANDIDATE;
+            default -> Role.FOLLOWER;
+        };
+    }
+
+    /** Whether this replica leads and has committed an entry of its own term, and with it all earlier ones. */
+    boolean isEstablished() {
+        return startSynced
+                && role() == Role.LEADER
+                && positionAt(state.log(), state.commitIndex()).getTerm() == term();
+    }
+
+    OptionalInt leader() {
+        RaftEndpoint leader = state.leader();
+        return leader == null ? OptionalInt.empty() : OptionalInt.of(ReplicaEndpoint.numberOf(leader));
+    }
+
+    Position last() {
+        return positionAt(state.log(), state.log().lastLogOrSnapshotIndex());
+    }
+
+    long commitIndex() {
+        return state.commitIndex();
+    }
+
+    long snapshotIndex() {
+        return snapshots.saved().getIndex();
+    }
+
+    boolean acceptsLoss() {
+        return store.acceptsLoss();
+    }
+
+    /** Only for a leader. The outcome is whether the entry committed in this term. */
+    void propose(ByteString data, Consumer<Boolean> outcome) {
+        long lastIndex = state.log().lastLogOrSnapshotIndex();
+        node.replicate(data).whenComplete((result, failure) -> outcome.accept(failure == null));
+        if (state.log().lastLogOrSnapshotIndex() == lastIndex) {
+            // The log is full. Taking later entries would leave a gap in the caller's order.
+            node.toFollower(term());
+        }
+    }
+
+    void tick() {
+        if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+            throw new IllegalStateException("Raft has stopped; the log above says why");
+        }
+        store.tick();
+        snapshots.tick();
+        ticksUntilMayStand = Math.max(0, ticksUntilMayStand - 1);
+        if (pulse.tickFindsSilence()) {
+            timeOut();
+        }
+        pulse.confirm(term());
+    }
+
+    void timeOut() {
+        now = now.plusSeconds(TIMEOUT_SECONDS);
+    }
+
+    /** Follows every task on the loop. */
+    void settle() {
+        if (swallowed != null) {
+            throw new IllegalStateException("a committed entry could not be handed to the state machine", swallowed);
+        }
+        pulse.enter(term(), role() == Role.LEADER);
+        floor.logEndsAt(last());
+        snapshots.takeIfDue(state);
+    }
+
+    void receive(int from, PeerMessage message) {
+        int term = message.getTerm();
+        if ((message.hasAppend() || message.hasSnapshotOffer()) && term >= term()) {
+            pulse.leaderWasHeard();
+        }
+        switch (message.getBodyCase()) {
+            case APPEND -> node.handle(messages.decode(from, term, message.getAppend()));
+            case APPENDED -> node.handle(messages.decode(from, term, message.getAppended()));
+            case REFUSED -> onRefused(from, term, message.getRefused());
+            case VOTE_REQUEST -> {
+                if (term >= term() && leader().equals(OptionalInt.of(from))) {
+                    // It has stepped down. If it is deaf, its pings have already put off the election for over a
+                    // timeout.
+                    timeOut();
+                }
+                if (floor.admits(message.getVoteRequest().getLast())) {
+                    node.handle(messages.decode(from, term, message.getVoteRequest()));
+                }
+            }
+            case VOTE -> {
+                // MicroRaft ignores the term of a refused trial, which can leave the only fit candidate behind for
+                // good.
+                if (!message.getVote().getGranted() && term > term() + 1) {
+                    node.toFollower(term);
+                }
+                node.handle(messages.decode(from, term, message.getVote()));
+            }
+            case SNAPSHOT_OFFER -> onOffer(new SnapshotFetch.Offer(from, term, message.getSnapshotOffer()), false);
+            case PIECE -> fetch.onPiece(from, message.getPiece());
+            case PIECE_REQUEST ->
+                loop.when(
+                        storage.readPiece(message.getPieceRequest()),
+                        piece -> piece.ifPresent(found ->
+                                seats.send(from, PeerMessage.newBuilder().setPiece(found))));
+            default -> {
+                // From a later version.
+            }
+        }
+    }
+
+    /**
+     * Takes the place of MicroRaft's handler, which steps back one entry a round trip, and never behind what the
+     * follower once acknowledged. A follower with an old or empty disk would be stuck until the next leader.
+     */
+    private void onRefused(int from, int term, Refused refused) {
+        if (term > term()) {
+            node.toFollower(term);
+        }
+        LeaderState leader = state.leaderState();
+        if (leader == null || term != term()) {
+            return;
+        }
+        FollowerState follower = leader.getFollowerState(new ReplicaEndpoint(from));
+        long retryIndex = refused.getRetryIndex();
+        if (refused.getRefusedIndex() == follower.nextIndex() && retryIndex > 0 && retryIndex < follower.nextIndex()) {
+            follower.matchIndex(0);
+            follower.nextIndex(retryIndex);
+            follower.resetRequestBackoff();
+            node.sendAppendEntriesRequest(new ReplicaEndpoint(from));
+        }
+    }
+
+    private void install(SnapshotFetch.Offer fetched) {
+        onOffer(fetched, true);
+    }
+
+    private void onOffer(SnapshotFetch.Offer received, boolean fetched) {
+        offer = received;
+        SnapshotOffer snapshot = received.snapshot();
+        if (received.index() < commitIndex()) {
+            // MicroRaft would not reply, and the leader would offer it for ever.
+            snapshot = snapshot.toBuilder()
+                    .setPosition(positionAt(state.log(), commitIndex()))
+                    .build();
+        }
+        node.handle(messages.decode(received.leader(), received.term(), snapshot, fetched));
+    }
+
+    /** A leader counts itself towards a quorum only for what its own disk has, but need not wait for that. */
+    private void flushAsLeader() {
+        LeaderState leader = state.leaderState();
+        if (leader == null) {
+            return;
+        }
+        long index = state.log().lastLogOrSnapshotIndex();
+        leader.flushTaskSubmitted(false);
+        store.afterSync(() -> {
+            if (leader == state.leaderState() && index > leader.flushedLogIndex()) {
+                leader.flushedLogIndex(index);
+                node.tryAdvanceCommitIndex();
+            }
+        });
+    }
+
+    private final class Outbox implements Transport {
+        @Override
+        public void send(RaftEndpoint target, RaftMessage message) {
+            int to = ReplicaEndpoint.numberOf(target);
+            if (message instanceof AppendEntriesRequest) {
+                seats.send(to, messages.encode(message));
+            } else if (message instanceof InstallSnapshotRequest request) {
+                offerSnapshot(to, request);
+            } else if (message instanceof InstallSnapshotResponse) {
+                // MicroRaft has looked at the offer, and wants it.
+                fetch.accept(Objects.requireNonNull(offer));
+            } else if (message instanceof AppendEntriesFailureResponse response) {
+                refuse(to, response);
+            } else {
+                sendAfterSync(to, messages.encode(message));
+            }
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+
+        private void offerSnapshot(int to, InstallSnapshotRequest request) {
+            if (snapshotIndex() >= request.getSnapshotIndex()) {
+                seats.send(
+                        to,
+                        PeerMessage.newBuilder()
+                                .setTerm(request.getTerm())
+                                .setSnapshotOffer(SnapshotOffer.newBuilder()
+                                        .setPosition(snapshots.saved())
+                                        .setFlow(request.getFlowControlSequenceNumber())));
+            }
+        }
+
+        private void refuse(int to, AppendEntriesFailureResponse response) {
+            long nextIndex = last().getIndex() + 1;
+            long refusedIndex = response.getExpectedNextIndex();
+            seats.send(
+                    to,
+                    PeerMessage.newBuilder()
+                            .setTerm(response.getTerm())
+                            .setRefused(Refused.newBuilder()
+                                    .setRefusedIndex(refusedIndex)
+                                    .setRetryIndex(nextIndex < refusedIndex ? nextIndex : commitIndex() + 1)));
+        }
+
+        /** Votes and acknowledgements are promises about the disk. */
+        private void sendAfterSync(int to, PeerMessage.Builder message) {
+            if (message.hasVoteRequest()) {
+                boolean tooSoon = message.getVoteRequest().getTrial() && ticksUntilMayStand > 0;
+                if (tooSoon || !floor.admits(last())) {
+                    return;
+                }
+            } else if (message.getVote().getGranted() && !message.getVote().getTrial()) {
+                // MicroRaft would stand against the candidate at its next heartbeat.
+                ticksUntilMayStand = RaftTiming.TICKS_PER_TIMEOUT + 2 * store.syncTicks();
+            }
+            store.afterSync(() -> seats.send(to, message));
+        }
+    }
+
+    private final class Tasks implements RaftNodeExecutor {
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public void submit(Runnable task) {
+            loop.execute(task instanceof FlushTask ? Raft.this::flushAsLeader : task);
+        }
+
+        @Override
+        public void schedule(Runnable task, long delay, TimeUnit unit) {
+            if (task instanceof RaftStateSummaryPublishTask) {
+                // Nobody reads its reports.
+                return;
+            } else if (unit == TimeUnit.SECONDS) {
+                loop.schedule(task, delay * tuning.tickNanos());
+            } else if (task instanceof LeaderBackoffResetTask) {
+                // An unanswered append is sent again after four to eight of these.
+                loop.schedule(task, 2 * tuning.tickNanos());
+            } else if (task instanceof LeaderElectionTimeoutTask) {
+                // The request leaves after a sync, and each vote waits for another: slow disks must still elect.
+                store.afterSync(
+                        () -> loop.schedule(task, unit.toNanos(delay) + 2L * store.syncTicks() * tuning.tickNanos()));
+            } else {
+                loop.schedule(task, unit.toNanos(delay));
+            }
+        }
+    }
+
+    private final class Commits implements StateMachine {
+        @Override
+        public Object runOperation(long index, Object operation) {
+            ByteString data = (ByteString) operation;
+            try {
+                applier.apply(index, data);
+                snapshots.applied(state.log(), index, data);
+            } catch (RuntimeException | Error failure) {
+                // MicroRaft would log it and go on, and the next snapshot would lack the entry for good.
+                swallowed = failure;
+            }
+            return data;
+        }
+
+        @Override
+        public void takeSnapshot(long index, Consumer<Object> chunks) {
+            loop.fail(new IllegalStateException("Snapshots should have marked index " + index + " already"));
+        }
+
+        @Override
+        public void installSnapshot(long index, List<Object> chunks) {
+            snapshots.restore(positionAt(state.log(), index));
+        }
+
+        @Override
+        public Object getNewTermOperation() {
+            return ByteString.EMPTY;
+        }
+    }
+}

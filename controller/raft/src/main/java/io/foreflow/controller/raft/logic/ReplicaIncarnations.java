@@ -1,0 +1,104 @@
+package io.foreflow.controller.raft.logic;
+
+import io.foreflow.wire.replica.Answer;
+import io.foreflow.wire.replica.PeerMessage;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Which process speaks for each replica number. The holder of a seat is whoever answers a fresh probe sent to the seat's
+ * address. Nobody else is heard: not a dead process whose messages are late, and not a machine that was replaced and
+ * still runs. Owned by the loop, except where noted.
+ */
+final class ReplicaIncarnations {
+    private final int self;
+    private final long incarnation;
+    private final Peers peers;
+    private final AtomicLongArray holders;
+    private final long[] oldestFreshNonce;
+    private final boolean[] inDoubt;
+    private final boolean[] provisional;
+    private long nextNonce;
+    private long settledFromNonce;
+
+    ReplicaIncarnations(int self, int count, Peers peers, RandomGenerator random) {
+        this.self = self;
+        this.peers = peers;
+        incarnation = random.nextLong(1, Long.MAX_VALUE);
+        // An answer to an earlier incarnation's probe must not pass for fresh.
+        nextNonce = random.nextLong(Long.MAX_VALUE / 2);
+        holders = new AtomicLongArray(count);
+        inDoubt = new boolean[count];
+        provisional = new boolean[count];
+        oldestFreshNonce = new long[count];
+        Arrays.fill(oldestFreshNonce, nextNonce);
+    }
+
+    int self() {
+        return self;
+    }
+
+    int count() {
+        return holders.length();
+    }
+
+    int majority() {
+        return count() / 2 + 1;
+    }
+
+    IntStream others() {
+        return IntStream.range(0, count()).filter(replica -> replica != self);
+    }
+
+    long incarnation() {
+        return incarnation;
+    }
+
+    /** Safe from any thread. */
+    void send(int replica, PeerMessage.Builder message) {
+        peers.send(replica, message.setIncarnation(incarnation).build());
+    }
+
+    /** Zero if unknown. Safe from any thread. */
+    long holder(int replica) {
+        return holders.get(replica);
+    }
+
+    /** Someone else has spoken for the seat, so it needs a probe. */
+    void doubt(int replica) {
+        inDoubt[replica] = true;
+    }
+
+    boolean isInDoubt(int replica) {
+        return inDoubt[replica];
+    }
+
+    long newNonce() {
+        return nextNonce++;
+    }
+
+    /** The first probe sent since a seat was last seen to change hands, or a provisional holder to become the only one. */
+    long settledFromNonce() {
+        return settledFromNonce;
+    }
+
+    /** Seats whoever answered, and returns true, unless the probe may have reached an earlier holder. */
+    boolean answered(int replica, long answerer, Answer answer) {
+        long nonce = answer.getNonce();
+        if (nonce < oldestFreshNonce[replica] || nonce >= nextNonce) {
+            return false;
+        }
+        if (holders.getAndSet(replica, answerer) != answerer) {
+            oldestFreshNonce[replica] = nextNonce;
+            settledFromNonce = nextNonce;
+        }
+        if (provisional[replica] && !answer.getProvisional()) {
+            settledFromNonce = nextNonce;
+        }
+        provisional[replica] = answer.getProvisional();
+        inDoubt[replica] = false;
+        return true;
+    }
+}

@@ -1,0 +1,345 @@
+package io.foreflow.controller.raft.logic;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.foreflow.controller.raft.NotLeaderException;
+import io.foreflow.controller.raft.ReplicaStatus;
+import io.foreflow.controller.raft.ReplicaStatus.Role;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.controller.raft.StateMachine;
+import io.foreflow.wire.replica.Answer;
+import io.foreflow.wire.replica.PeerMessage;
+import io.foreflow.wire.replica.Position;
+import io.foreflow.wire.replica.Probe;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica, from a start to a stop. It probes its peers until it has a {@link VoteFloor}, and only then runs {@link
+ * Raft}. Public methods are safe from any thread; all else is owned by the loop.
+ */
+public final class ReplicaLogic implements ReplicatedLog {
+    /**
+     * The world around a replica.
+     *
+     * @param applyThread runs the state machine's calls, one at a time and in order
+     * @param onFailure is told, once, why the replica has stopped for good
+     */
+    public record Environment(
+            Loop loop,
+            Executor applyThread,
+            Storage storage,
+            Peers peers,
+            RandomGenerator random,
+            Consumer<Throwable> onFailure) {}
+
+    record Parts(
+            ReplicaIncarnations seats,
+            VoteFloor floor,
+            Heartbeats pulse,
+            Applier applier,
+            RaftTiming tuning,
+            Storage storage,
+            GuardedLoop loop,
+            RandomGenerator random) {}
+
+    private record Proposal(long term, CompletableFuture<Void> done) {}
+
+    private record Voucher(long incarnation, Position position) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaLogic.class);
+    private static final int TICKS_BETWEEN_COMPLAINTS = 30 * RaftTiming.TICKS_PER_TIMEOUT;
+
+    private final Parts parts;
+    private final ReplicaIncarnations seats;
+    private final VoteFloor floor;
+    private final GuardedLoop loop;
+    private final Consumer<Throwable> onFailure;
+    private final Map<Integer, Voucher> vouchers = new HashMap<>();
+    /** Appends without an outcome yet. Guarded by itself. */
+    private final Set<Proposal> outstanding = new LinkedHashSet<>();
+
+    private StoredState stored;
+    private @Nullable Raft raft;
+    private int ledTerm;
+    private long ticks;
+    private volatile OptionalInt leaderHint = OptionalInt.empty();
+    private volatile ReplicaStatus status;
+
+    public ReplicaLogic(
+            int self,
+            int replicaCount,
+            RaftTiming tuning,
+            StoredState stored,
+            StateMachine machine,
+            Environment world) {
+        this.stored = stored;
+        onFailure = world.onFailure();
+        loop = new GuardedLoop(world.loop(), this::settle, this::fail);
+        seats = new ReplicaIncarnations(self, replicaCount, world.peers(), world.random());
+        floor = new VoteFloor(self, replicaCount, stored);
+        Applier applier = new Applier(machine, world.applyThread(), world.storage(), loop);
+        parts = new Parts(seats, floor, new Heartbeats(seats), applier, tuning, world.storage(), loop, world.random());
+        status = new ReplicaStatus(Role.RECOVERING, stored.term(), 0, 0, 0, 0, floor.awaited());
+    }
+
+    public void start() {
+        loop.execute(this::tick);
+    }
+
+    /** Takes a message from another replica. */
+    public void receive(int from, PeerMessage message) {
+        boolean fromHolder = seats.holder(from) == message.getIncarnation();
+        if (fromHolder && message.hasPing()) {
+            parts.pulse().onPing(from, message.getTerm(), message.getPing());
+        } else if (fromHolder && message.hasPong()) {
+            parts.pulse().onPong(from, message.getTerm(), message.getPong());
+        } else {
+            loop.execute(() -> handle(from, message));
+        }
+    }
+
+    /** A replica's connection has closed. If it was the leader, there is no need to wait out the timeout. */
+    public void disconnected(int replica) {
+        loop.execute(() -> {
+            if (raft != null && raft.leader().equals(OptionalInt.of(replica))) {
+                raft.timeOut();
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> append(long term, byte[] entry) {
+        if (entry.length > ENTRY_MAX_BYTES) {
+            throw new IllegalArgumentException("an entry of " + entry.length + " bytes is too large");
+        }
+        Proposal proposal = new Proposal(term, new CompletableFuture<>());
+        synchronized (outstanding) {
+            if (loop.isStopped()) {
+                return CompletableFuture.failedFuture(new NotLeaderException(term));
+            }
+            outstanding.add(proposal);
+        }
+        Consumer<Boolean> outcome = committed -> parts.applier().then(() -> finish(proposal, committed));
+        loop.execute(() -> {
+            if (raft != null && raft.isEstablished() && raft.term() == term) {
+                raft.propose(UnsafeByteOperations.unsafeWrap(entry), outcome);
+            } else {
+                outcome.accept(false);
+            }
+        });
+        return proposal.done();
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership(long term) {
+        return parts.pulse().confirm(term);
+    }
+
+    @Override
+    public OptionalInt leaderHint() {
+        return leaderHint;
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        return status;
+    }
+
+    @Override
+    public void close() {
+        loop.execute(this::stop);
+    }
+
+    private void finish(Proposal proposal, boolean committed) {
+        synchronized (outstanding) {
+            outstanding.remove(proposal);
+        }
+        if (committed) {
+            proposal.done().complete(null);
+        } else {
+            proposal.done().completeExceptionally(new NotLeaderException(proposal.term()));
+        }
+    }
+
+    private void handle(int from, PeerMessage message) {
+        if (message.hasAnswer()) {
+            onAnswer(from, message);
+            return;
+        }
+        boolean fromHolder = seats.holder(from) == message.getIncarnation();
+        if (!fromHolder) {
+            seats.doubt(from);
+        }
+        if (message.hasProbe()) {
+            Answer.Builder answer = ownAnswer().setNonce(message.getProbe().getNonce());
+            if (fromHolder && message.getProbe().getWantsVoucher()) {
+                voucherFor(from).ifPresent(answer::setVoucher);
+            }
+            seats.send(
+                    from, PeerMessage.newBuilder().setTerm(term()).setAnswer(answer.setRecognised(seats.holder(from))));
+        } else if (fromHolder && raft != null) {
+            raft.receive(from, message);
+        }
+    }
+
+    private void onAnswer(int from, PeerMessage message) {
+        Answer answer = message.getAnswer();
+        long settledBefore = seats.settledFromNonce();
+        if (!seats.answered(from, message.getIncarnation(), answer)) {
+            return;
+        }
+        if (seats.settledFromNonce() != settledBefore) {
+            floor.startRoundOver();
+        }
+        if (answer.getRecognised() == seats.incarnation()) {
+            floor.recognisedBy(from, message.getTerm(), answer);
+            if (answer.getNonce() >= seats.settledFromNonce()) {
+                floor.countInRound(from, answer, ownAnswer().build());
+            }
+        }
+    }
+
+    /** Unsynced entries count: a leader may yet commit one on the strength of the prober's forgotten acknowledgement. */
+    private Answer.Builder ownAnswer() {
+        return Answer.newBuilder()
+                .setLast(last())
+                .setProvisional(floor.isProvisional())
+                .setCatchUpTo(floor.catchUpTo())
+                .setJoined(raft != null || stored.ballot().isPresent())
+                .setAcceptsLoss(raft != null ? raft.acceptsLoss() : stored.acceptsLoss());
+    }
+
+    /**
+     * An entry that commits without the restarted replica, and after it was recognised, outranks all that it may have
+     * promised before. With it, one of five replicas can rejoin while another is down.
+     */
+    private Optional<Position> voucherFor(int replica) {
+        if (raft == null || !raft.isEstablished()) {
+            return Optional.empty();
+        }
+        Voucher voucher = vouchers.get(replica);
+        if (voucher == null
+                || voucher.incarnation() != seats.holder(replica)
+                || voucher.position().getTerm() != raft.term()) {
+            raft.propose(ByteString.EMPTY, committed -> {});
+            if (raft.isEstablished()) {
+                vouchers.put(replica, new Voucher(seats.holder(replica), raft.last()));
+            }
+            return Optional.empty();
+        }
+        return voucher.position().getIndex() <= raft.commitIndex() ? Optional.of(voucher.position()) : Optional.empty();
+    }
+
+    private void tick() {
+        loop.schedule(this::tick, parts.tuning().tickNanos());
+        seats.others()
+                .filter(peer -> floor.wantsAnswers() || seats.isInDoubt(peer))
+                .forEach(peer -> seats.send(
+                        peer,
+                        PeerMessage.newBuilder()
+                                .setProbe(Probe.newBuilder()
+                                        .setNonce(seats.newNonce())
+                                        .setWantsVoucher(floor.wantsVoucher()))));
+        if (raft != null) {
+            raft.tick();
+        } else if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0) {
+            complain();
+        }
+        publish(raft == null ? Role.RECOVERING : raft.role());
+    }
+
+    private void complain() {
+        if (floor.isOutnumbered()) {
+            LOG.error(
+                    "Most replicas have lost their disks, so acknowledged transfers may be missing from the rest. Bring back"
+                            + " a lost disk, or stop a surviving replica and run 'foreflow replica recover' on its directory");
+        } else {
+            LOG.warn("Waiting for replicas {}. For one that is gone, run 'foreflow replica replace'", floor.awaited());
+        }
+    }
+
+    private void settle() {
+        if (raft == null && floor.isKnown()) {
+            raft = new Raft(parts, stored);
+            stored = new StoredState(stored.ballot(), stored.snapshot(), List.of());
+            raft.start();
+            LOG.info("Replica {} takes part from term {}", seats.self(), floor.term());
+        }
+        Raft running = raft;
+        if (running == null) {
+            return;
+        }
+        running.settle();
+        if (running.leader().isPresent()) {
+            leaderHint = running.leader();
+        }
+        int term = running.isEstablished() ? running.term() : 0;
+        if (term != ledTerm) {
+            stepDown();
+            if (term != 0) {
+                ledTerm = term;
+                LOG.info("Replica {} leads term {}", seats.self(), term);
+                publish(Role.LEADER);
+                parts.applier().startLeading(term);
+            }
+        }
+    }
+
+    private void stepDown() {
+        if (ledTerm != 0) {
+            LOG.info("Replica {} no longer leads term {}", seats.self(), ledTerm);
+            ledTerm = 0;
+            leaderHint = raft == null ? OptionalInt.empty() : raft.leader();
+            parts.applier().stopLeading();
+        }
+    }
+
+    private void fail(Throwable cause) {
+        stop();
+        onFailure.accept(cause);
+    }
+
+    private void stop() {
+        List<Proposal> abandoned;
+        synchronized (outstanding) {
+            loop.stop();
+            abandoned = List.copyOf(outstanding);
+        }
+        parts.pulse().stop();
+        abandoned.forEach(proposal -> finish(proposal, false));
+        stepDown();
+        publish(Role.FAILED);
+    }
+
+    private int term() {
+        return raft != null ? raft.term() : stored.term();
+    }
+
+    private Position last() {
+        return raft != null ? raft.last() : stored.last();
+    }
+
+    private void publish(Role role) {
+        status = new ReplicaStatus(
+                role,
+                term(),
+                last().getIndex(),
+                parts.applier().appliedIndex(),
+                raft != null ? raft.snapshotIndex() : stored.snapshot().getIndex(),
+                parts.storage().storedBytes(),
+                floor.awaited());
+    }
+}

@@ -1,0 +1,118 @@
+package io.foreflow.controller.raft.logic;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.wire.replica.Position;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+
+/**
+ * Takes snapshots and trims the log behind them. MicroRaft would take them on the loop, by count, and hold them in
+ * memory; so to it a snapshot is only a position, and the real one is written in the background. Owned by the loop.
+ */
+final class Snapshots {
+    private final RaftTiming tuning;
+    private final Applier applier;
+    private final Storage storage;
+    private final WriteBehind store;
+    private final RaftMessages messages;
+    private final GuardedLoop loop;
+    private Position saved;
+    private long savedBytes;
+    private long bytesSince;
+    /** Halved at each tick. */
+    private long recentBytes;
+    /** Snapshots being written or restored. */
+    private int busy;
+
+    Snapshots(
+            Position saved,
+            RaftTiming tuning,
+            Applier applier,
+            Storage storage,
+            WriteBehind store,
+            RaftMessages messages,
+            GuardedLoop loop) {
+        this.saved = saved;
+        this.tuning = tuning;
+        this.applier = applier;
+        this.storage = storage;
+        this.store = store;
+        this.messages = messages;
+        this.loop = loop;
+    }
+
+    /** The latest snapshot on this replica's disk. */
+    Position saved() {
+        return saved;
+    }
+
+    void applied(RaftLog log, long index, ByteString data) {
+        bytesSince += data.size();
+        recentBytes += data.size();
+        if (index % tuning.forcedSnapshotEveryEntries() == 0) {
+            // MicroRaft is about to take one unless it finds one, and would try to keep entries that are trimmed
+            // already.
+            markAt(log, Raft.positionAt(log, index));
+        }
+    }
+
+    void tick() {
+        recentBytes /= 2;
+    }
+
+    void takeIfDue(RaftState state) {
+        RaftLog log = state.log();
+        long index = state.lastApplied();
+        // Waiting for as much log as the last snapshot took keeps the cost of snapshots in proportion.
+        long dueBytes = Math.max(tuning.snapshotAfterBytes(), savedBytes);
+        // The log grows in bursts, which are the worst time for one.
+        boolean bursting = recentBytes > tuning.snapshotAfterBytes() / 256;
+        boolean due = bytesSince >= (bursting ? dueBytes * 5 / 4 : dueBytes)
+                || index - saved.getIndex() >= tuning.snapshotAfterEntries()
+                // Entries have been dropped, and a follower may need what takes their place.
+                || log.snapshotIndex() > saved.getIndex();
+        if (busy > 0 || !due) {
+            return;
+        }
+        busy++;
+        bytesSince = 0;
+        Position position = Raft.positionAt(log, index);
+        loop.when(applier.snapshot(position), sizeBytes -> {
+            savedBytes = sizeBytes;
+            markAt(log, position);
+            adopt(position);
+        });
+    }
+
+    /** Loads a snapshot that is on the disk: this replica's own at a start, or a leader's. */
+    void restore(Position position) {
+        busy++;
+        bytesSince = 0;
+        loop.when(applier.restore(position.getIndex()), restored -> adopt(position));
+    }
+
+    private void markAt(RaftLog log, Position position) {
+        if (position.getIndex() > log.snapshotIndex()) {
+            log.setSnapshot(messages.snapshotAt(position), lastIndexToForget(log, position.getIndex()));
+        }
+    }
+
+    private void adopt(Position position) {
+        busy--;
+        saved = Positions.later(saved, position);
+        long index = saved.getIndex();
+        store.afterSync(() -> loop.when(storage.trim(index), trimmed -> {}));
+    }
+
+    /** Some covered entries stay in memory, so that a follower a little behind needs no snapshot. */
+    private long lastIndexToForget(RaftLog log, long snapshotIndex) {
+        long index = snapshotIndex;
+        long keptBytes = 0;
+        while (log.containsLogEntry(index)
+                && keptBytes < tuning.snapshotAfterBytes() / 4
+                && snapshotIndex - index < tuning.snapshotAfterEntries() / 4) {
+            keptBytes += ((ByteString) log.getLogEntry(index--).getOperation()).size();
+        }
+        return index;
+    }
+}

@@ -1,0 +1,156 @@
+package io.foreflow.controller.raft.logic;
+
+import io.foreflow.wire.replica.Answer;
+import io.foreflow.wire.replica.Ballot;
+import io.foreflow.wire.replica.Position;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a replica from contradicting what its disk has forgotten. An old disk looks like any other, so after every start
+ * the replica takes no part until it has a floor: a term that it may already have voted in, and a position that covers
+ * every entry that it may have acknowledged. It then votes only in later terms, for logs that reach the position.
+ *
+ * <p>The floor is the highest of all its peers' answers, or else a leader's voucher. Owned by the loop.
+ */
+final class VoteFloor {
+    private final int self;
+    private final int replicaCount;
+    private final boolean startedJoined;
+    private final Map<Integer, Answer> round = new HashMap<>();
+    private final Set<Integer> recognisers = new HashSet<>();
+    private boolean known;
+    private boolean outnumbered;
+    private int term;
+    private Position position = Positions.START;
+    private Position catchUpTo;
+
+    VoteFloor(int self, int replicaCount, StoredState stored) {
+        this.self = self;
+        this.replicaCount = replicaCount;
+        startedJoined = stored.ballot().isPresent();
+        term = stored.term();
+        known = replicaCount == 1;
+        catchUpTo = stored.ballot().map(Ballot::getCatchUpTo).orElse(Positions.START);
+    }
+
+    boolean isKnown() {
+        return known;
+    }
+
+    /** The first floor of a disk that started empty, until its log reaches it. It is stored with every ballot. */
+    Position catchUpTo() {
+        return catchUpTo;
+    }
+
+    /** Whether the last round found some entries but most disks lost, which only an operator may overrule. */
+    boolean isOutnumbered() {
+        return outnumbered;
+    }
+
+    int term() {
+        return term;
+    }
+
+    boolean admits(Position candidateLast) {
+        return known && Positions.reaches(candidateLast, position);
+    }
+
+    /**
+     * Rounds go on until this replica's own log has reached the floor. A floor may rest on an entry that was never
+     * committed and is then lost, and would bar every candidate if a later round did not lower it.
+     */
+    boolean wantsAnswers() {
+        return !known || !position.equals(Positions.START);
+    }
+
+    /** An empty disk may be a new machine's, and only an answer from every peer shows that the old one is shut out. */
+    boolean wantsVoucher() {
+        return !known && startedJoined;
+    }
+
+    /**
+     * Until every peer has recognised a new machine, the one that it replaces may be gathering votes or acknowledgements
+     * that its successor's answer does not show.
+     */
+    boolean isProvisional() {
+        return !known && !startedJoined && recognisers.size() < replicaCount - 1;
+    }
+
+    /** The peers that have not answered, or else those whose answers are provisional. */
+    List<Integer> awaited() {
+        boolean allAnswered = round.size() == replicaCount - 1;
+        return IntStream.range(0, replicaCount)
+                .filter(replica -> !known && replica != self)
+                .filter(replica -> !round.containsKey(replica)
+                        || (allAnswered && round.get(replica).getProvisional()))
+                .boxed()
+                .toList();
+    }
+
+    /** Takes the answer of a peer that listens to no earlier incarnation of this replica. */
+    void recognisedBy(int replica, int itsTerm, Answer answer) {
+        recognisers.add(replica);
+        term = Math.max(term, itsTerm);
+        if (wantsVoucher() && answer.hasVoucher()) {
+            settleOn(answer.getVoucher());
+        }
+    }
+
+    /** Takes such an answer to a probe that was sent since the round began, and this replica's own. */
+    void countInRound(int replica, Answer answer, Answer own) {
+        if (!wantsAnswers()) {
+            return;
+        }
+        round.put(replica, answer);
+        if (round.size() < replicaCount - 1 || round.values().stream().anyMatch(Answer::getProvisional)) {
+            return;
+        }
+        round.put(self, own);
+        Position highest = round.values().stream().map(Answer::getLast).reduce(Positions.START, Positions::later);
+        // A disk that started empty still counts as lost if no log has what it was catching up to.
+        long sound = round.values().stream()
+                .filter(each -> each.getJoined() && Positions.reaches(highest, each.getCatchUpTo()))
+                .count();
+        outnumbered = sound <= replicaCount / 2
+                && highest.getIndex() > 0
+                && round.values().stream().noneMatch(Answer::getAcceptsLoss);
+        if (outnumbered) {
+            round.clear();
+        } else {
+            settleOn(highest);
+        }
+    }
+
+    /**
+     * A peer has restarted or been replaced. Before that it may have committed an entry with this replica's forgotten acknowledgement
+     * and that of a peer which had already answered, and then lost its own disk.
+     */
+    void startRoundOver() {
+        round.clear();
+    }
+
+    /** Once its own log reaches the floor, Raft's rule for votes is enough. */
+    void logEndsAt(Position last) {
+        if (admits(last)) {
+            position = Positions.START;
+        }
+        if (Positions.reaches(last, catchUpTo)) {
+            catchUpTo = Positions.START;
+        }
+    }
+
+    private void settleOn(Position floor) {
+        if (!known && !startedJoined) {
+            catchUpTo = floor;
+        }
+        known = true;
+        outnumbered = false;
+        position = floor;
+        round.clear();
+    }
+}

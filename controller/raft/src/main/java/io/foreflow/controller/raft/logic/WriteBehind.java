@@ -1,0 +1,138 @@
+package io.foreflow.controller.raft.logic;
+
+import io.foreflow.wire.replica.Ballot;
+import io.foreflow.wire.replica.LogRecord;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * MicroRaft's store, without the waiting. MicroRaft expects a flush to block; here nothing does, and whatever depends on
+ * a write is held in {@link #afterSync} instead. All that arrives during one sync shares the next. Owned by the loop.
+ */
+final class WriteBehind implements RaftStore {
+    private static final int HUNG_AFTER_TICKS = 100 * RaftTiming.TICKS_PER_TIMEOUT;
+
+    private final Storage storage;
+    private final GuardedLoop loop;
+    private final Heartbeats pulse;
+    private final VoteFloor floor;
+    private List<LogRecord> unwritten = new ArrayList<>();
+    private List<Runnable> awaitingNextSync = new ArrayList<>();
+    private List<Runnable> awaitingThisSync = new ArrayList<>();
+    private boolean syncing;
+    private int syncTicks;
+    private boolean acceptsLoss;
+
+    WriteBehind(Storage storage, GuardedLoop loop, Heartbeats pulse, VoteFloor floor) {
+        this.storage = storage;
+        this.loop = loop;
+        this.pulse = pulse;
+        this.floor = floor;
+    }
+
+    /** Runs the action once everything stored so far is on the disk. */
+    void afterSync(Runnable action) {
+        if (!unwritten.isEmpty()) {
+            awaitingNextSync.add(action);
+            sync();
+        } else if (syncing) {
+            awaitingThisSync.add(action);
+        } else {
+            action.run();
+        }
+    }
+
+    void tick() {
+        if (syncing && ++syncTicks == HUNG_AFTER_TICKS) {
+            loop.fail(new IOException("the disk has not finished a write in 100 election timeouts"));
+        }
+    }
+
+    /** How long the latest sync took, or has taken so far. */
+    int syncTicks() {
+        return syncTicks;
+    }
+
+    boolean acceptsLoss() {
+        return acceptsLoss;
+    }
+
+    void persist(Ballot ballot) {
+        pulse.enter(ballot.getTerm(), false);
+        acceptsLoss = ballot.getAcceptsLoss();
+        unwritten.add(LogRecord.newBuilder()
+                .setBallot(ballot.toBuilder().setCatchUpTo(floor.catchUpTo()))
+                .build());
+    }
+
+    private void sync() {
+        if (syncing || unwritten.isEmpty()) {
+            return;
+        }
+        syncing = true;
+        syncTicks = 0;
+        awaitingThisSync = awaitingNextSync;
+        awaitingNextSync = new ArrayList<>();
+        List<LogRecord> batch = unwritten;
+        unwritten = new ArrayList<>();
+        loop.when(storage.write(batch), done -> synced());
+    }
+
+    private void synced() {
+        List<Runnable> released = awaitingThisSync;
+        syncing = false;
+        sync();
+        released.forEach(Runnable::run);
+    }
+
+    @Override
+    public void persistAndFlushTerm(RaftTermPersistentState state) {
+        Ballot.Builder ballot = Ballot.newBuilder().setTerm(state.getTerm());
+        RaftEndpoint votedFor = state.getVotedFor();
+        if (votedFor != null) {
+            ballot.setVotedFor(ReplicaEndpoint.numberOf(votedFor));
+        }
+        persist(ballot.build());
+    }
+
+    @Override
+    public void persistLogEntries(List<LogEntry> entries) {
+        entries.forEach(entry -> unwritten.add(
+                LogRecord.newBuilder().setEntry(RaftMessages.encode(entry)).build()));
+    }
+
+    @Override
+    public void truncateLogEntriesFrom(long index) {
+        unwritten.add(LogRecord.newBuilder().setTruncateFrom(index).build());
+    }
+
+    @Override
+    public void flush() {
+        sync();
+    }
+
+    // Members come from the configuration, and Snapshots looks after snapshots and trimming.
+
+    @Override
+    public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+    @Override
+    public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+    @Override
+    public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
+    @Override
+    public void truncateLogEntriesUntil(long index) {}
+
+    @Override
+    public void deleteSnapshotChunks(long index, int chunkCount) {}
+}

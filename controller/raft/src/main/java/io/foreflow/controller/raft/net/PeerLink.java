@@ -1,0 +1,138 @@
+package io.foreflow.controller.raft.net;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.wire.replica.Hello;
+import io.foreflow.wire.replica.PeerMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One outgoing connection to a replica, kept up for good. What cannot be sent now is dropped, since Raft repeats it. */
+final class PeerLink {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+    private static final long RECONNECT_MILLIS = 50;
+    /** After a refusal, which a person has to put right. */
+    private static final long REFUSED_RECONNECT_MILLIS = 1000;
+    /** TCP alone would take minutes to notice a power cut, or to resume after a long partition. */
+    private static final long SILENCE_MAX_MILLIS = 8 * PeerServer.KEEPALIVE_MILLIS;
+
+    private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+    private final Network network;
+    private final EventLoop loop;
+    private final Hello own;
+    private final int replica;
+    private Address address;
+    private @Nullable Channel channel;
+    private long reconnectMillis;
+    private boolean closed;
+    private volatile @Nullable Channel verified;
+
+    PeerLink(Network network, EventLoop loop, Hello own, int replica, Address address) {
+        this.network = network;
+        this.loop = loop;
+        this.own = own;
+        this.replica = replica;
+        this.address = address;
+    }
+
+    void start() {
+        loop.execute(this::connect);
+    }
+
+    void send(PeerMessage message) {
+        Channel ready = verified;
+        if (ready != null && ready.isWritable()) {
+            ready.writeAndFlush(message);
+        }
+    }
+
+    void moveTo(Address moved) {
+        loop.execute(() -> {
+            address = moved;
+            if (channel != null) {
+                channel.close();
+            }
+        });
+    }
+
+    void close() {
+        loop.submit(() -> {
+                    closed = true;
+                    if (channel != null) {
+                        channel.close();
+                    }
+                })
+                .awaitUninterruptibly();
+    }
+
+    private void connect() {
+        if (closed) {
+            return;
+        }
+        reconnectMillis = RECONNECT_MILLIS;
+        try {
+            channel = network.connect(loop, address, this::setUp).channel();
+            channel.closeFuture().addListener(lost -> reconnect());
+        } catch (BadInputException e) {
+            LOG.warn("Cannot reach replica {}: {}", replica, e.getMessage());
+            reconnectMillis = REFUSED_RECONNECT_MILLIS;
+            reconnect();
+        }
+    }
+
+    private void reconnect() {
+        verified = null;
+        if (!closed) {
+            loop.schedule(this::connect, reconnectMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void setUp(Channel connecting) {
+        connecting.config().setWriteBufferWaterMark(UNSENT_BYTES);
+        Frames.install(
+                connecting, new IdleStateHandler(SILENCE_MAX_MILLIS, 0, 0, TimeUnit.MILLISECONDS), new Greeter());
+    }
+
+    private final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            context.writeAndFlush(own);
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+            Hello hello = Hello.parseFrom(frame.nioBuffer());
+            Frames.requireReplica(context.channel(), hello, own.getReplicaCount());
+            Frames.require(hello.getReplica() == replica, "it is replica " + hello.getReplica() + ", not " + replica);
+            verified = context.channel();
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof IdleStateEvent) {
+                context.close();
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException)) {
+                reconnectMillis = REFUSED_RECONNECT_MILLIS;
+            }
+            context.fireExceptionCaught(cause);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.foreflow.controller.raft.net;
+
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.controller.raft.logic.Peers;
+import io.foreflow.wire.replica.Hello;
+import io.foreflow.wire.replica.PeerMessage;
+import io.netty.channel.EventLoopGroup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Two connections to each other replica, each on its own thread, so that a ping never queues behind entries. */
+public final class PeerLinks implements Peers, AutoCloseable {
+    private record Pair(PeerLink pulse, PeerLink bulk) {}
+
+    private final EventLoopGroup loops;
+    private final Map<Integer, Pair> links = new HashMap<>();
+
+    public PeerLinks(Network network, int self, List<Address> addresses) {
+        addresses.forEach(network::requireAllowed);
+        loops = Network.eventLoops("replica-out", Math.max(1, 2 * (addresses.size() - 1)));
+        Hello own = Frames.hello(self, addresses.size());
+        for (int replica = 0; replica < addresses.size(); replica++) {
+            if (replica != self) {
+                Address address = addresses.get(replica);
+                links.put(
+                        replica,
+                        new Pair(
+                                new PeerLink(network, loops.next(), own, replica, address),
+                                new PeerLink(network, loops.next(), own, replica, address)));
+            }
+        }
+    }
+
+    public void start() {
+        for (Pair pair : links.values()) {
+            pair.pulse().start();
+            pair.bulk().start();
+        }
+    }
+
+    @Override
+    public void send(int replica, PeerMessage message) {
+        Pair pair = Objects.requireNonNull(links.get(replica));
+        (message.hasPing() || message.hasPong() ? pair.pulse() : pair.bulk()).send(message);
+    }
+
+    public void move(int replica, Address address) {
+        Pair pair = Objects.requireNonNull(links.get(replica));
+        pair.pulse().moveTo(address);
+        pair.bulk().moveTo(address);
+    }
+
+    @Override
+    public void close() {
+        for (Pair pair : links.values()) {
+            pair.pulse().close();
+            pair.bulk().close();
+        }
+        Network.stop(loops);
+    }
+}

@@ -1,0 +1,123 @@
+package io.foreflow.controller.raft.net;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.wire.replica.Hello;
+import io.foreflow.wire.replica.PeerMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/** A replica's port. Other replicas send it messages, and operators ask how it stands or tell it of a move. */
+public final class PeerServer implements AutoCloseable {
+    /** Called on the server's thread. */
+    public interface Listener {
+        void received(int replica, PeerMessage message);
+
+        void disconnected(int replica);
+
+        /** Throws if the move is refused. */
+        void move(int replica, Address address) throws IOException;
+
+        Hello.Standing standing();
+    }
+
+    static final long KEEPALIVE_MILLIS = 250;
+
+    private static final int UNGREETED_KEEPALIVES_MAX = 40;
+
+    private final EventLoopGroup loops = Network.eventLoops("replica-in", 1);
+    private final ChannelGroup channels = new DefaultChannelGroup(loops.next(), true);
+    private final Hello own;
+    private final Listener listener;
+
+    public PeerServer(int self, int replicaCount, Listener listener) {
+        own = Frames.hello(self, replicaCount);
+        this.listener = listener;
+    }
+
+    public void listen(Network network, Address address) {
+        channels.add(network.listen(loops, address, channel -> {
+            channels.add(channel);
+            channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 4096, 1 << 20));
+            Frames.install(channel, new IdleStateHandler(0, KEEPALIVE_MILLIS, 0, TimeUnit.MILLISECONDS), new Caller());
+        }));
+    }
+
+    @Override
+    public void close() {
+        // An event loop that is shut down while busy may leave its channels open.
+        channels.close().awaitUninterruptibly();
+        Network.stop(loops);
+    }
+
+    private final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
+        private static final int NOBODY = -1;
+
+        private int replica = NOBODY;
+        private int ungreetedKeepalives;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+            if (!context.channel().isOpen()) {
+                return;
+            }
+            if (replica != NOBODY) {
+                listener.received(replica, PeerMessage.parseFrom(frame.nioBuffer()));
+                return;
+            }
+            Hello hello = Hello.parseFrom(frame.nioBuffer());
+            if (!hello.hasReplica()) {
+                serveOperator(context, hello);
+                return;
+            }
+            // Sent before the checks, so that a caller with the wrong configuration can see what is wrong.
+            context.writeAndFlush(own);
+            Frames.requireReplica(context.channel(), hello, own.getReplicaCount());
+            Frames.require(hello.getReplica() != own.getReplica(), "it has this replica's number");
+            replica = hello.getReplica();
+        }
+
+        private void serveOperator(ChannelHandlerContext context, Hello hello) throws IOException {
+            Frames.require(hello.getVersion() == Frames.VERSION, "it speaks version " + hello.getVersion());
+            Frames.require(Network.isFrom(context.channel(), NodeId.OPERATOR), "it is not the operator");
+            if (hello.hasMove()) {
+                listener.move(
+                        hello.getMove().getReplica(),
+                        Address.parse(hello.getMove().getAddress()));
+            }
+            context.writeAndFlush(
+                            own.toBuilder().setStanding(listener.standing()).build())
+                    .addListener(ChannelFutureListener.CLOSE);
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (!(event instanceof IdleStateEvent)) {
+                return;
+            }
+            if (replica != NOBODY && context.channel().isWritable()) {
+                context.writeAndFlush(own);
+            } else if (replica != NOBODY || ++ungreetedKeepalives > UNGREETED_KEEPALIVES_MAX) {
+                context.close();
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            if (replica != NOBODY) {
+                listener.disconnected(replica);
+            }
+        }
+    }
+}

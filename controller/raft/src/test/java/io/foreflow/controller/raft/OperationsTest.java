@@ -1,0 +1,131 @@
+package io.foreflow.controller.raft;
+
+import static io.foreflow.controller.raft.LocalCluster.soon;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.controller.raft.LocalCluster.Member;
+import io.foreflow.controller.raft.ReplicaStatus.Role;
+import io.foreflow.controller.raft.command.ReplicaCommand;
+import io.foreflow.controller.raft.disk.DiskStorage;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.RandomAccessFile;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** What an operator does when disks and machines are lost. */
+class OperationsTest {
+    @TempDir
+    Path root;
+
+    private final StringWriter printed = new StringWriter();
+
+    private int replica(String... arguments) {
+        return new CommandLine(new ReplicaCommand())
+                .registerConverter(Address.class, Address::parse)
+                .setOut(new PrintWriter(printed, true))
+                .execute(arguments);
+    }
+
+    private static String option(List<Address> peers) {
+        return peers.stream().map(Address::toString).collect(joining(",", "--peers=", ""));
+    }
+
+    @Test
+    void replacesAReplicaWithANewMachineAndRemembersItAcrossRestarts() {
+        try (LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            cluster.commit(1, 4);
+            int gone = cluster.follower();
+            int survivor = (gone + 1) % 3;
+            cluster.loseDisk(gone);
+            List<Address> moved = new ArrayList<>(cluster.addresses());
+            moved.set(gone, LocalCluster.freeAddress());
+            Member newcomer = cluster.start(gone, moved);
+
+            assertThat(replica("replace", String.valueOf(gone), option(moved))).isZero();
+
+            soon().until(() -> newcomer.notebook().numbers().contains(1));
+            cluster.stop(survivor);
+            Member withStaleConfiguration = cluster.start(survivor);
+            cluster.commit(2, 4);
+            soon().until(() -> withStaleConfiguration.notebook().numbers().contains(2));
+            assertThat(replica("list", option(moved))).isZero();
+            assertThat(printed.toString())
+                    .contains("It has caught up", "leader, term")
+                    .doesNotContain("no answer");
+        }
+    }
+
+    @Test
+    void aClusterThatLostMostDisksWaitsUntilTheLossIsAccepted() {
+        try (LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            cluster.commit(1, 4);
+            int survivor = cluster.leader().id();
+            cluster.loseDisk((survivor + 1) % 3);
+            cluster.loseDisk((survivor + 2) % 3);
+            cluster.stop(survivor);
+            String directory = cluster.directory(survivor).toString();
+
+            assertThat(replica("recover", directory)).isZero();
+            assertThat(printed.toString()).contains("is lost", "Nothing was changed");
+            cluster.startAll();
+            soon().during(Duration.ofSeconds(1))
+                    .until(() -> cluster.member(survivor).replica().status().role() == Role.RECOVERING);
+            assertThat(replica("list", option(cluster.addresses()))).isOne();
+
+            cluster.stop(survivor);
+            assertThat(replica("recover", directory, "--accept-loss")).isZero();
+            cluster.start(survivor);
+
+            assertThat(cluster.leader().notebook().numbers()).contains(1);
+            assertThat(cluster.leader().notebook().ledTerm()).isGreaterThan(1_000_000);
+        }
+    }
+
+    @Test
+    void growsFromThreeReplicasToFiveThroughARestart() {
+        try (LocalCluster cluster = new LocalCluster(root, 5, id -> Network.PLAIN)) {
+            IntStream.range(0, 3)
+                    .forEach(id -> cluster.start(id, cluster.addresses().subList(0, 3)));
+            cluster.commit(1, 4);
+            soon().until(() -> IntStream.range(0, 3)
+                    .allMatch(id -> cluster.member(id).notebook().numbers().contains(1)));
+
+            cluster.close();
+            cluster.startAll();
+
+            soon().until(() -> cluster.member(4).notebook().numbers().contains(1));
+        }
+    }
+
+    @Test
+    void anEntryTornFromTheLeadersLogComesBackFromTheOthers() throws IOException {
+        try (LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            cluster.commit(1, 1000);
+            int torn = cluster.leader().id();
+            cluster.stop(torn);
+            try (DiskStorage storage = new DiskStorage(cluster.directory(torn), Optional.empty())) {
+                storage.recover();
+                try (RandomAccessFile file =
+                        new RandomAccessFile(storage.logEnd().file().toFile(), "rw")) {
+                    file.setLength(storage.logEnd().offset() - 10);
+                }
+            }
+
+            Member restarted = cluster.start(torn);
+
+            soon().until(() -> restarted.notebook().numbers().contains(1));
+        }
+    }
+}

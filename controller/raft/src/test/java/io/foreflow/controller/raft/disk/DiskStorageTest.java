@@ -1,0 +1,124 @@
+package io.foreflow.controller.raft.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.common.BadInputException;
+import io.foreflow.controller.raft.logic.Positions;
+import io.foreflow.controller.raft.logic.StoredState;
+import io.foreflow.wire.replica.Entry;
+import io.foreflow.wire.replica.LogRecord;
+import io.foreflow.wire.replica.Piece;
+import io.foreflow.wire.replica.PieceRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskStorageTest {
+    // Written by the first release. Every later one must read them.
+    private static final String LOG_FORMAT_1 =
+            "46464c470000000100000000000000011e523bbef47ce18f000000002e188a9b00000006b014ec2f"
+                    + "0a0408031002000000064c2165f71204080110010000000c780cdedc120a080110021a04766f6964"
+                    + "00000002ba99012d18020000000cfac94cc4120a080310021a046b65707400000000000000000000";
+    private static final String SNAPSHOT_FORMAT_1 = "4646534e000000010000000100000000000000017aefde797374617465";
+
+    @TempDir
+    Path path;
+
+    private DiskStorage open(String name) {
+        return new DiskStorage(path.resolve(name), Optional.empty());
+    }
+
+    private static LogRecord entry(int term, int index) {
+        return LogRecord.newBuilder()
+                .setEntry(Entry.newBuilder().setTerm(term).setIndex(index))
+                .build();
+    }
+
+    @Test
+    void readsFormatOne() throws IOException {
+        try (DiskStorage storage = open(".")) {
+            Files.write(path.resolve("log-1"), HexFormat.of().parseHex(LOG_FORMAT_1));
+            Files.write(path.resolve("snapshot-1"), HexFormat.of().parseHex(SNAPSHOT_FORMAT_1));
+
+            StoredState stored = storage.recover();
+
+            assertThat(stored.term()).isEqualTo(3);
+            assertThat(stored.ballot().orElseThrow().getVotedFor()).isEqualTo(2);
+            assertThat(stored.snapshot()).isEqualTo(Positions.of(1, 1));
+            assertThat(stored.entries())
+                    .map(entry -> entry.getData().toStringUtf8())
+                    .containsExactly("kept");
+            try (InputStream in = storage.openSnapshot(1)) {
+                assertThat(new String(in.readAllBytes(), UTF_8)).isEqualTo("state");
+            }
+        }
+    }
+
+    @Test
+    void refusesALaterFormat() throws IOException {
+        try (DiskStorage storage = open(".")) {
+            byte[] snapshot = HexFormat.of().parseHex(SNAPSHOT_FORMAT_1);
+            snapshot[7] = 2;
+            Files.write(path.resolve("snapshot-1"), snapshot);
+
+            assertThatThrownBy(storage::recover)
+                    .isInstanceOf(BadInputException.class)
+                    .hasMessageContaining("format 2");
+        }
+    }
+
+    @Test
+    void aSnapshotOverrulesALogThatDisagreesWithIt() {
+        List<LogRecord> log = List.of(entry(1, 1), entry(1, 2), entry(1, 3));
+
+        assertThat(StoredState.replay(Positions.of(1, 2), log).last()).isEqualTo(Positions.of(1, 3));
+        assertThat(StoredState.replay(Positions.of(2, 2), log).last()).isEqualTo(Positions.of(2, 2));
+        assertThat(StoredState.replay(Positions.of(2, 9), log).last()).isEqualTo(Positions.of(2, 9));
+        assertThatThrownBy(() -> StoredState.replay(Positions.START, log.subList(1, 3)))
+                .hasMessageContaining("missing");
+    }
+
+    @Test
+    void copiesASnapshotInPiecesAndNoticesADamagedOne() throws IOException {
+        byte[] state = new byte[2_500_000];
+        new Random(1).nextBytes(state);
+        try (DiskStorage from = open("from");
+                DiskStorage to = open("to")) {
+            from.saveSnapshot(Positions.of(2, 9), out -> out.write(state)).join();
+
+            assertThat(copy(from, to, true)).isFalse();
+            assertThat(to.recover().snapshot()).isEqualTo(Positions.START);
+            assertThat(copy(from, to, false)).isTrue();
+            try (InputStream in = to.openSnapshot(9)) {
+                assertThat(in).hasBinaryContent(state);
+            }
+        }
+    }
+
+    private static boolean copy(DiskStorage from, DiskStorage to, boolean damage) {
+        for (long offset = 0; ; ) {
+            Piece piece = from.readPiece(PieceRequest.newBuilder()
+                            .setIndex(9)
+                            .setOffset(offset)
+                            .build())
+                    .join()
+                    .orElseThrow();
+            offset += piece.getData().size();
+            if (piece.getLast()) {
+                ByteString data = damage ? piece.getData().substring(1) : piece.getData();
+                return to.writePiece(piece.toBuilder().setData(data).build()).join();
+            }
+            to.writePiece(piece).join();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.foreflow.controller.server;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Bounds the work that waits for the log and the planner. Connections' threads ask it before they decode anything, so a
+ * refusal is quick however long the queue is.
+ *
+ * <p>There are two limits. Reports that await their answer cost time, so few may. What awaits only the planner costs
+ * memory, and may be much more: a long round of planning is no overload.
+ */
+final class Admission {
+    /** About 600,000 transfers: more than a storm, and what a leader answers well within a lease. */
+    private static final long UNANSWERED_MAX_BYTES = 8L << 20;
+    /** As encoded. Decoded, it takes several times as much heap. */
+    private static final long UNPLANNED_MAX_BYTES = 48L << 20;
+
+    /** Only a storm leaves this much waiting. */
+    static final long BUSY_BYTES = 128 << 10;
+    /** What a message costs apart from its bytes. */
+    private static final int OVERHEAD_BYTES = 128;
+
+    private final AtomicLong unansweredBytes = new AtomicLong();
+    private final AtomicLong unplannedBytes = new AtomicLong();
+    private final BooleanSupplier ledgerFull;
+    private volatile boolean late;
+
+    Admission(BooleanSupplier ledgerFull) {
+        this.ledgerFull = ledgerFull;
+    }
+
+    /** Reports of endings alone are taken for longer, because they make room. */
+    boolean admitReport(int bytes, boolean announces) {
+        double share = announces ? 1 : 1.5;
+        if ((announces && (late || ledgerFull.getAsBoolean()))
+                || !admit(unansweredBytes, bytes, share * UNANSWERED_MAX_BYTES)) {
+            return false;
+        }
+        boolean admitted = admit(unplannedBytes, bytes, share * UNPLANNED_MAX_BYTES);
+        if (!admitted) {
+            answered(bytes);
+        }
+        return admitted;
+    }
+
+    /** Observations and counters cannot be refused without ending their session, so they go last. */
+    boolean admitSoftState(int bytes) {
+        return admit(unplannedBytes, bytes, 2.0 * UNPLANNED_MAX_BYTES);
+    }
+
+    /** Once for each admitted report, when it is acknowledged or dropped. */
+    void answered(int bytes) {
+        unansweredBytes.addAndGet(-(bytes + OVERHEAD_BYTES));
+    }
+
+    /** Once for everything that was admitted, when the planner takes it or it is dropped. */
+    void planned(int bytes) {
+        unplannedBytes.addAndGet(-(bytes + OVERHEAD_BYTES));
+    }
+
+    /** Bytes are a poor measure of delay on a slow machine, so the leader loop also says when it is behind. */
+    void setLate(boolean isLate) {
+        late = isLate;
+    }
+
+    /** Whether a storm is under way. */
+    boolean isBusy() {
+        return unansweredBytes.get() > BUSY_BYTES;
+    }
+
+    private static boolean admit(AtomicLong waitingBytes, int bytes, double limitBytes) {
+        if (waitingBytes.addAndGet(bytes + OVERHEAD_BYTES) <= limitBytes) {
+            return true;
+        }
+        waitingBytes.addAndGet(-(bytes + OVERHEAD_BYTES));
+        return false;
+    }
+}

@@ -1,0 +1,220 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.Topology;
+import io.foreflow.controller.planner.PlanView;
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.controller.raft.StateMachine;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.protocol.TransferTable;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's logic, with no socket, thread or clock of its own. Five kinds of thread drive it: the log's, through
+ * {@link StateMachine}; one for each {@link IoShard}; the leader loop's, through {@link #runOffice}; the ledger's, through
+ * {@link #runLedger}; and the planning thread, through {@link #runPlanner}. A simulation may play them all on one.
+ */
+public final class Controller implements StateMachine {
+    /** The longest that the leader loop and the planning thread may idle. */
+    public static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Past this, what is admitted might not be answered within a lease. */
+    private static final long LATE_NANOS = Protocol.LEASE_NANOS * 3 / 8;
+
+    /**
+     * What a controller is made from.
+     *
+     * @param planners gives a new planner for each term
+     * @param transfersMax announcements are refused while this many transfers are live
+     * @param shards a single thread for each shard
+     * @param wakeOffice asks, from any thread, for {@link #runOffice} to be called soon
+     * @param wakePlanner the same for {@link #runPlanner}
+     */
+    public record Parts(
+            Topology topology,
+            Supplier<Planner> planners,
+            long transfersMax,
+            List<? extends Executor> shards,
+            Runnable wakeOffice,
+            Runnable wakePlanner,
+            LongSupplier clockNanos,
+            History history,
+            MeterRegistry registry) {}
+
+    /**
+     * What a leader can say of its term.
+     *
+     * @param term 0 while this replica does not lead
+     * @param inOffice whether every older leader's lease is known to be over
+     */
+    public record Leadership(long term, boolean inOffice, int agentsLeased, int switchesLeased) {
+        static final Leadership NONE = new Leadership(0, false, 0, 0);
+    }
+
+    private record Tenure(Term term, LeaderLoop leaderLoop, PlannerFeed feed) {}
+
+    private final Parts parts;
+    private final Ledger ledger;
+    private final BurstBackoff ledgerDeference;
+    private final Meters meters;
+    private final List<IoShard> shards;
+
+    private volatile long leadingTerm;
+    private volatile @Nullable Tenure tenure;
+    private volatile Leadership leadership = Leadership.NONE;
+
+    // The leader loop's.
+    private long roundNanos;
+    private long sweptNanos;
+
+    public Controller(Parts parts) {
+        this.parts = parts;
+        this.ledger = new Ledger(parts.history());
+        this.meters = new Meters(parts.registry());
+        Roster roster = Roster.of(parts.topology());
+        this.shards = parts.shards().stream()
+                .map(thread -> new IoShard(thread, roster, meters, parts.wakeOffice()))
+                .toList();
+        this.sweptNanos = parts.clockNanos().getAsLong();
+        this.roundNanos = sweptNanos;
+        this.ledgerDeference = new BurstBackoff(sweptNanos);
+    }
+
+    /** In the order of {@link Parts#shards}. */
+    public List<IoShard> shards() {
+        return shards;
+    }
+
+    public Ledger ledger() {
+        return ledger;
+    }
+
+    /** As of the last cycle. Safe from any thread. */
+    public Leadership leadership() {
+        return leadership;
+    }
+
+    /** Does all that the leader loop has to do. The caller may then wait for a wake, or for {@link #ROUND_NANOS}. */
+    public void runOffice(ReplicatedLog log) {
+        Tenure held = followLog(log);
+        long nowNanos = parts.clockNanos().getAsLong();
+        if (nowNanos - sweptNanos >= SWEEP_NANOS) {
+            sweptNanos = nowNanos;
+            shards.forEach(shard -> shard.sweep(nowNanos));
+        }
+        if (held == null) {
+            leadership = Leadership.NONE;
+            return;
+        }
+        held.leaderLoop().runCycle(nowNanos);
+        held.term().admission.setLate(held.leaderLoop().delayNanos(nowNanos) > LATE_NANOS);
+        if (held.leaderLoop().maySteer(nowNanos) && nowNanos - roundNanos >= ROUND_NANOS) {
+            roundNanos = nowNanos;
+            startRound(held.term(), log);
+        }
+        GuidedSessions leased = held.feed().guidedSessions;
+        leadership = new Leadership(
+                held.term().number, held.leaderLoop().isInOffice(), leased.agents.get(), leased.switches.get());
+    }
+
+    /** Enters what has been committed, and looks up the books of those who have joined. Call it every {@link #ROUND_NANOS}. */
+    public void runLedger() {
+        boolean storming = ledger.postedBytes() > Admission.BUSY_BYTES;
+        if (!ledgerDeference.shouldWait(storming, parts.clockNanos().getAsLong())) {
+            ledger.catchUp();
+        }
+        Tenure held = tenure;
+        if (held == null) {
+            return;
+        }
+        Term term = held.term();
+        for (Session session = term.awaitingBook.poll(); session != null; session = term.awaitingBook.poll()) {
+            TransferTable live = session.isAgent() ? ledger.bookOf(session.slot).transfers() : new TransferTable();
+            term.inbox.add(new PeerEvent.Resumed(session, live));
+            parts.wakeOffice().run();
+        }
+    }
+
+    /**
+     * Does a piece of the planner's work. Returns true if more is ready; otherwise the caller may wait for a wake, or for
+     * {@link #ROUND_NANOS}.
+     */
+    public boolean runPlanner() {
+        Tenure held = tenure;
+        return held != null && held.feed().runSlice(parts.clockNanos().getAsLong());
+    }
+
+    /** On the planning thread. Empty unless this replica leads. */
+    Optional<PlanView> viewPlan() {
+        return Optional.ofNullable(tenure)
+                .map(held -> held.feed().view(parts.clockNanos().getAsLong()));
+    }
+
+    @Override
+    public void apply(byte[] entry) {
+        ledger.post(entry);
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        return ledger.snapshot();
+    }
+
+    @Override
+    public void restore(InputStream in) throws IOException {
+        ledger.restore(in);
+    }
+
+    @Override
+    public void startLeading(long term) {
+        ledger.recordKnown(term);
+        leadingTerm = term;
+        parts.wakeOffice().run();
+    }
+
+    @Override
+    public void stopLeading() {
+        parts.history().record("stopped_leading", "term", leadingTerm);
+        leadingTerm = 0;
+        parts.wakeOffice().run();
+    }
+
+    private @Nullable Tenure followLog(ReplicatedLog log) {
+        Tenure held = tenure;
+        long wanted = leadingTerm;
+        if (wanted == (held == null ? 0 : held.term().number)) {
+            return held;
+        }
+        Tenure next = wanted == 0 ? null : begin(wanted, log);
+        tenure = next;
+        shards.forEach(shard -> shard.lead(next == null ? null : next.term()));
+        return next;
+    }
+
+    private Tenure begin(long number, ReplicatedLog log) {
+        Admission admission = new Admission(() -> ledger.size() >= parts.transfersMax());
+        Term term = new Term(number, admission, parts.planners().get());
+        long nowNanos = parts.clockNanos().getAsLong();
+        PlannerFeed feed = new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), meters, nowNanos);
+        Proposals proposals = new Proposals(log, number, meters, parts.wakeOffice());
+        return new Tenure(term, new LeaderLoop(term, ledger, proposals, feed, meters, parts), feed);
+    }
+
+    /** One question to the quorum answers every nonce that has arrived so far. */
+    private void startRound(Term term, ReplicatedLog log) {
+        long round = term.startRound();
+        log.confirmLeadership(term.number).thenRun(() -> shards.forEach(shard -> shard.confirm(term, round)));
+    }
+}

@@ -1,0 +1,37 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Setting;
+import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.controller.raft.ReplicaConfig;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** The file that {@code foreflow controller} starts from. */
+public record ControllerConfig(
+        @Setting("Where agents and switches connect.") Address listen,
+
+        @Setting("This replica's number, its peers and its storage.")
+        ReplicaConfig replica,
+
+        @Setting("The topology file.") Path topology,
+
+        @Setting(value = "What the planner decides.", byDefault = "{}")
+        PlannerSettings planner,
+
+        @Setting(
+                value = "The most live transfers. Beyond it announcements are refused. The default fits a 4 GB"
+                        + " heap.",
+                byDefault = "16000000",
+                min = 1)
+        long transfersMax,
+
+        @Setting("Certificates, for any address beyond loopback.")
+        Optional<TlsFiles> tls,
+
+        @Setting("A directory to record this node's history in.")
+        Optional<Path> history,
+
+        @Setting("Where to serve metrics, health and status.")
+        Optional<Address> status) {}

@@ -1,0 +1,107 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.history.HistoryFiles;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.status.StatusServer;
+import io.foreflow.controller.planner.ClusterPlanner;
+import io.foreflow.controller.planner.JobRule;
+import io.foreflow.controller.raft.ReplicaConfig;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.controller.raft.StateMachine;
+import io.foreflow.controller.watch.Watch;
+import io.micrometer.core.instrument.Gauge;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.LoggerFactory;
+
+/** One running controller: its replica of the log, its server and its status port. */
+public final class ControllerNode implements AutoCloseable {
+    /** Starts the replica. {@code onFailure} is told when it has stopped for good. */
+    @FunctionalInterface
+    public interface LogStarter {
+        ReplicatedLog start(ReplicaConfig config, Network network, StateMachine machine, Consumer<Throwable> onFailure);
+    }
+
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final StatusServer status = new StatusServer();
+    private final int id;
+    private final ControllerServer server;
+    private final ReplicatedLog log;
+    private volatile boolean rehearsed;
+    private final Watch watch;
+
+    public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
+        this(config, logs, config.planner()::jobs);
+    }
+
+    ControllerNode(ControllerConfig config, LogStarter logs, Supplier<List<JobRule>> jobRules)
+            throws InterruptedException {
+        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        Network network = Network.of(config.tls());
+        id = config.replica().id();
+        server = new ControllerServer(
+                topology,
+                () -> new ClusterPlanner(config.planner(), topology, jobRules),
+                config.transfersMax(),
+                HistoryFiles.open(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
+                status.metrics());
+        // Before the replica starts, so that one whose port is taken never stands for election.
+        server.listen(network, config.listen());
+        log = logs.start(config.replica(), network, server.controller(), failure::complete);
+        server.start(log, failure::complete);
+        registerGauges();
+        watch = new Watch(
+                status,
+                topology,
+                () -> CompletableFuture.supplyAsync(server.controller()::viewPlan, server::onPlanningThread));
+        status.health(Runnable::run, () -> status().ready())
+                .json("/api/status", Runnable::run, this::status)
+                .listen(config.status(), network, Optional.empty());
+        // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
+        WarmUp.run(topology, config.planner());
+        rehearsed = true;
+        LoggerFactory.getLogger(ControllerNode.class)
+                .info("controller{} takes agents and switches on {}", id, config.listen());
+    }
+
+    public ControllerStatus status() {
+        return ControllerStatus.of(id, server.controller(), log, rehearsed);
+    }
+
+    /** Completes with whatever has stopped this replica for good, such as a full disk. */
+    public CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
+    @Override
+    public void close() {
+        status.close();
+        watch.close();
+        log.close();
+        server.close();
+    }
+
+    private void registerGauges() {
+        gauge("leader", "1 while this replica leads and is in office", now -> now.leads() ? 1 : 0);
+        gauge("ready", "1 while it leads or follows a leader", now -> now.ready() ? 1 : 0);
+        gauge("term", "The newest term that it knows", ControllerStatus::term);
+        gauge("agents.leased", "Agents that hold its lease", ControllerStatus::agentsLeased);
+        gauge("switches.leased", "Switches that hold its lease", ControllerStatus::switchesLeased);
+        gauge("transfers.live", "Transfers in its ledger", ControllerStatus::liveTransfers);
+        gauge("stored.bytes", "What its log and snapshot take on disk", ControllerStatus::storedBytes);
+        gauge("unapplied.entries", "Log entries not yet in its ledger", now -> now.lastIndex() - now.appliedIndex());
+    }
+
+    private void gauge(String name, String description, ToDoubleFunction<ControllerStatus> value) {
+        Gauge.builder("foreflow.controller." + name, () -> value.applyAsDouble(status()))
+                .description(description)
+                .register(status.metrics());
+    }
+}

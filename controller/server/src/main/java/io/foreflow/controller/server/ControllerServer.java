@@ -1,0 +1,100 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Gives a {@link Controller} its threads and its port. */
+public final class ControllerServer implements AutoCloseable {
+    private static final int HOSTS_PER_LANE = 200;
+    private static final int LANES_MAX = 12;
+    private static final int ERRANDS_MAX = 64;
+
+    private final List<EventExecutor> threads = new ArrayList<>();
+    private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
+    private final EventLoopGroup loops;
+    private final Controller controller;
+    private final StepThread leaderLoop = new StepThread();
+    private final StepThread ledger = new StepThread();
+    private final StepThread planning = new StepThread();
+
+    public ControllerServer(
+            Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int shards = Math.min(topology.hosts().size() / HOSTS_PER_LANE, Math.min(cores / 2, LANES_MAX));
+        this.loops = shards > 1 ? Network.crowdedLoops("lane", shards) : Network.eventLoops("lane", 1);
+        loops.forEach(threads::add);
+        this.controller = new Controller(new Controller.Parts(
+                topology,
+                planners,
+                transfersMax,
+                threads,
+                leaderLoop::wake,
+                planning::wake,
+                System::nanoTime,
+                history,
+                registry));
+    }
+
+    public Controller controller() {
+        return controller;
+    }
+
+    /** Starts the leader loop, the ledger and the planning thread, over the log whose state machine is {@link #controller}. */
+    public void start(ReplicatedLog log, Consumer<Throwable> onFailure) {
+        leaderLoop.start("office", thenRest(() -> controller.runOffice(log)), onFailure);
+        ledger.start("ledger", thenRest(controller::runLedger), onFailure);
+        planning.start("planning", this::plan, onFailure);
+    }
+
+    /** Runs a short task between two cycles. Throws if many are waiting. */
+    void onPlanningThread(Runnable errand) {
+        errands.add(errand);
+        planning.wake();
+    }
+
+    /** Blocks until bound. */
+    public Channel listen(Network network, Address address) {
+        return network.listen(
+                loops,
+                address,
+                channel -> PeerHandler.attach(channel, controller.shards().get(threads.indexOf(channel.eventLoop()))));
+    }
+
+    @Override
+    public void close() {
+        leaderLoop.close();
+        ledger.close();
+        planning.close();
+        Network.stop(loops);
+    }
+
+    private static BooleanSupplier thenRest(Runnable step) {
+        return () -> {
+            step.run();
+            return false;
+        };
+    }
+
+    private boolean plan() {
+        Runnable errand = errands.poll();
+        if (errand != null) {
+            errand.run();
+        }
+        return controller.runPlanner();
+    }
+}

@@ -1,0 +1,127 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.wire.FromController;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections that one thread serves. Decoding, placing, encoding and lease renewals happen here, spread over the
+ * shards, so no single thread handles a whole storm.
+ */
+public final class IoShard {
+    /** A packet costs far more than what is in it, so only this many a round are spent on guidance alone. */
+    private static final int SPARE_PACKETS_PER_ROUND = 10;
+
+    private static final int SPARE_PACKETS_MIN = 100;
+
+    /** A message from another thread, still to be stamped. */
+    record Outgoing(Session session, FromController.Builder message) {}
+
+    private record Ask(Session session, long nonce, long round) {}
+
+    final Roster roster;
+    final Meters meters;
+
+    private final Executor thread;
+    private final Runnable wakeOffice;
+    private final Set<Peer> peers = new LinkedHashSet<>();
+    private final Queue<Ask> asks = new ArrayDeque<>();
+    private final List<Peer> unflushed = new ArrayList<>();
+    private @Nullable Term term;
+    private int sparePackets = SPARE_PACKETS_MIN;
+
+    IoShard(Executor thread, Roster roster, Meters meters, Runnable wakeOffice) {
+        this.thread = thread;
+        this.roster = roster;
+        this.meters = meters;
+        this.wakeOffice = wakeOffice;
+    }
+
+    /** On this shard's thread. */
+    public Peer accept(PeerChannel connection, long nowNanos) {
+        Peer peer = new Peer(this, connection, nowNanos);
+        peers.add(peer);
+        return peer;
+    }
+
+    // From other threads.
+
+    void lead(@Nullable Term next) {
+        run(() -> {
+            term = next;
+            asks.clear();
+            peers.forEach(Peer::termChanged);
+        });
+    }
+
+    /** Answers the nonces that had arrived when the round began. */
+    void confirm(Term confirmed, long round) {
+        run(() -> {
+            // They add up to enough for one piece of news to everyone.
+            sparePackets = Math.min(SPARE_PACKETS_MIN + peers.size(), sparePackets + SPARE_PACKETS_PER_ROUND);
+            while (term == confirmed && !asks.isEmpty() && asks.element().round() <= round) {
+                Ask ask = asks.remove();
+                ask.session().peer.confirmed(ask.session(), ask.nonce());
+            }
+        });
+    }
+
+    void deliver(List<Outgoing> messages) {
+        run(() -> messages.forEach(out -> out.session().peer.send(out.session(), out.message())));
+    }
+
+    void sweep(long nowNanos) {
+        run(() -> List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos)));
+    }
+
+    // From this shard's peers.
+
+    @Nullable
+    Term term() {
+        return term;
+    }
+
+    void awaitQuorum(Session session, long nonce) {
+        asks.add(new Ask(session, nonce, session.term.nextRound()));
+    }
+
+    void submit(PeerEvent request) {
+        request.session().term.inbox.add(request);
+        wakeOffice.run();
+    }
+
+    void remove(Peer peer) {
+        peers.remove(peer);
+    }
+
+    /** Whether guidance may leave now, and not wait for the answer or the renewal that is coming anyway. */
+    boolean spendSparePacket() {
+        boolean spare = sparePackets > 0 && term != null && !term.admission.isBusy();
+        sparePackets -= spare ? 1 : 0;
+        return spare;
+    }
+
+    void needsFlush(Peer peer) {
+        unflushed.add(peer);
+    }
+
+    void flush() {
+        for (int i = 0; i < unflushed.size(); i++) {
+            unflushed.get(i).flush();
+        }
+        unflushed.clear();
+    }
+
+    private void run(Runnable task) {
+        thread.execute(() -> {
+            task.run();
+            flush();
+        });
+    }
+}

@@ -1,0 +1,205 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.history.History;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.Answer;
+import io.foreflow.wire.Change;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Resume;
+import io.foreflow.wire.Transfers;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's promises for one term: who may speak for each host, what goes into the log, and what is acknowledged. It
+ * touches no transfer, so its thread is always free.
+ */
+final class LeaderLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderLoop.class);
+
+    /** A lease, and a hundredth more for clocks that run at different rates. */
+    private static final long HANDOVER_NANOS = Protocol.LEASE_NANOS * 101 / 100;
+
+    /** Placements follow the last plan, so they go on while the planner thinks, but not for ever. */
+    private static final long PLANNER_STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A larger cluster is asked to renew less often, as far as the protocol allows. */
+    private static final int RENEWALS_PER_SECOND = 40_000;
+
+    private record Owed(PeerEvent.Reported report, long takenNanos) {}
+
+    private final Term term;
+    private final Ledger ledger;
+    private final Proposals proposals;
+    private final PlannerFeed feed;
+    private final Controller.Parts parts;
+    private final History history;
+    private final Meters meters;
+    private final SessionTable sessionTable;
+    private final SilenceWatch silence;
+    private final long electedNanos;
+    private final int renewalMillis;
+    private final ShardOutbox outbox = new ShardOutbox();
+    private final Queue<Owed> owed = new ArrayDeque<>();
+    private final Queue<Session> joiners = new ArrayDeque<>();
+    private final Queue<PeerEvent> forPlanner = new ArrayDeque<>();
+    private boolean inOffice;
+
+    LeaderLoop(Term term, Ledger ledger, Proposals proposals, PlannerFeed feed, Meters meters, Controller.Parts parts) {
+        Roster roster = Roster.of(parts.topology());
+        this.term = term;
+        this.ledger = ledger;
+        this.proposals = proposals;
+        this.feed = feed;
+        this.parts = parts;
+        this.history = parts.history();
+        this.meters = meters;
+        this.sessionTable = new SessionTable(roster);
+        this.electedNanos = parts.clockNanos().getAsLong();
+        this.renewalMillis = (int) TimeUnit.NANOSECONDS.toMillis(
+                Protocol.clampRenewal(TimeUnit.SECONDS.toNanos(roster.size()) / RENEWALS_PER_SECOND));
+        this.silence = new SilenceWatch(roster.hosts(), electedNanos);
+    }
+
+    void runCycle(long nowNanos) {
+        proposals.runCommitted(nowNanos);
+        outbox.flush();
+        for (PeerEvent request = term.inbox.poll(); request != null; request = term.inbox.poll()) {
+            take(request, nowNanos);
+        }
+        silence.check(nowNanos, host -> sessionTable.at(host) != null, host -> giveUpOn(host, nowNanos));
+        proposals.proposeIfIdle(nowNanos);
+        outbox.flush();
+        if (!inOffice && (sessionTable.areAllFenced() || nowNanos - electedNanos >= HANDOVER_NANOS)) {
+            inOffice = true;
+            history.record("took_office", "term", term.number, "all_fenced", sessionTable.areAllFenced());
+        }
+        // No lease begins without a book, so this is what keeps two leaders apart.
+        while (inOffice && !joiners.isEmpty()) {
+            term.awaitingBook.add(joiners.remove());
+        }
+        // After the outbox, because guidance must follow Resume.
+        if (!forPlanner.isEmpty()) {
+            forPlanner.forEach(feed::add);
+            forPlanner.clear();
+            parts.wakePlanner().run();
+        }
+    }
+
+    boolean isInOffice() {
+        return inOffice;
+    }
+
+    /** Whether leases may be renewed. Only this thread renews them, so a stuck office, disk or planner renews none. */
+    boolean maySteer(long nowNanos) {
+        return delayNanos(nowNanos) < Protocol.LEASE_NANOS && nowNanos - feed.ranNanos() < PLANNER_STUCK_NANOS;
+    }
+
+    /** How long the oldest unanswered report has waited. */
+    long delayNanos(long nowNanos) {
+        return owed.isEmpty() ? 0 : nowNanos - owed.element().takenNanos();
+    }
+
+    private void take(PeerEvent request, long nowNanos) {
+        Session session = request.session();
+        if (request instanceof PeerEvent.Joined joined) {
+            join(joined, nowNanos);
+        } else if (request instanceof PeerEvent.Resumed resumed) {
+            resume(resumed);
+        } else if (!(request instanceof PeerEvent.Admitted admitted)) {
+            unseat(session);
+        } else if (!sessionTable.isSeated(session)) {
+            if (admitted instanceof PeerEvent.Reported) {
+                term.admission.answered(admitted.bytes());
+            }
+            term.admission.planned(admitted.bytes());
+        } else if (admitted instanceof PeerEvent.Reported report) {
+            owed.add(new Owed(report, nowNanos));
+            proposals.add(changeOf(session).setReport(report.encoded()), this::acknowledgeOldest, nowNanos);
+        } else {
+            forPlanner.add(admitted);
+        }
+    }
+
+    /**
+     * An agent's join goes through the log even if it changes nothing. Once it is applied, so is every report of the
+     * agent's earlier sessions, and the book that is replayed for it is whole.
+     */
+    private void join(PeerEvent.Joined joined, long nowNanos) {
+        Session session = joined.session();
+        if (!sessionTable.isLatest(session, joined.join())) {
+            outbox.close(session);
+            return;
+        }
+        Session earlier = sessionTable.at(session.slot);
+        if (earlier != null) {
+            outbox.close(earlier);
+            unseat(earlier);
+        }
+        sessionTable.seat(session, joined.join());
+        if (session.isAgent()) {
+            silence.heard(session.slot);
+            proposals.add(changeOf(session).setJoined(true), committed -> joiners.add(session), nowNanos);
+        } else {
+            joiners.add(session);
+        }
+    }
+
+    /** The agent may announce again at once. The planner places its live transfers anew when it gets to them. */
+    private void resume(PeerEvent.Resumed resumed) {
+        if (sessionTable.isSeated(resumed.session())) {
+            Resume.Builder resume = Resume.newBuilder()
+                    .setNextSequence(resumed.live().nextSequence())
+                    .setRenewalMillis(renewalMillis);
+            outbox.send(resumed.session(), FromController.newBuilder().setResume(resume));
+            forPlanner.add(resumed);
+        }
+    }
+
+    private void unseat(Session session) {
+        if (sessionTable.isSeated(session)) {
+            sessionTable.vacate(session.slot);
+            session.unseated = true;
+            forPlanner.add(new PeerEvent.Left(session));
+        }
+    }
+
+    private void giveUpOn(int host, long nowNanos) {
+        Ledger.Book book = ledger.bookOf(host);
+        if (book.transfers().size() > 0) {
+            LOG.warn(
+                    "Cancelling {} transfers of agent{}, which has been silent",
+                    book.transfers().size(),
+                    host);
+            history.record("agent_silent", "term", term.number, "host", host, "incarnation", book.incarnation());
+            Change.Builder change = Change.newBuilder().setHost(host).setIncarnation(book.incarnation());
+            proposals.add(change.setSilent(true), committed -> {}, nowNanos);
+        }
+    }
+
+    /**
+     * Reports commit in the order that they were taken. The quorum that stored one was asked after the nonces before it
+     * had arrived, so the answer is their renewal too.
+     */
+    private void acknowledgeOldest(long nowNanos) {
+        Owed paid = owed.remove();
+        outbox.send(
+                paid.report().session(),
+                FromController.newBuilder()
+                        .setAnswer(Answer.ACKNOWLEDGED)
+                        .setNonce(maySteer(nowNanos) ? paid.report().nonce() : 0));
+        term.admission.answered(paid.report().bytes());
+        forPlanner.add(paid.report());
+        meters.answer.record(nowNanos - paid.takenNanos(), TimeUnit.NANOSECONDS);
+        for (Transfers batch : paid.report().batches()) {
+            meters.transfersAcknowledged.increment(batch.getSizeBytesCount());
+        }
+    }
+
+    private Change.Builder changeOf(Session session) {
+        return Change.newBuilder().setHost(session.slot).setIncarnation(sessionTable.incarnationOf(session));
+    }
+}

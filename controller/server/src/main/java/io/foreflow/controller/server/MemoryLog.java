@@ -1,0 +1,52 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.controller.raft.ReplicaStatus;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.controller.raft.StateMachine;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+
+/** A log of one replica that stores nothing and always leads, for a rehearsal. */
+final class MemoryLog implements ReplicatedLog {
+    /** About what a disk takes, so that changes pile up into large entries as they do in earnest. */
+    private static final long COMMIT_NANOS = 2_000_000;
+
+    private final StateMachine machine;
+    private final Executor applying;
+
+    MemoryLog(StateMachine machine, Executor applying) {
+        this.machine = machine;
+        this.applying = applying;
+    }
+
+    @Override
+    public CompletableFuture<Void> append(long term, byte[] entry) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    LockSupport.parkNanos(COMMIT_NANOS);
+                    machine.apply(entry);
+                },
+                applying);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership(long term) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public OptionalInt leaderHint() {
+        return OptionalInt.of(0);
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        return new ReplicaStatus(ReplicaStatus.Role.LEADER, 0, 0, 0, 0, 0, List.of());
+    }
+
+    @Override
+    public void close() {}
+}

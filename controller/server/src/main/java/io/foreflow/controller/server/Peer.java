@@ -1,0 +1,255 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.Answer;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Close;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Hello;
+import io.foreflow.wire.Report;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
+import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The controller's end of one connection: who is on it, its session, and the stamp on all that goes out. */
+public final class Peer {
+    private static final int UNCONFIRMED_NONCES_MAX = 4;
+    private static final long SESSION_SILENCE_NANOS = 2 * Protocol.LEASE_NANOS;
+    private static final long CONNECTION_SILENCE_NANOS = 10 * Protocol.PROBE_NANOS;
+
+    final IoShard shard;
+
+    private final PeerChannel connection;
+    private final List<FromController> unsent = new ArrayList<>();
+    private @Nullable NodeId node;
+    private @Nullable Session session;
+    private long lastSessionId = Long.MIN_VALUE;
+    private long heardNanos;
+    private boolean unflushed;
+
+    Peer(IoShard shard, PeerChannel connection, long nowNanos) {
+        this.shard = shard;
+        this.connection = connection;
+        this.heardNanos = nowNanos;
+    }
+
+    /** On its shard's thread. If it throws, the caller closes the connection. */
+    public void received(ToController message, long nowNanos) throws BadMessageException {
+        try {
+            if (message.hasHello()) {
+                greeted(message.getHello());
+            } else if (node == null) {
+                throw new BadMessageException("the first message is not Hello");
+            } else {
+                route(node, message, nowNanos);
+            }
+            heardNanos = nowNanos;
+        } finally {
+            shard.flush();
+        }
+    }
+
+    public void disconnected() {
+        endSession();
+        shard.remove(this);
+    }
+
+    /** Whatever session there was is of an earlier term. The receiver ends it on hearing the new standing. */
+    void termChanged() {
+        session = null;
+        if (node != null) {
+            sendStanding();
+        }
+    }
+
+    void confirmed(Session asker, long nonce) {
+        asker.unconfirmedNonces--;
+        if (nonce > asker.confirmedNonce) {
+            send(asker, FromController.newBuilder().setNonce(nonce));
+        }
+    }
+
+    /**
+     * Stamps a message with a new epoch and the latest confirmed nonce, unless its session is over. A nonce that the
+     * message already has is one that its sender has had confirmed.
+     */
+    void send(Session to, FromController.Builder message) {
+        if (to != session) {
+            return;
+        } else if (message.hasClose()) {
+            close(to.id);
+            return;
+        }
+        to.confirmedNonce = Math.max(to.confirmedNonce, message.getNonce());
+        to.resumed |= message.hasResume();
+        write(message.setSession(to.id)
+                .setIndex(to.sent++)
+                .setTerm(to.term.number)
+                .setSequence(to.term.nextSequence())
+                .setNonce(to.confirmedNonce));
+    }
+
+    void sweep(long nowNanos) {
+        if (session != null && nowNanos - session.lastNonceNanos > SESSION_SILENCE_NANOS) {
+            close(session.id);
+        }
+        if (nowNanos - heardNanos > CONNECTION_SILENCE_NANOS) {
+            connection.close();
+        }
+    }
+
+    void flush() {
+        unflushed = false;
+        for (FromController message : unsent) {
+            connection.send(message);
+        }
+        unsent.clear();
+        connection.flush();
+    }
+
+    private void greeted(Hello hello) throws BadMessageException {
+        if (node == null) {
+            NodeId claimed = NodeId.parse(hello.getNode())
+                    .filter(named -> shard.roster.slotOf(named) >= 0)
+                    .orElseThrow(() -> new BadMessageException("it names no agent or switch of this topology"));
+            if (!connection.isFrom(claimed)) {
+                throw new BadMessageException("it speaks for " + claimed + " without that node's certificate");
+            }
+            if (hello.getVersion() != Protocol.VERSION) {
+                // So that the other side can name the cause too.
+                sendStanding();
+                throw new BadMessageException(claimed + " speaks protocol version " + hello.getVersion()
+                        + ", and this controller " + Protocol.VERSION);
+            }
+            node = claimed;
+        }
+        sendStanding();
+    }
+
+    private void route(NodeId from, ToController message, long nowNanos) throws BadMessageException {
+        Term term = shard.term();
+        // A receiver's session ids ascend, so a repeat of a first message cannot reopen a session that has ended.
+        if (message.getSession() > lastSessionId && term != null && message.getIndex() == 0 && message.hasNonce()) {
+            endSession();
+            lastSessionId = message.getSession();
+            session = new Session(message.getSession(), from, shard.roster.slotOf(from), term, this);
+        }
+        Session current = session;
+        if (current == null || current.id != message.getSession() || message.getIndex() > current.received) {
+            if (!message.hasClose()) {
+                close(message.getSession());
+            }
+        } else if (message.getIndex() == current.received) {
+            current.received++;
+            handle(current, message, nowNanos);
+        }
+    }
+
+    private void handle(Session current, ToController message, long nowNanos) throws BadMessageException {
+        int bytes = message.hasObservation() || message.hasCounters() ? message.getSerializedSize() : 0;
+        switch (message.getBodyCase()) {
+            case NONCE -> {
+                current.lastNonce = message.getNonce();
+                current.lastNonceNanos = nowNanos;
+                if (current.unconfirmedNonces < UNCONFIRMED_NONCES_MAX) {
+                    current.unconfirmedNonces++;
+                    shard.awaitQuorum(current, message.getNonce());
+                }
+            }
+            case JOIN -> {
+                require(current.sent > 0 && !current.joined, message);
+                current.joined = true;
+                shard.submit(new PeerEvent.Joined(current, message.getJoin()));
+            }
+            case REPORT -> {
+                require(current.resumed && current.isAgent(), message);
+                reported(current, message.getReport());
+            }
+            case OBSERVATION -> {
+                require(current.resumed && current.isAgent(), message);
+                submitSoftState(new PeerEvent.Observed(current, message.getObservation(), bytes));
+            }
+            case COUNTERS -> {
+                require(current.resumed && !current.isAgent(), message);
+                submitSoftState(new PeerEvent.Counted(current, message.getCounters(), bytes));
+            }
+            case CLOSE -> endSession();
+            default -> require(false, message);
+        }
+    }
+
+    private void reported(Session current, Report report) throws BadMessageException {
+        Admission admission = current.term.admission;
+        int bytes = report.getSerializedSize();
+        if (!admission.admitReport(bytes, report.getTransfersCount() > 0)) {
+            shard.meters.reportsRefused.increment();
+            send(current, FromController.newBuilder().setAnswer(Answer.REFUSED));
+            return;
+        }
+        try {
+            List<Transfers> batches = ReportReader.read(report, current.nextSequence, shard.roster.hosts());
+            List<Assignments> assignments = new ArrayList<>(batches.size());
+            for (Transfers batch : batches) {
+                Assignments chosen = current.term.planner.choose(current.slot, batch);
+                assignments.add(chosen);
+                send(current, FromController.newBuilder().setAssignments(chosen));
+                current.nextSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
+            }
+            shard.submit(new PeerEvent.Reported(
+                    current, current.lastNonce, report.toByteString(), batches, assignments, report.getEndingsList()));
+        } catch (BadMessageException | RuntimeException e) {
+            admission.answered(bytes);
+            admission.planned(bytes);
+            throw e;
+        }
+    }
+
+    private void submitSoftState(PeerEvent.Admitted request) {
+        if (request.session().term.admission.admitSoftState(request.bytes())) {
+            shard.submit(request);
+        } else {
+            close(request.session().id);
+        }
+    }
+
+    private void require(boolean allowed, ToController message) throws BadMessageException {
+        if (!allowed) {
+            throw new BadMessageException(node + " may not send " + message.getBodyCase() + " now");
+        }
+    }
+
+    private void close(long sessionId) {
+        if (session != null && session.id == sessionId) {
+            endSession();
+        }
+        write(FromController.newBuilder().setSession(sessionId).setClose(Close.getDefaultInstance()));
+    }
+
+    private void endSession() {
+        if (session != null && session.joined) {
+            shard.submit(new PeerEvent.Left(session));
+        }
+        session = null;
+    }
+
+    private void sendStanding() {
+        Term term = shard.term();
+        write(FromController.newBuilder()
+                .setStanding(Standing.newBuilder()
+                        .setVersion(Protocol.VERSION)
+                        .setLeadingTerm(term == null ? 0 : term.number)));
+    }
+
+    private void write(FromController.Builder message) {
+        unsent.add(message.build());
+        boolean canWait = message.hasAssignments() || message.hasAdvice();
+        if (!unflushed && (!canWait || shard.spendSparePacket())) {
+            unflushed = true;
+            shard.needsFlush(this);
+        }
+    }
+}

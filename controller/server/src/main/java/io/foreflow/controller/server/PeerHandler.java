@@ -1,0 +1,77 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.Network;
+import io.foreflow.protocol.MessageReader;
+import io.foreflow.protocol.MessageWriter;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.ToController;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a socket to its {@link Peer}. */
+final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerHandler.class);
+
+    private record Socket(Channel channel, MessageWriter writer) implements PeerChannel {
+        @Override
+        public boolean isFrom(NodeId node) {
+            return Network.isFrom(channel, node);
+        }
+
+        @Override
+        public void send(FromController message) {
+            writer.add(message);
+        }
+
+        @Override
+        public void flush() {
+            writer.flush();
+        }
+
+        @Override
+        public void close() {
+            channel.close();
+        }
+    }
+
+    private final Peer peer;
+    private boolean cutOff;
+
+    private PeerHandler(Peer peer) {
+        this.peer = peer;
+    }
+
+    /** The shard must be that of the channel's event loop. */
+    static void attach(Channel channel, IoShard shard) {
+        channel.pipeline()
+                .addLast(
+                        new MessageReader(ToController.parser(), Protocol.TO_CONTROLLER_MAX_BYTES),
+                        new PeerHandler(
+                                shard.accept(new Socket(channel, new MessageWriter(channel)), System.nanoTime())),
+                        CloseOnError.INSTANCE);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ToController message) {
+        try {
+            if (!cutOff) {
+                peer.received(message, System.nanoTime());
+            }
+        } catch (BadMessageException e) {
+            LOG.warn("Closing the connection from {}: {}", context.channel().remoteAddress(), e.getMessage());
+            cutOff = true;
+            context.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        peer.disconnected();
+    }
+}

@@ -1,0 +1,158 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.controller.planner.PlanView;
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.protocol.TransferTable;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Transfers;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The planning thread's work for one term: telling the planner what has happened, and sending out what it decides. No
+ * announcement waits for any of it, so a plan may take as long as it needs.
+ */
+final class PlannerFeed {
+    private static final Logger LOG = LoggerFactory.getLogger(PlannerFeed.class);
+
+    /** How much is done between two looks at the clock, in rows. */
+    private static final int SLICE_ROWS = 16_384;
+
+    /** What a call costs the planner apart from its rows. */
+    private static final int CALL_ROWS = 32;
+
+    private static final long ADVICE_DELAY_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    private static final int ADVICE_BACKLOG_MAX = 200_000;
+
+    final GuidedSessions guidedSessions;
+
+    private final Term term;
+    private final Supplier<Planner> planners;
+    private final Meters meters;
+    private final BurstBackoff burstBackoff;
+    private final Queue<PeerEvent> inbox = new ConcurrentLinkedQueue<>();
+    private volatile long ranNanos;
+    private long advancedNanos;
+
+    PlannerFeed(Term term, Roster roster, Supplier<Planner> planners, Meters meters, long nowNanos) {
+        this.term = term;
+        this.guidedSessions = new GuidedSessions(roster, nowNanos);
+        this.planners = planners;
+        this.meters = meters;
+        this.ranNanos = nowNanos;
+        this.advancedNanos = nowNanos;
+        this.burstBackoff = new BurstBackoff(nowNanos);
+    }
+
+    /** From the leader loop. */
+    void add(PeerEvent request) {
+        inbox.add(request);
+    }
+
+    /** When the last slice began. Safe from any thread. */
+    long ranNanos() {
+        return ranNanos;
+    }
+
+    /** Returns whether more is ready. */
+    boolean runSlice(long nowNanos) {
+        ranNanos = nowNanos;
+        if (burstBackoff.shouldWait(term.admission.isBusy(), nowNanos)) {
+            return false;
+        }
+        int rows = 0;
+        try {
+            while (rows < SLICE_ROWS && !inbox.isEmpty()) {
+                rows += CALL_ROWS + take(inbox.remove(), nowNanos);
+            }
+            advanceIfDue(nowNanos);
+        } catch (RuntimeException e) {
+            meters.plannerFailures.increment();
+            LOG.error("The planner failed; every session starts again with a new one", e);
+            guidedSessions.removeAll();
+            term.planner = planners.get();
+        }
+        guidedSessions.outbox.flush();
+        return !inbox.isEmpty();
+    }
+
+    PlanView view(long nowNanos) {
+        return term.planner.view(nowNanos);
+    }
+
+    private int take(PeerEvent request, long nowNanos) {
+        Session session = request.session();
+        if (request instanceof PeerEvent.Admitted admitted) {
+            term.admission.planned(admitted.bytes());
+            return guidedSessions.contains(session) ? tell(admitted, nowNanos) : 0;
+        } else if (request instanceof PeerEvent.Resumed resumed) {
+            return resume(session, resumed.live(), nowNanos);
+        } else if (guidedSessions.contains(session)) {
+            remove(session, nowNanos);
+        }
+        return 0;
+    }
+
+    private int tell(PeerEvent.Admitted request, long nowNanos) {
+        Session session = request.session();
+        Planner planner = term.planner;
+        try {
+            if (request instanceof PeerEvent.Reported report) {
+                for (Endings endings : report.endings()) {
+                    planner.ended(session.slot, endings, nowNanos);
+                }
+                for (int i = 0; i < report.batches().size(); i++) {
+                    planner.placed(
+                            session.slot,
+                            report.batches().get(i),
+                            report.assignments().get(i),
+                            nowNanos);
+                }
+            } else if (request instanceof PeerEvent.Observed observed) {
+                planner.observed(session.slot, observed.observation(), nowNanos);
+            } else if (request instanceof PeerEvent.Counted counted) {
+                planner.counted(session.node, counted.counters(), nowNanos);
+            }
+        } catch (RuntimeException e) {
+            meters.plannerFailures.increment();
+            LOG.warn("Ending the session of {}, whose message the planner could not take", session.node, e);
+            remove(session, nowNanos);
+        }
+        return request.bytes() / 8;
+    }
+
+    private int resume(Session session, TransferTable live, long nowNanos) {
+        if (session.unseated) {
+            return 0;
+        }
+        meters.sessionsResumed.increment();
+        guidedSessions.add(session);
+        term.planner.joined(session.node, nowNanos);
+        for (Transfers batch : live.all()) {
+            guidedSessions.reassign(session.slot, term.planner.place(session.slot, batch, nowNanos));
+        }
+        return live.size();
+    }
+
+    private void remove(Session session, long nowNanos) {
+        guidedSessions.remove(session);
+        term.planner.left(session.node, nowNanos);
+    }
+
+    /**
+     * The planner is not asked for more advice while some is still to be sent, so that what piles up meanwhile leaves in
+     * fewer messages.
+     */
+    private void advanceIfDue(long nowNanos) {
+        int backlog = guidedSessions.adviceBacklog();
+        if (backlog == 0 || (nowNanos - advancedNanos >= ADVICE_DELAY_MAX_NANOS && backlog < ADVICE_BACKLOG_MAX)) {
+            term.planner.advance(nowNanos, guidedSessions);
+            advancedNanos = nowNanos;
+        }
+        guidedSessions.releaseAdvice(nowNanos);
+    }
+}

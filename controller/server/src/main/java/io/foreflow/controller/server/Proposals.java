@@ -1,0 +1,78 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.wire.Change;
+import io.foreflow.wire.LedgerEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * Gathers many agents' changes into few log entries. A lone change goes at once; while the log is busy, changes wait
+ * for each other. The leader loop owns it.
+ */
+final class Proposals {
+    private static final int SMALL_ENTRIES_IN_FLIGHT_MAX = 2;
+    private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+    private record Proposed(List<LongConsumer> onCommit, long atNanos) {}
+
+    private final ReplicatedLog log;
+    private final long term;
+    private final Meters meters;
+    private final Runnable wake;
+    private final Queue<Proposed> committed = new ConcurrentLinkedQueue<>();
+    private final LedgerEntry.Builder entry = LedgerEntry.newBuilder().setFormat(Ledger.FORMAT);
+    private List<LongConsumer> onCommit = new ArrayList<>();
+    private int entryBytes;
+    private int inFlight;
+
+    Proposals(ReplicatedLog log, long term, Meters meters, Runnable wake) {
+        this.log = log;
+        this.term = term;
+        this.meters = meters;
+        this.wake = wake;
+    }
+
+    /** Tells {@code then} the time once the change is durable, and readers of the ledger see it, and never if the term ends first. */
+    void add(Change.Builder draft, LongConsumer then, long nowNanos) {
+        Change change = draft.build();
+        entry.addChanges(change);
+        onCommit.add(then);
+        entryBytes += change.getSerializedSize();
+        if (entryBytes >= FULL_ENTRY_BYTES) {
+            propose(nowNanos);
+        }
+    }
+
+    void runCommitted(long nowNanos) {
+        for (Proposed done = committed.poll(); done != null; done = committed.poll()) {
+            inFlight--;
+            meters.commit.record(nowNanos - done.atNanos(), TimeUnit.NANOSECONDS);
+            done.onCommit().forEach(then -> then.accept(nowNanos));
+        }
+    }
+
+    void proposeIfIdle(long nowNanos) {
+        if (!onCommit.isEmpty() && inFlight < SMALL_ENTRIES_IN_FLIGHT_MAX) {
+            propose(nowNanos);
+        }
+    }
+
+    private void propose(long nowNanos) {
+        Proposed proposed = new Proposed(onCommit, nowNanos);
+        byte[] bytes = entry.build().toByteArray();
+        entry.clearChanges();
+        onCommit = new ArrayList<>();
+        entryBytes = 0;
+        inFlight++;
+        // A failure means that the term is over, which the log tells the controller itself.
+        log.append(term, bytes).thenRun(() -> {
+            committed.add(proposed);
+            wake.run();
+        });
+    }
+}

@@ -1,0 +1,106 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.SwitchClient;
+import io.foreflow.wire.Counters;
+import io.foreflow.wire.PortCounters;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs storms and failovers through a throwaway controller, so that the JVM has compiled their code before the real one
+ * needs it. Followers need this most: they run none of that code until the moment that they take over.
+ */
+final class WarmUp {
+    /** A smaller cluster has no storms. It rehearses only enough that a failover loads no classes. */
+    private static final int LARGE_HOSTS = 200;
+
+    private static final int AGENTS_MAX = 400;
+
+    /** More than one, because closing a stage throws compiled code away the first time that it happens. */
+    private static final int ACTS = 3;
+
+    private static final int STORMS_PER_ACT = 24;
+    private static final int STORMS_MIN = 4;
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private final Topology topology;
+    private final long deadlineNanos;
+    private final List<Address> controllers;
+    private final MeterRegistry noMeters = WarmUpController.noMeters();
+    private final Semaphore acknowledged = new Semaphore(0);
+    private final List<Runnable> cues = new ArrayList<>();
+
+    private WarmUp(Topology topology, Address stage, long deadlineNanos) {
+        this.topology = topology;
+        this.controllers = List.of(stage);
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** Takes up to a few seconds, and on a slow machine gives up after fifteen. */
+    static void run(Topology topology, PlannerSettings settings) throws InterruptedException {
+        boolean large = topology.hosts().size() >= LARGE_HOSTS;
+        long startedNanos = System.nanoTime();
+        for (int act = 0; act < (large ? ACTS : 1) && System.nanoTime() - startedNanos < PATIENCE_NANOS; act++) {
+            EventLoopGroup loops = Network.eventLoops("rehearsal", 2);
+            try (WarmUpController stage = new WarmUpController(topology, settings)) {
+                new WarmUp(topology, stage.address(), startedNanos + PATIENCE_NANOS)
+                        .act(stage, loops, large ? STORMS_PER_ACT : STORMS_MIN);
+            } finally {
+                Network.stop(loops);
+            }
+        }
+        LoggerFactory.getLogger(WarmUp.class)
+                .info("Rehearsed for {} ms", (System.nanoTime() - startedNanos) / 1_000_000);
+    }
+
+    private void act(WarmUpController stage, EventLoopGroup loops, int storms) throws InterruptedException {
+        int hosts = topology.hosts().size();
+        int agents = Math.min(hosts, AGENTS_MAX);
+        for (int i = 0; i < agents; i++) {
+            castAgent(i * hosts / agents, loops.next());
+        }
+        castLeaf(loops.next());
+        for (int storm = 0; storm < storms; storm++) {
+            if (storm == storms / 4) {
+                stage.failOver();
+            }
+            cues.forEach(Runnable::run);
+            if (!acknowledged.tryAcquire(agents, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                return;
+            }
+        }
+    }
+
+    private void castAgent(int host, EventLoop loop) {
+        AgentClient client = new AgentClient(loop, Network.PLAIN, controllers, host, History.NONE, noMeters);
+        WarmUpAgent warmUpAgent = new WarmUpAgent(host, topology.hosts().size(), client);
+        client.start(warmUpAgent, end -> acknowledged.release());
+        cues.add(() -> loop.execute(warmUpAgent::report));
+    }
+
+    private void castLeaf(EventLoop loop) {
+        NodeId leaf = new NodeId(NodeId.Role.LEAF, 0);
+        SwitchClient client =
+                new SwitchClient(loop, Network.PLAIN, controllers, leaf, History.NONE, noMeters, rules -> {});
+        List<PortCounters> ports = Collections.nCopies(
+                topology.spines(), PortCounters.newBuilder().setUp(true).build());
+        cues.add(() -> loop.execute(() -> client.report(Counters.newBuilder()
+                .setSampledNanos(System.nanoTime())
+                .addAllPorts(ports)
+                .build())));
+    }
+}

@@ -1,0 +1,106 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.BatchWriter;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Demand;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Plays an agent in a {@link WarmUp}. Its reports vary as much as real ones can, since the compiler drops every branch
+ * that it has not seen taken, and getting one back in the middle of a storm takes longer than the storm.
+ */
+final class WarmUpAgent implements Guidance {
+    private static final int ROWS_MAX = 300;
+    private static final int SHUFFLES_AT_ONCE = 12;
+    private static final int PARTITIONS = 20;
+    private static final List<Shuffle> SHUFFLES =
+            IntStream.range(0, 256).mapToObj(i -> Shuffle.of("rehearsal", i)).toList();
+
+    private final int host;
+    private final int hosts;
+    private final AgentClient client;
+    private final SplittableRandom random;
+    private int reports;
+    private long nextSequence;
+    private long endedBelow;
+
+    WarmUpAgent(int host, int hosts, AgentClient client) {
+        this.host = host;
+        this.hosts = hosts;
+        this.client = client;
+        this.random = new SplittableRandom(host);
+    }
+
+    /** Ends some transfers and announces others. On the client's event loop. */
+    void report() {
+        reports++;
+        Endings.Builder endings = Endings.newBuilder();
+        for (long limit = nextSequence - random.nextInt(4 * ROWS_MAX); endedBelow < limit; endedBelow++) {
+            if (random.nextInt(50) > 0) {
+                endings.addSequence(endedBelow);
+            }
+        }
+        client.ended(endings.build());
+        observe();
+        BatchWriter batch = new BatchWriter();
+        for (int rows = random.nextInt(1, random.nextInt(4) == 0 ? 20 : ROWS_MAX); rows > 0; rows--) {
+            long shuffle = shuffle(random.nextInt(SHUFFLES_AT_ONCE)).key();
+            int partition = random.nextInt(PARTITIONS);
+            long sizeBytes = random.nextLong(1, 1L << random.nextInt(1, 37));
+            batch.add(nextSequence, shuffle, partition, hostOf(shuffle, partition), random.nextInt(4), sizeBytes);
+            nextSequence += random.nextInt(200) == 0 ? 2 : 1;
+        }
+        batch.finish().forEach(client::announce);
+    }
+
+    @Override
+    public void resumed(long nowNanos) {}
+
+    @Override
+    public void advised(Advice advice, long nowNanos) {}
+
+    @Override
+    public void assigned(Assignments assignments, long nowNanos) {}
+
+    @Override
+    public void lapsed(long nowNanos) {}
+
+    private void observe() {
+        Observation.Builder observation = Observation.newBuilder();
+        for (int age = random.nextInt(SHUFFLES_AT_ONCE + 1); age < SHUFFLES_AT_ONCE; age++) {
+            Shuffle shuffle = shuffle(age);
+            Demand.Builder demand =
+                    Demand.newBuilder().setShuffle(shuffle.key()).setName(shuffle.name());
+            for (int disk = random.nextInt(5); disk > 0; disk--) {
+                demand.addBytesByDisk(random.nextLong(1L << random.nextInt(37)));
+            }
+            observation.addDemands(demand);
+        }
+        for (int age = random.nextInt(150); age < 2; age++) {
+            int partition = random.nextInt(PARTITIONS);
+            observation.addReducers(Reducer.newBuilder()
+                    .setShuffle(shuffle(SHUFFLES_AT_ONCE - 1 - age).key())
+                    .setFirstPartition(partition)
+                    .setEndPartition(partition + 1)
+                    .setHost(host));
+        }
+        client.observed(observation.build());
+    }
+
+    private Shuffle shuffle(int age) {
+        return SHUFFLES.get((2 * reports + age) % SHUFFLES.size());
+    }
+
+    private int hostOf(long shuffle, int partition) {
+        return Math.floorMod(shuffle * (partition + 1), hosts);
+    }
+}

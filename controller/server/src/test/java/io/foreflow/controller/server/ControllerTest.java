@@ -1,0 +1,263 @@
+package io.foreflow.controller.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.controller.planner.Planner;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ControllerTest {
+    private final AtomicBoolean breakPlanner = new AtomicBoolean();
+    private final Rig rig = new Rig(this::breakablePlanner, 10);
+    private final Ledger ledger = rig.controller.ledger();
+    private final Rig.Agent agent = rig.start(0);
+
+    @BeforeEach
+    void takeOffice() {
+        rig.pass(160);
+        assertThat(agent.leased)
+                .as("leased before an older leader's lease could be over")
+                .isFalse();
+        rig.pass(10);
+        assertThat(agent.leased).isTrue();
+    }
+
+    @Test
+    void assignsAtOnceAndAcknowledgesOnlyAfterTheCommit() {
+        rig.committing = false;
+        agent.announce(0, 3);
+        rig.pass(20);
+        assertThat(agent.assigned).containsExactly(0L, 1L, 2L);
+        assertThat(agent.receiver.counts().acknowledged()).isZero();
+
+        rig.committing = true;
+        rig.pass(2);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(3);
+        assertThat(ledger.size()).isEqualTo(3);
+    }
+
+    @Test
+    void endingsEmptyTheLedger() {
+        agent.announce(0, 2);
+        agent.receiver.ended(Fixtures.completed(0L, 1L));
+        rig.pass(60);
+
+        assertThat(ledger.size()).isZero();
+        assertThat(agent.lapses).isZero();
+    }
+
+    @Test
+    void aQuorumAskedBeforeANonceArrivedRenewsNothing() {
+        rig.confirming = false;
+        rig.pass(10);
+        rig.officeRunning = false;
+        rig.pass(90);
+        Rig.drain(rig.confirmations, true);
+        rig.pass(70);
+
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void aCommitRenewsTheNoncesThatCameBeforeItsReportAndNoLaterOne() {
+        rig.confirming = false;
+        announceEvery20Millis(0, 20);
+        assertThat(agent.lapses).isZero();
+
+        rig.committing = false;
+        agent.announce(20, 1);
+        rig.pass(100);
+        rig.committing = true;
+        rig.pass(61);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(21);
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void commitsRenewNothingOnceThePlannerIsStuck() {
+        rig.planning = false;
+        announceEvery20Millis(0, 58);
+
+        assertThat(agent.receiver.counts().refusals()).isZero();
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void anAgentThatLapsedAnnouncesAgainBeforeThePlannerHasReplayedIt() {
+        agent.announce(0, 2);
+        rig.pass(10);
+        agent.running = false;
+        rig.pass(200);
+        rig.planning = false;
+        agent.running = true;
+        rig.pass(200);
+        agent.announce(2, 1);
+        rig.pass(3);
+        assertThat(agent.lapses).isOne();
+        assertThat(agent.assigned).containsExactly(2L);
+
+        rig.planning = true;
+        rig.pass(3);
+        assertThat(agent.assigned).containsExactlyInAnyOrder(0L, 1L, 2L);
+    }
+
+    @Test
+    void aStuckOfficeRenewsNothing() {
+        rig.officeRunning = false;
+        rig.pass(160);
+
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void aLongPlanHoldsUpNoAnnouncementButAStuckPlannerEndsEveryLease() {
+        rig.planning = false;
+        rig.pass(500);
+        agent.announce(0, 2);
+        rig.pass(3);
+        assertThat(agent.assigned).containsExactly(0L, 1L);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(2);
+
+        rig.pass(660);
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void aStuckDiskEndsTheLeaseAndTheLostAcknowledgementIsMadeGoodLater() {
+        rig.committing = false;
+        agent.announce(0, 2);
+        rig.pass(159);
+        assertThat(agent.leased).isTrue();
+        rig.pass(1);
+        assertThat(agent.leased).isFalse();
+
+        agent.receiver.ended(Fixtures.completed(0L));
+        rig.pass(1000);
+        assertThat(agent.leased).isFalse();
+        rig.committing = true;
+        rig.pass(400);
+
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(1);
+        assertThat(agent.assigned).contains(1L);
+        assertThat(ledger.size()).isEqualTo(1);
+    }
+
+    @Test
+    void anAnnouncementIsTimedFromWhenItWasMadeThoughItWaitsBehindAnother() {
+        rig.committing = false;
+        agent.announce(0, 1);
+        rig.pass(10);
+        agent.announce(1, 1);
+        rig.pass(100);
+        Rig.drain(rig.commits, true);
+
+        rig.pass(59);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(1);
+        assertThat(agent.leased).isTrue();
+        rig.pass(1);
+        assertThat(agent.leased).isFalse();
+    }
+
+    @Test
+    void aNewTermAssignsTheLiveTransfersAgain() {
+        agent.announce(0, 3);
+        agent.receiver.ended(Fixtures.completed(0L));
+        rig.pass(60);
+        rig.controller.stopLeading();
+        rig.pass(2);
+        assertThat(agent.assigned).isEmpty();
+
+        rig.controller.startLeading(2);
+        rig.pass(170);
+        assertThat(agent.assigned).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aRestartedAgentCancelsWhatItAnnouncedBefore() {
+        agent.announce(0, 3);
+        rig.pass(5);
+        agent.running = false;
+        Rig.Agent again = rig.start(0);
+        again.announce(0, 1);
+        rig.pass(50);
+
+        assertThat(ledger.size()).isEqualTo(1);
+        assertThat(again.assigned).containsExactly(0L);
+        assertThat(rig.controller.leadership().agentsLeased()).isEqualTo(1);
+    }
+
+    @Test
+    void silenceCancelsOnlyAfterTwoMinutesUnderOneLeader() {
+        agent.announce(0, 3);
+        rig.pass(5);
+        agent.running = false;
+        rig.pass(100_000);
+        rig.controller.stopLeading();
+        rig.controller.startLeading(2);
+        rig.pass(120_000);
+        assertThat(ledger.size()).isEqualTo(3);
+
+        rig.pass(2000);
+        assertThat(ledger.size()).isZero();
+    }
+
+    @Test
+    void aFullLedgerRefusesAnnouncementsUntilEndingsMakeRoom() {
+        agent.announce(0, 10);
+        rig.pass(5);
+        agent.announce(10, 1);
+        rig.pass(500);
+        assertThat(agent.receiver.counts().refusals()).isPositive();
+        assertThat(ledger.size()).isEqualTo(10);
+
+        agent.receiver.ended(Fixtures.completed(0L, 1L));
+        rig.pass(300);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(11);
+        assertThat(agent.lapses).isZero();
+    }
+
+    @Test
+    void aLeaderThatIsBehindRefusesAtOnce() {
+        Rig.Agent other = rig.start(1);
+        rig.pass(50);
+        rig.committing = false;
+        agent.announce(0, 1);
+        rig.pass(70);
+        other.announce(0, 1);
+        rig.pass(1);
+
+        assertThat(other.receiver.counts().refusals()).isEqualTo(1);
+    }
+
+    @Test
+    void aFailedPlannerIsReplacedAndNothingIsLost() {
+        agent.announce(0, 2);
+        rig.pass(5);
+        breakPlanner.set(true);
+        rig.pass(100);
+
+        assertThat(agent.lapses).isEqualTo(1);
+        assertThat(agent.assigned).containsExactly(0L, 1L);
+    }
+
+    private void announceEvery20Millis(int first, int count) {
+        for (int sequence = first; sequence < first + count; sequence++) {
+            agent.announce(sequence, 1);
+            rig.pass(20);
+            agent.receiver.ended(Fixtures.completed((long) sequence));
+        }
+    }
+
+    private Planner breakablePlanner() {
+        Planner real = Fixtures.planner();
+        return (Planner) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Planner.class}, (proxy, method, arguments) -> {
+                    if (breakPlanner.getAndSet(false)) {
+                        throw new IllegalStateException("broken by the test");
+                    }
+                    return method.invoke(real, arguments);
+                });
+    }
+}

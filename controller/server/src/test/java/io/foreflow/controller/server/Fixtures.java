@@ -1,0 +1,33 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.controller.planner.ClusterPlanner;
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.protocol.BatchWriter;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Transfers;
+import java.util.Arrays;
+
+final class Fixtures {
+    static final Topology TOPOLOGY = Topology.uniform(2, 2, 2, Rate.parse("10Gbit/s"), Rate.parse("10Gbit/s"), 4000);
+
+    private Fixtures() {}
+
+    static Planner planner() {
+        return new ClusterPlanner(PlannerSettings.DEFAULT, TOPOLOGY);
+    }
+
+    static Transfers batch(long first, int rows) {
+        BatchWriter out = new BatchWriter();
+        for (long sequence = first; sequence < first + rows; sequence++) {
+            out.add(sequence, -7, (int) sequence, 3, 1, 50_000_000 + sequence);
+        }
+        return out.finish().get(0);
+    }
+
+    static Endings completed(Long... sequences) {
+        return Endings.newBuilder().addAllSequence(Arrays.asList(sequences)).build();
+    }
+}

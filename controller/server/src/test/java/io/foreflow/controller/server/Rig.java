@@ -1,0 +1,160 @@
+package io.foreflow.controller.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.controller.raft.ReplicaStatus;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.protocol.AgentReceiver;
+import io.foreflow.protocol.ControllerLinks;
+import io.foreflow.protocol.ReceiverIo;
+import io.foreflow.protocol.Safeguards;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.ToController;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** One controller and its agents on one thread, with a clock, a log and a quorum that the test holds back at will. */
+final class Rig implements ReplicatedLog {
+    /** An agent's process and its connection. */
+    final class Agent extends RecordedGuidance implements ControllerLinks, PeerChannel {
+        final AgentReceiver receiver;
+        final Peer peer;
+        boolean running = true;
+
+        Agent(int host) {
+            receiver = new AgentReceiver(
+                    host, this, new ReceiverIo(1, this, random, History.NONE, Safeguards.STANDARD), nowNanos);
+            peer = controller.shards().get(0).accept(this, nowNanos);
+            receiver.connected(0, nowNanos);
+        }
+
+        void announce(long first, int rows) {
+            receiver.announce(Fixtures.batch(first, rows));
+            receiver.flush(nowNanos);
+        }
+
+        @Override
+        public void send(int to, ToController message) {
+            events.add(() -> {
+                try {
+                    peer.received(message, nowNanos);
+                } catch (BadMessageException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        }
+
+        @Override
+        public void send(FromController message) {
+            if (running) {
+                events.add(() -> receiver.received(0, message, nowNanos));
+            }
+        }
+
+        @Override
+        public boolean isFrom(NodeId node) {
+            return true;
+        }
+
+        @Override
+        public void reconnect(int to) {}
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void close() {}
+    }
+
+    final Controller controller;
+    final Queue<Runnable> commits = new ArrayDeque<>();
+    final Queue<Runnable> confirmations = new ArrayDeque<>();
+    boolean committing = true;
+    boolean confirming = true;
+    boolean officeRunning = true;
+    boolean planning = true;
+    long nowNanos;
+
+    private final Queue<Runnable> events = new ArrayDeque<>();
+    private final List<Agent> agents = new ArrayList<>();
+    private final Random random = new Random(1);
+
+    Rig(Supplier<Planner> planners, long transfersMax) {
+        controller = new Controller(new Controller.Parts(
+                Fixtures.TOPOLOGY,
+                planners,
+                transfersMax,
+                List.<Executor>of(events::add),
+                () -> {},
+                () -> {},
+                () -> nowNanos,
+                History.NONE,
+                new SimpleMeterRegistry()));
+        controller.startLeading(1);
+    }
+
+    Agent start(int host) {
+        Agent agent = new Agent(host);
+        agents.add(agent);
+        return agent;
+    }
+
+    void pass(int millis) {
+        for (int i = 0; i < millis; i++) {
+            nowNanos += MILLISECONDS.toNanos(1);
+            agents.stream().filter(agent -> agent.running).forEach(agent -> agent.receiver.tick(nowNanos));
+            drain(events, true);
+            if (officeRunning) {
+                controller.runOffice(this);
+            }
+            controller.runLedger();
+            if (planning) {
+                controller.runPlanner();
+            }
+            drain(commits, committing);
+            drain(confirmations, confirming);
+            drain(events, true);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> append(long term, byte[] entry) {
+        return CompletableFuture.runAsync(() -> controller.apply(entry), commits::add);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership(long term) {
+        return CompletableFuture.runAsync(() -> {}, confirmations::add);
+    }
+
+    @Override
+    public OptionalInt leaderHint() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {}
+
+    static void drain(Queue<Runnable> queue, boolean enabled) {
+        while (enabled && !queue.isEmpty()) {
+            queue.remove().run();
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.foreflow.controller.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.MessageWriter;
+import io.foreflow.wire.Hello;
+import io.foreflow.wire.ToController;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Real sockets and mutual TLS, on loopback. */
+class RolesTest {
+    @TempDir
+    Path certificates;
+
+    private final EventLoopGroup loops = Network.eventLoops("test", 1);
+    private final RecordedGuidance guidance = new RecordedGuidance();
+    private final ControllerServer server =
+            new ControllerServer(Fixtures.TOPOLOGY, Fixtures::planner, 100, History.NONE, new SimpleMeterRegistry());
+
+    @BeforeEach
+    void lead() {
+        server.start(new MemoryLog(server.controller(), Runnable::run), Throwable::printStackTrace);
+        server.controller().startLeading(1);
+    }
+
+    @AfterEach
+    void stop() {
+        Network.stop(loops);
+        server.close();
+    }
+
+    @Test
+    void anAgentWithItsOwnCertificateIsServed() throws IOException {
+        try (AgentClient client = agent0(listenAs("controller0"))) {
+            loops.execute(() -> client.announce(Fixtures.batch(0, 2)));
+
+            await().until(() -> guidance.assigned.size() == 2);
+        }
+    }
+
+    @Test
+    void anAgentsCertificateCannotLead() throws IOException {
+        try (AgentClient client = agent0(listenAs("agent1"))) {
+            await().during(Duration.ofSeconds(1)).until(() -> !guidance.leased);
+            assertThat(client.status().session().term()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "agent0, agent1, 1",
+        "agent0, leaf0, 1",
+        "agent9, agent9, 1",
+        "operator0, operator0, 1",
+        "agent0, agent0, 2"
+    })
+    void aWrongNameOrVersionClosesTheConnection(String certified, String claimed, int version) throws Exception {
+        Channel channel = networkOf(certified)
+                .connect(loops, listenAs("controller0"), made -> {})
+                .sync()
+                .channel();
+        Hello.Builder hello = Hello.newBuilder().setNode(claimed).setVersion(version);
+        loops.execute(() -> {
+            MessageWriter writer = new MessageWriter(channel);
+            writer.add(ToController.newBuilder().setHello(hello).build());
+            writer.flush();
+        });
+
+        // Well before the controller would close it as idle.
+        assertThat(channel.closeFuture().await(8, TimeUnit.SECONDS)).isTrue();
+    }
+
+    private AgentClient agent0(Address controller) throws IOException {
+        EventLoop loop = loops.next();
+        AgentClient client = new AgentClient(
+                loop, networkOf("agent0"), List.of(controller), 0, History.NONE, new SimpleMeterRegistry());
+        client.start(guidance);
+        return client;
+    }
+
+    private Address listenAs(String node) throws IOException {
+        Channel listening = server.listen(networkOf(node), Address.loopback(0));
+        return Address.loopback(((InetSocketAddress) listening.localAddress()).getPort());
+    }
+
+    private Network networkOf(String node) throws IOException {
+        return Network.of(
+                Optional.of(Authority.in(certificates).issue(NodeId.parse(node).orElseThrow())));
+    }
+}

@@ -1,0 +1,63 @@
+package io.foreflow.lab.checker;
+
+import io.foreflow.common.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code foreflow check}. */
+@Command(name = "check", description = "Check a run's recorded history against the promises.")
+public final class CheckCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIR", description = "What `run --out` wrote, or one history directory.")
+    private Path directory;
+
+    @Option(
+            names = "--skew",
+            paramLabel = "TIME",
+            description = "How far two machines' clocks may differ (default: 0s).")
+    private Duration skew = Duration.ZERO;
+
+    @Override
+    public Integer call() {
+        boolean kept = true;
+        for (Path history : histories()) {
+            Verdict verdict = Checker.judge(history, skew);
+            System.out.println(history + ": " + (verdict.violations().isEmpty() ? "no promise was broken" : "BROKEN"));
+            verdict.violations().forEach(violation -> System.out.println("  " + violation));
+            verdict.evidence().forEach(CheckCommand::print);
+            if (verdict.fallbackMaxMs() != null) {
+                print("fallback_max_ms", verdict.fallbackMaxMs());
+            }
+            kept &= verdict.violations().isEmpty();
+        }
+        return kept ? 0 : 1;
+    }
+
+    private static void print(String key, Number value) {
+        System.out.printf("  %-38s %s%n", key, value);
+    }
+
+    private List<Path> histories() {
+        try (Stream<Path> files = Files.walk(directory)) {
+            List<Path> found = files.filter(Recording::isHistory)
+                    .map(file -> file.toAbsolutePath().getParent())
+                    .distinct()
+                    .sorted()
+                    .toList();
+            if (found.isEmpty()) {
+                throw new BadInputException(
+                        directory + ": no history (*.jsonl) here; record one with `foreflow run --out DIR`");
+            }
+            return found;
+        } catch (IOException e) {
+            throw BadInputException.ofFile(directory + ": cannot be read", e);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.foreflow.lab.checker;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Follows each receiver's epochs across its restarts, and looks for a leader that acts after its successor has. */
+record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
+    private static final long LEASE_US = 160_000;
+
+    void run() {
+        findings.counted("epochs_accepted", recording.all("epoch_accepted").size());
+        findings.counted("epochs_refused", recording.all("epoch_refused").size());
+        recording.nodesWith("epoch_accepted").forEach(this::checkOrder);
+        recording.all("epoch_accepted").forEach(this::checkFresh);
+        checkOneLeaderEachTerm();
+        checkDeposed();
+    }
+
+    private void checkOrder(String node) {
+        long term = 0;
+        long sequence = 0;
+        for (HistoryEvent accepted : recording.of(node, "epoch_accepted")) {
+            if (accepted.term() < term || (accepted.term() == term && accepted.number("sequence") < sequence)) {
+                findings.violation(
+                        Promise.EPOCHS,
+                        accepted,
+                        "%s accepted epoch (%d, %d) after (%d, %d)"
+                                .formatted(node, accepted.term(), accepted.number("sequence"), term, sequence));
+            } else {
+                term = accepted.term();
+                sequence = accepted.number("sequence");
+            }
+        }
+    }
+
+    private void checkFresh(HistoryEvent accepted) {
+        long ageUs = accepted.number("nonce_age_us");
+        if (ageUs > LEASE_US) {
+            findings.violation(
+                    Promise.EPOCHS, accepted, accepted.node() + " accepted a nonce " + ageUs / 1000 + " ms old");
+        }
+    }
+
+    private void checkOneLeaderEachTerm() {
+        Map<Long, HistoryEvent> first = new HashMap<>();
+        for (HistoryEvent took : recording.all("took_office")) {
+            HistoryEvent other = first.putIfAbsent(took.term(), took);
+            if (other != null) {
+                findings.violation(Promise.EPOCHS, took, "term " + took.term() + " was used before, at " + other);
+            }
+        }
+    }
+
+    private void checkDeposed() {
+        NavigableMap<Long, Long> termByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+        for (HistoryEvent took : recording.all("took_office")) {
+            termByTime.put(
+                    took.atUs() + skewUs,
+                    Math.max(took.term(), termByTime.lastEntry().getValue()));
+        }
+        recording
+                .all("epoch_accepted")
+                .forEach(event -> checkCurrent(event, event.atUs(), "accepted a message", termByTime));
+        recording
+                .all("steered")
+                .forEach(event -> checkCurrent(event, event.number("last_us"), "steered a chunk", termByTime));
+    }
+
+    private void checkCurrent(HistoryEvent event, long atUs, String deed, NavigableMap<Long, Long> termByTime) {
+        long current = termByTime.headMap(atUs, false).lastEntry().getValue();
+        if (event.term() < current) {
+            findings.violation(
+                    Promise.EPOCHS,
+                    event,
+                    "%s %s of term %d after term %d had taken office"
+                            .formatted(event.node(), deed, event.term(), current));
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package io.foreflow.lab.checker;
+
+import io.foreflow.lab.checker.Transfers.Source;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Looks for a steered chunk more than 200 ms after its agent lost a prompt controller, and for a job left waiting. */
+final class FallbackCheck {
+    private static final long LIMIT_US = 200_000;
+    /** How long an agent leaves a leader alone after a refusal. */
+    private static final long RETRY_US = 75_000;
+
+    private final Recording recording;
+    private final Transfers transfers;
+    private final long skewUs;
+    private final VerdictBuilder findings;
+    private final List<Fault> faults;
+
+    FallbackCheck(Recording recording, Transfers transfers, long skewUs, VerdictBuilder findings) {
+        this.recording = recording;
+        this.transfers = transfers;
+        this.skewUs = skewUs;
+        this.findings = findings;
+        this.faults = Fault.allIn(recording);
+    }
+
+    void run() {
+        findings.counted("faults", faults.size());
+        findings.counted(
+                "chunks_steered",
+                recording.all("steered").stream()
+                        .mapToLong(steered -> steered.number("chunks"))
+                        .sum());
+        faults.stream().filter(Fault::removesController).forEach(fault -> {
+            checkFault(fault);
+            measureResumption(fault);
+        });
+        recording.all("steered").forEach(this::checkHeardLately);
+        recording.all("announced").forEach(this::checkAnswered);
+        recording.all("lease_began").forEach(this::checkRulesCleared);
+        checkJobsEnded();
+    }
+
+    /** The figure counts from the earliest that the fault can have struck, and a violation from the latest. */
+    private void checkFault(Fault fault) {
+        findings.fellBackAfter(0);
+        boolean everyone = fault.strikesControllers();
+        long endUs = healedUs(fault);
+        for (String agent : everyone ? recording.nodesWith("steered") : fault.nodes()) {
+            long leaderTerm = everyone ? fault.began().term() : Long.MAX_VALUE;
+            for (HistoryEvent steered : recording.between(agent, "steered", fault.earliestUs(), Long.MAX_VALUE)) {
+                if (steered.term() > leaderTerm || steered.number("first_us") >= endUs - skewUs) {
+                    break;
+                }
+                long lastUs = Math.min(steered.number("last_us"), endUs);
+                findings.fellBackAfter(awakeUs(agent, fault.earliestUs(), lastUs));
+                if (isLate(
+                        steered,
+                        fault.latestUs() + skewUs,
+                        lastUs,
+                        "fault " + fault.began().number("fault"))) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /** A fault that spares the leader takes its quorum only together with others, so the first to heal returns it. */
+    private long healedUs(Fault fault) {
+        if (!fault.strikesControllers() || fault.nodes().contains(fault.began().text("leader"))) {
+            return fault.endUs();
+        }
+        return faults.stream()
+                .filter(other -> other.strikesControllers()
+                        && other.earliestUs() <= fault.latestUs()
+                        && other.endUs() > fault.latestUs())
+                .mapToLong(Fault::endUs)
+                .reduce(fault.endUs(), Math::min);
+    }
+
+    /** Holds whatever the cause, so it covers a leader that is merely slow. */
+    private void checkHeardLately(HistoryEvent steered) {
+        for (long atUs : new long[] {steered.number("first_us"), steered.number("last_us")}) {
+            List<HistoryEvent> heard = recording.between(steered.node(), "epoch_accepted", Long.MIN_VALUE, atUs);
+            if (heard.isEmpty()) {
+                findings.violation(
+                        Promise.FALLBACK, steered, steered.node() + " steered a chunk before it had heard a leader");
+                return;
+            }
+            HistoryEvent last = heard.get(heard.size() - 1);
+            if (isLate(
+                    steered,
+                    last.atUs() - last.number("nonce_age_us"),
+                    atUs,
+                    "it sent the last nonce to be answered")) {
+                return;
+            }
+        }
+    }
+
+    /** A leader whose disk is stuck may still renew leases. A new lease or a refusal starts the wait again. */
+    private void checkAnswered(HistoryEvent announced) {
+        String agent = announced.node();
+        LongSummaryStatistics answeredUs = new LongSummaryStatistics();
+        transfers.update(
+                Source.ofAgent(announced),
+                announced,
+                life -> answeredUs.accept(Math.min(life.acknowledgedUs, life.endedUs)));
+        long endUs = recording.between(agent, "receiver_started", announced.atUs(), answeredUs.getMax()).stream()
+                .mapToLong(HistoryEvent::atUs)
+                .findFirst()
+                .orElse(answeredUs.getMax());
+        List<HistoryEvent> restarts = Stream.of("lease_began", "report_refused")
+                .flatMap(name -> recording.between(agent, name, announced.atUs(), endUs).stream())
+                .sorted(Comparator.comparingLong(HistoryEvent::atUs))
+                .toList();
+        long sinceUs = announced.atUs();
+        for (HistoryEvent restart : restarts) {
+            checkWait(agent, sinceUs, restart.atUs());
+            sinceUs = Math.max(sinceUs, restart.atUs() + (restart.name().equals("report_refused") ? RETRY_US : 0));
+        }
+        checkWait(agent, sinceUs, endUs);
+    }
+
+    private void checkWait(String agent, long sinceUs, long untilUs) {
+        for (HistoryEvent steered : recording.between(agent, "steered", sinceUs + LIMIT_US, untilUs)) {
+            if (isLate(steered, sinceUs, steered.number("last_us"), "an announcement that had no answer")) {
+                return;
+            }
+        }
+    }
+
+    private void checkRulesCleared(HistoryEvent lease) {
+        List<HistoryEvent> starts = recording.between(lease.node(), "receiver_started", Long.MIN_VALUE, lease.atUs());
+        long startUs = starts.isEmpty()
+                ? Long.MIN_VALUE
+                : starts.get(starts.size() - 1).atUs();
+        // The new lease's first table may bear the same time.
+        List<HistoryEvent> tables = recording.between(lease.node(), "rules", startUs, lease.atUs() - 1);
+        if (!tables.isEmpty() && tables.get(tables.size() - 1).number("held") > 0) {
+            findings.violation(Promise.FALLBACK, lease, lease.node() + " kept rules from one lease to the next");
+        }
+    }
+
+    /** Until the last agent that lost its lease has another, leaving out those that were struck themselves. */
+    private void measureResumption(Fault fault) {
+        boolean leaderAlone = fault.nodes().equals(List.of(fault.began().text("leader")))
+                && faults.stream()
+                                .filter(Fault::strikesControllers)
+                                .filter(other -> other.overlapUs(fault.earliestUs(), fault.endUs()) > 0)
+                                .count()
+                        == 1;
+        if (!leaderAlone) {
+            return;
+        }
+        for (String agent : recording.nodesWith("announced")) {
+            recording.between(agent, "lease_ended", fault.earliestUs(), fault.latestUs() + LIMIT_US + skewUs).stream()
+                    .flatMap(lapse -> recording.between(agent, "lease_began", lapse.atUs(), Long.MAX_VALUE).stream())
+                    .filter(lease -> lease.term() > fault.began().term() || lease.atUs() > fault.latestUs())
+                    .mapToLong(HistoryEvent::atUs)
+                    .findFirst()
+                    .stream()
+                    .filter(leasedUs -> faults.stream()
+                            .noneMatch(other ->
+                                    other.nodes().contains(agent) && other.overlapUs(fault.earliestUs(), leasedUs) > 0))
+                    .forEach(leasedUs -> findings.longest("placement_gap_max_ms", leasedUs - fault.earliestUs()));
+        }
+    }
+
+    private void checkJobsEnded() {
+        Set<Long> ended = Stream.of("job_finished", "job_failed")
+                .flatMap(name -> recording.all(name).stream())
+                .map(job -> job.number("shuffle"))
+                .collect(Collectors.toSet());
+        recording.all("job_started").stream()
+                .filter(job -> !ended.contains(job.number("shuffle")))
+                .forEach(job -> findings.violation(Promise.FALLBACK, job, "job " + job.text("job") + " never ended"));
+    }
+
+    private boolean isLate(HistoryEvent steered, long sinceUs, long sentUs, String since) {
+        long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered.node(), sinceUs, sentUs);
+        if (lateUs > LIMIT_US) {
+            findings.violation(
+                    Promise.FALLBACK,
+                    steered,
+                    "%s steered a chunk %d ms after %s".formatted(steered.node(), lateUs / 1000, since));
+        }
+        return lateUs > LIMIT_US;
+    }
+
+    /** The time between two instants, less the sender's own pauses. */
+    private long awakeUs(String agent, long fromUs, long toUs) {
+        return toUs
+                - fromUs
+                - faults.stream()
+                        .filter(fault -> fault.pauses(agent))
+                        .mapToLong(fault -> fault.overlapUs(fromUs, toUs))
+                        .sum();
+    }
+}

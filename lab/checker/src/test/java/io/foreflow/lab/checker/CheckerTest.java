@@ -1,0 +1,171 @@
+package io.foreflow.lab.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foreflow.common.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Spoils a clean history in one place at a time. */
+class CheckerTest {
+    /** Milliseconds, node, event and fields. A leader dies at 1000 ms while a job runs, and its agent later restarts. */
+    private static final String CLEAN = """
+            0 lab job_started 'job':'j','shuffle':7
+            1 host0 map_output 'shuffle':7,'map':0,'sizes':[10],'checksums':[111]
+            2 host0 map_output 'shuffle':7,'map':1,'sizes':[20],'checksums':[222]
+            10 agent0 receiver_started 'incarnation':5
+            20 controller0 leader_knows 'term':1,'books':[]
+            30 controller0 took_office 'term':1
+            890 agent0 epoch_accepted 'term':1,'sequence':8,'nonce_age_us':5000
+            900 agent0 announced 'incarnation':5,'sequences':[[0,3]]
+            910 agent0 acknowledged 'incarnation':5,'term':1,'sequences':[[0,3]]
+            950 agent0 ended 'incarnation':5,'sequences':[[0,1]]
+            990 agent0 epoch_accepted 'term':1,'sequence':9,'nonce_age_us':5000
+            1000 lab fault_began 'fault':0,'kind':'kill','nodes':['controller0'],'from_us':999000,'leader':'controller0','term':1,'removes_controller':true
+            1145 agent0 lease_ended 'term':1
+            1300 agent0 steered 'term':1,'first_us':1100000,'last_us':1140000,'chunks':4
+            1400 controller1 leader_knows 'term':2,'books':[{'host':0,'incarnation':5,'sequences':[[1,3]]}]
+            1500 controller1 took_office 'term':2
+            1510 agent0 epoch_accepted 'term':2,'sequence':1,'nonce_age_us':5000
+            1510 agent0 lease_began 'term':2
+            1600 agent0 receiver_started 'incarnation':6
+            1610 agent0 epoch_accepted 'term':2,'sequence':4,'nonce_age_us':5000
+            1620 controller1 cancelled 'cause':'agent_restarted','book':{'host':0,'incarnation':5,'sequences':[[1,3]]}
+            2000 host1 fetched 'shuffle':7,'partition':0,'whole':true,'maps':[1,0],'sizes':[20,10],'checksums':[222,111]
+            800 leaf0 rules 'held':2
+            1150 leaf0 rules 'held':0
+            1510 leaf0 lease_began 'term':2
+            2100 lab job_finished 'job':'j','shuffle':7,'maps':2,'reducers':1
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aCleanHistoryPasses() throws IOException {
+        Verdict verdict = judge(CLEAN);
+
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.fallbackMaxMs()).isEqualTo(141);
+        assertThat(verdict.evidence())
+                .containsEntry("transfers_across_failovers", 2L)
+                .containsEntry("blocks_checked", 2L)
+                .containsEntry("placement_gap_max_ms", 511.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            [[1,3]]}] | [[1,2]]}] | durability: the leader of term 2 lacks 1 acknowledged transfers of agent0
+            950 agent0 ended | 1450 agent0 ended | durability: the leader of term 2 lacks 1
+            1600 agent0 receiver_started | 1700 agent0 receiver_started | durability: the transfers of agent0 were cancelled as agent_restarted
+            agent_restarted | agent_silent | durability: the transfers of agent0 were cancelled as agent_silent
+            'term':2,'sequence':4 | 'term':2,'sequence':0 | epochs: agent0 accepted epoch (2, 0) after (2, 1)
+            'term':2,'sequence':1 | 'term':1,'sequence':10 | epochs: agent0 accepted a message of term 1 after term 2
+            took_office 'term':2 | took_office 'term':1 | epochs: term 1 was used before
+            [222,111] | [222,112] | bytes: reducer 0 got bytes that map 0 did not write
+            [1,0],'sizes':[20,10],'checksums':[222,111] | [1,1],'sizes':[20,20],'checksums':[222,222] | bytes: reducer 0 got map 1's block twice
+            'maps':[1,0] | 'maps':[1] | bytes: reducer 0 ended without map 0's block
+            'whole':true | 'whole':false | bytes: job j finished without reducer 0
+            1140000 | 1201000 | fallback: agent0 steered a chunk 201 ms after fault 0
+            9,'nonce_age_us':5000 | 9,'nonce_age_us':90000 | fallback: agent0 steered a chunk 240 ms after it sent the last nonce
+            910 agent0 acknowledged | 1490 agent0 acknowledged | fallback: agent0 steered a chunk 240 ms after an announcement
+            8,'nonce_age_us':5000 | 8,'nonce_age_us':161000 | epochs: agent0 accepted a nonce 161 ms old
+            'held':0 | 'held':2 | fallback: leaf0 kept rules
+            lab job_finished | lab something_else | fallback: job j never ended
+            """)
+    void eachFlawIsFound(String good, String bad, String violation) throws IOException {
+        assertThat(CLEAN).containsOnlyOnce(good);
+        assertThat(judge(CLEAN.replace(good, bad)).violations()).anyMatch(found -> found.startsWith(violation));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "report_refused, 3375, false",
+        "report_refused, 3376, true",
+        "lease_began, 3300, false",
+        "lease_began, 3301, true"
+    })
+    void anAnnouncementThatIsOfferedAgainIsTimedAgain(String event, int lastMs, boolean broken) throws IOException {
+        String unanswered = """
+                3000 agent0 announced 'incarnation':6,'sequences':[[0,1]]
+                3100 agent0 %s 'term':2
+                3290 agent0 epoch_accepted 'term':2,'sequence':9,'nonce_age_us':5000
+                3400 agent0 steered 'term':2,'first_us':3295000,'last_us':%d000,'chunks':4
+                """;
+        assertThat(judge(CLEAN + unanswered.formatted(event, lastMs)).breaks(Promise.FALLBACK))
+                .isEqualTo(broken);
+    }
+
+    @Test
+    void placementHasResumedWhenTheLastAgentHasALease() throws IOException {
+        String slowAgent = """
+                900 agent1 announced 'incarnation':9,'sequences':[[0,1]]
+                1150 agent1 lease_ended 'term':1
+                1900 agent1 lease_began 'term':2
+                """;
+        assertThat(judge(CLEAN + slowAgent).evidence()).containsEntry("placement_gap_max_ms", 901.0);
+    }
+
+    @Test
+    void aFailoverMayBeOverBeforeItsFaultIsRecorded() throws IOException {
+        String late = CLEAN.replace("1000 lab fault_began", "1550 lab fault_began");
+        assertThat(judge(late).evidence()).containsEntry("placement_gap_max_ms", 511.0);
+    }
+
+    @Test
+    void silenceJustifiesACancellationOnlyAfterTwoMinutes() throws IOException {
+        String silence = """
+                %1$d controller1 agent_silent 'term':2,'host':0,'incarnation':6
+                %1$d controller1 cancelled 'cause':'agent_silent','book':{'host':0,'incarnation':6,'sequences':[]}
+                """;
+        assertThat(judge(CLEAN + silence.formatted(121_700)).violations()).isEmpty();
+        assertThat(judge(CLEAN + silence.formatted(121_500)).breaks(Promise.DURABILITY))
+                .isTrue();
+    }
+
+    @Test
+    void predictionsAreMeasuredBeyondEachTasksFirstRequests() throws IOException {
+        String fetches = """
+                3000 agent1 announced 'incarnation':9,'sequences':[[0,8]]
+                3100 agent1 served 'destination':2,'first_partition':0,'end_partition':3,'predicted':false,'lasted_us':90000,%1$s10
+                3200 agent1 served 'destination':2,'first_partition':0,'end_partition':3,'predicted':true,'lasted_us':190000,%1$s10
+                3300 agent1 served 'destination':2,'first_partition':1,'end_partition':2,'predicted':true,'lasted_us':90000,%1$s10
+                3400 agent1 served 'destination':2,'first_partition':2,'end_partition':3,'predicted':false,'lasted_us':90000,%1$s10
+                3500 agent1 served 'destination':2,'first_partition':3,'end_partition':4,'predicted':true,'lasted_us':90000,%1$s11
+                3600 agent1 ended 'incarnation':9,'cause':'completed','sequences':[[0,5]]
+                3600 agent1 ended 'incarnation':9,'cause':'mispredicted','sequences':[[5,7]]
+                """.formatted("'shuffle':'s','complete':true,'size_bytes':10,'sent_bytes':");
+        assertThat(judge(fetches).evidence())
+                .containsEntry("beyond_first_requests_share", 0.4)
+                .containsEntry("predicted_share_beyond_first_requests", 0.5)
+                .containsEntry("predicted_sizes_checked", 3L)
+                .containsEntry("predicted_sizes_wrong", 1L)
+                .containsEntry("predictions_cancelled", 2L)
+                .containsEntry("predictions_pending", 1L);
+    }
+
+    @Test
+    void anEventWithoutItsFieldsIsBadInput() {
+        assertThatThrownBy(() -> judge(CLEAN.replace("'last_us'", "'end_us'")))
+                .isInstanceOf(BadInputException.class)
+                .hasMessage("all.jsonl:14: the event has no 'last_us'");
+    }
+
+    private Verdict judge(String shorthand) throws IOException {
+        String lines = shorthand
+                .lines()
+                .map(line -> line.replaceFirst(
+                        "(?<ms>\\d+) (\\S+) (\\S+) (.*)", "{'at_us':${ms}000,'node':'$2','event':'$3',$4}\n"))
+                .collect(Collectors.joining());
+        Files.writeString(
+                directory.resolve("all.jsonl"), lines.replace(":0000,", ":0,").replace('\'', '"') + "{\"at_us\":torn");
+        return Checker.judge(directory);
+    }
+}

@@ -1,0 +1,135 @@
+package io.foreflow.lab.protocolsim;
+
+import static io.foreflow.lab.protocolsim.Timeline.MS;
+import static io.foreflow.lab.protocolsim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.lab.checker.Checker;
+import io.foreflow.lab.checker.Promise;
+import io.foreflow.lab.checker.Verdict;
+import io.foreflow.lab.protocolsim.Weather.Spell;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Plays one story twice. With the product as it is, nobody objects. With one mechanism broken, both the simulation's own
+ * checks and {@code foreflow check} do.
+ */
+class BrokenMechanismTest {
+    private static final long SEED = Long.getLong("seed", 1);
+
+    @TempDir
+    Path histories;
+
+    @Test
+    void acknowledgingBeforeTheCommitLosesTransfers() {
+        compare(Sabotage.ACKNOWLEDGE_BEFORE_COMMIT, Promise.DURABILITY, 3, world -> {
+            IntStream.range(0, 10).forEach(job -> world.time.after(20 * MS * job, world.jobs::submit));
+            world.time.runFor(60 * MS);
+            cutFromPeers(world, List.of(world.leader().orElseThrow()), 10 * SECOND);
+            world.time.runFor(3 * SECOND);
+        });
+    }
+
+    /** The leader and a bare majority hold the transfers. The leader dies, and the rest of that majority forgets. */
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "5, true", "5, false"})
+    void withoutTheVoteGuardAnOldOrEmptyDiskLosesTransfers(int replicas, boolean empty) {
+        compare(Sabotage.NO_VOTE_GUARD, Promise.DURABILITY, replicas, world -> {
+            ControllerMachine leader = world.leader().orElseThrow();
+            List<ControllerMachine> followers =
+                    world.controllers.stream().filter(each -> each != leader).toList();
+            List<ControllerMachine> holders = followers.subList(0, replicas / 2);
+            List<MemoryDisk> oldDisks = holders.stream()
+                    .map(holder -> empty ? new MemoryDisk(world.time) : holder.disk.copy())
+                    .toList();
+            cutFromPeers(world, followers.subList(replicas / 2, replicas - 1), 400 * MS);
+            submitJobs(world);
+            world.time.runFor(350 * MS);
+
+            // Silent agents cannot hide the loss by announcing again.
+            world.agents.forEach(agent -> agent.life.pause(10 * SECOND));
+            leader.kill(true);
+            for (int i = 0; i < holders.size(); i++) {
+                holders.get(i).kill(true);
+                holders.get(i).disk = oldDisks.get(i);
+                holders.get(i).start();
+            }
+            world.time.runFor(SECOND);
+            // While its disk is stuck it answers probes, but can neither vote nor stand.
+            leader.disk.stuckUntilNanos = world.time.now() + 3 * SECOND;
+            leader.start();
+            world.time.runFor(6 * SECOND);
+            assertThat(world.leader()).isPresent();
+        });
+    }
+
+    @Test
+    void withoutTheFenceADeposedLeaderGoesOnGuiding() {
+        compare(Sabotage.NO_FENCE, Promise.EPOCHS, 3, world -> {
+            ControllerMachine deposed = world.leader().orElseThrow();
+            ReceiverNode leaf = world.leaves.get(0);
+            cutFromPeers(world, List.of(deposed), 10 * SECOND);
+            world.weather.cast(Spell.cut((from, to) -> to == leaf && from != deposed), 10 * SECOND);
+            deposed.life.pause(2 * SECOND);
+            world.time.runFor(4 * SECOND);
+        });
+    }
+
+    @Test
+    void withoutReorderingReducersGetWrongBytes() {
+        compare(Sabotage.NO_REORDERING, Promise.BYTES, 3, world -> {
+            world.weather.cast(new Spell((from, to) -> from == world.spines.get(0), 0, 0, 1, 30 * MS), 5 * SECOND);
+            submitJobs(world);
+            world.time.runFor(10 * SECOND);
+        });
+    }
+
+    @Test
+    void withoutTheLeaseGuidanceOutlivesTheController() {
+        compare(Sabotage.NO_LEASE, Promise.FALLBACK, 3, world -> {
+            submitJobs(world);
+            world.time.runFor(300 * MS);
+            world.controllers.forEach(controller -> controller.kill(true));
+            world.time.runFor(2 * SECOND);
+        });
+    }
+
+    private static void submitJobs(World world) {
+        IntStream.range(0, 3).forEach(job -> world.jobs.submit());
+    }
+
+    private static void cutFromPeers(World world, List<ControllerMachine> some, long spanNanos) {
+        world.weather.cast(Spell.betweenControllers(some), spanNanos);
+    }
+
+    private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> story) {
+        List<Violation> seen = new ArrayList<>();
+        Verdict sound = play(new World(SEED, replicas, Sabotage.NONE, seen::add), story);
+        assertThat(seen).isEmpty();
+        assertThat(sound.violations()).isEmpty();
+
+        Verdict broken = play(new World(SEED, replicas, sabotage, seen::add), story);
+        assertThat(seen).map(violation -> violation.promise.name()).contains(promise.name());
+        assertThat(broken.breaks(promise)).as("%s", broken).isTrue();
+    }
+
+    private Verdict play(World world, Consumer<World> story) {
+        // An overloaded controller would refuse the transfers that a story is about.
+        world.transfersMax = Long.MAX_VALUE;
+        world.nodes().forEach(Node::start);
+        world.time.runFor(2 * SECOND);
+        story.accept(world);
+        world.end();
+        Path history = histories.resolve(world.sabotage.name());
+        world.chronicle.writeTo(history);
+        return Checker.judge(history);
+    }
+}

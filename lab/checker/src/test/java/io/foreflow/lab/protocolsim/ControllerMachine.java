@@ -1,0 +1,135 @@
+package io.foreflow.lab.protocolsim;
+
+import static io.foreflow.lab.protocolsim.Timeline.MS;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.controller.planner.ClusterPlanner;
+import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.controller.raft.logic.RaftTiming;
+import io.foreflow.controller.raft.logic.ReplicaLogic;
+import io.foreflow.controller.server.Controller;
+import io.foreflow.wire.replica.PeerMessage;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** The production controller and replica, on simulated threads and a simulated disk. */
+final class ControllerMachine extends Node {
+    /** The product's timeout, with a snapshot every few entries. */
+    private static final RaftTiming TUNING = new RaftTiming(Duration.ofMillis(300), 1000, 12, 200);
+
+    /** Where it believes each replica to be. */
+    final List<ControllerMachine> peers = new ArrayList<>();
+
+    final List<Line> lines = new ArrayList<>();
+    MemoryDisk disk;
+    Controller controller;
+    ReplicaLogic replica;
+    List<Life.Strand> lanes;
+
+    private Life.Strand network;
+    private Life.Strand office;
+    private Life.Strand planning;
+    private ReplicatedLog log;
+    private MeterRegistry meters;
+
+    ControllerMachine(World world, int number) {
+        super(world, new NodeId(NodeId.Role.CONTROLLER, number));
+        disk = new MemoryDisk(time);
+    }
+
+    boolean leads() {
+        return life.isAlive() && controller.leadership().term() != 0;
+    }
+
+    @Override
+    void boot() {
+        network = life.newStrand();
+        office = life.newStrand();
+        planning = life.newStrand();
+        lanes = List.of(life.newStrand(), life.newStrand());
+        meters = new SimpleMeterRegistry();
+        controller = new Controller(new Controller.Parts(
+                World.TOPOLOGY,
+                () -> new ClusterPlanner(PlannerSettings.DEFAULT, World.TOPOLOGY),
+                world.transfersMax,
+                lanes,
+                () -> office.execute(() -> controller.runOffice(log)),
+                () -> planning.execute(this::plan),
+                time::now,
+                history,
+                meters));
+        replica = new ReplicaLogic(
+                id.index(),
+                peers.size(),
+                TUNING,
+                disk.recover(),
+                new Witness(controller, world.promises),
+                new ReplicaLogic.Environment(
+                        life.newStrand(),
+                        life.newStrand(),
+                        disk.mount(life, time.between(MS / 4, 10 * MS)),
+                        this::send,
+                        new Random(time.random.nextLong()),
+                        this::failed));
+        log = world.sabotage.onLog(replica);
+        replica.start();
+        office.every(Controller.ROUND_NANOS, () -> controller.runOffice(log));
+        planning.every(Controller.ROUND_NANOS, this::plan);
+        life.newStrand().every(Controller.ROUND_NANOS, controller::runLedger);
+    }
+
+    @Override
+    void died(boolean powerCut) {
+        disk.crash();
+        if (!powerCut) {
+            List.copyOf(lines).forEach(Line::close);
+            peers.forEach(peer -> tell(peer, () -> peer.replica.disconnected(id.index())));
+        }
+        lines.clear();
+    }
+
+    /** The controller carries on after a planner's exception, which would hide it from the simulation. */
+    void requireSoundPlanner() {
+        if (meters.get("foreflow.controller.planner.failures").counter().count() > 0) {
+            throw new IllegalStateException("the planner of " + id + " threw; the log says what");
+        }
+    }
+
+    private void plan() {
+        if (controller.runPlanner()) {
+            planning.execute(this::plan);
+        }
+        if (time.chance(0.02)) {
+            requireSoundPlanner();
+        }
+    }
+
+    private void send(int to, PeerMessage message) {
+        ControllerMachine peer = peers.get(to);
+        tell(peer, () -> peer.replica.receive(id.index(), world.sabotage.onPeerMessage(message)));
+    }
+
+    /** It reaches whichever process is there when it arrives. */
+    private void tell(ControllerMachine peer, Runnable message) {
+        world.weather.send(this, peer, () -> peer.network.execute(message));
+    }
+
+    private void failed(Throwable cause) {
+        if (cause instanceof MemoryDisk.FullException) {
+            kill(false);
+            world.startAfter(this, 500 * MS);
+        } else {
+            // From a step of its own, because the replica's threads catch what is thrown on them.
+            time.after(0, () -> {
+                throw cause instanceof Violation violation
+                        ? violation
+                        : new IllegalStateException(id + " failed", cause);
+            });
+        }
+    }
+}

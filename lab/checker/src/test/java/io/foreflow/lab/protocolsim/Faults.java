@@ -1,0 +1,180 @@
+package io.foreflow.lab.protocolsim;
+
+import static io.foreflow.lab.protocolsim.Timeline.MS;
+
+import io.foreflow.common.history.History;
+import io.foreflow.controller.raft.logic.Positions;
+import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.wire.replica.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** Draws faults. Each ends by itself, within {@link #SPAN_MAX_NANOS}. */
+final class Faults {
+    static final long SPAN_MAX_NANOS = 2500 * MS;
+
+    /** A replaced machine goes on committing until its successor has joined, so only then is the mark known. */
+    private static final Position UNTIL_JOINED = Positions.of(0, -1);
+
+    private enum Kind {
+        KILL,
+        PAUSE,
+        SLOW,
+        ISOLATE,
+        MUTE,
+        DEAFEN,
+        PARTITION,
+        LEADER_CUT_FROM_PEERS,
+        STORM,
+        RESTART_ALL,
+        STUCK_DISK,
+        FILL,
+        WIPE,
+        REWIND,
+        REPLACE
+    }
+
+    private final World world;
+    private final Timeline time;
+    private final History history;
+    private final List<Kind> kinds;
+    private final Map<Integer, List<MemoryDisk>> backups = new HashMap<>();
+    /** For each replica that is new or has lost its disk, a position that its log must pass to have caught up. */
+    private final Map<Integer, Position> forgetful = new HashMap<>();
+
+    Faults(World world) {
+        this.world = world;
+        this.time = world.time;
+        history = world.chronicle.open("faults");
+        world.controllers.forEach(empty -> forgetful.put(empty.id.index(), Position.getDefaultInstance()));
+        // Each run leaves some kinds out, so that the rest meet each other more often.
+        kinds = Arrays.stream(Kind.values())
+                .filter(kind -> kind == Kind.KILL || time.chance(0.6))
+                .toList();
+    }
+
+    void strike() {
+        for (ControllerMachine each : world.controllers) {
+            if (UNTIL_JOINED.equals(forgetful.get(each.id.index()))
+                    && each.disk.recover().ballot().isPresent()) {
+                markForgetful(each.id.index());
+            }
+        }
+        world.tally.faults++;
+        ControllerMachine backedUp = any(world.controllers);
+        backups.computeIfAbsent(backedUp.id.index(), seat -> new ArrayList<>()).add(backedUp.disk.copy());
+        Kind kind = any(kinds);
+        long spanNanos = time.between(20 * MS, SPAN_MAX_NANOS);
+        ControllerMachine controller = time.chance(0.5) ? world.leader().orElse(backedUp) : any(world.controllers);
+        boolean anyNode = kind.compareTo(Kind.DEAFEN) <= 0 && time.chance(0.5);
+        Node node = anyNode ? any(world.receivers()) : controller;
+        String name = kind.name().toLowerCase(Locale.ROOT);
+        history.record("struck", "kind", name, "target", node.toString(), "span_ms", spanNanos / MS);
+        switch (kind) {
+            case KILL -> restart(node, spanNanos);
+            case PAUSE -> node.life.pause(spanNanos);
+            case SLOW -> node.life.stallOneThread(spanNanos);
+            case ISOLATE -> cut((from, to) -> from == node || to == node, spanNanos);
+            case MUTE -> cut((from, to) -> from == node, spanNanos);
+            case DEAFEN -> cut((from, to) -> to == node, spanNanos);
+            case PARTITION -> {
+                List<Node> side =
+                        world.nodes().stream().filter(each -> time.chance(0.5)).toList();
+                cut((from, to) -> side.contains(from) != side.contains(to), spanNanos);
+            }
+            case LEADER_CUT_FROM_PEERS ->
+                world.weather.cast(
+                        Spell.betweenControllers(List.of(world.leader().orElse(controller))), spanNanos);
+            case STORM ->
+                storm(time.chance(0.5) ? (from, to) -> true : (from, to) -> from == node || to == node, spanNanos);
+            case RESTART_ALL -> world.controllers.forEach(each -> restart(each, time.random.nextLong(spanNanos)));
+            case STUCK_DISK -> controller.disk.stuckUntilNanos = time.now() + spanNanos;
+            case FILL -> fill(controller, spanNanos);
+            case WIPE, REWIND, REPLACE -> loseDisk(kind, controller, spanNanos);
+        }
+    }
+
+    private void restart(Node node, long spanNanos) {
+        node.kill(time.chance(0.5));
+        world.startAfter(node, spanNanos);
+    }
+
+    private void cut(BiPredicate<Node, Node> hits, long spanNanos) {
+        world.weather.cast(Spell.cut(hits), spanNanos);
+    }
+
+    private void storm(BiPredicate<Node, Node> hits, long spanNanos) {
+        long delayMaxNanos = time.between(5 * MS, SPAN_MAX_NANOS);
+        world.weather.cast(new Spell(hits, rate(), rate(), rate(), delayMaxNanos), spanNanos);
+    }
+
+    private double rate() {
+        return time.chance(0.3) ? 0 : time.between(5, 500) / 1000.0;
+    }
+
+    private void fill(ControllerMachine controller, long spanNanos) {
+        MemoryDisk disk = controller.disk;
+        disk.full = true;
+        time.after(spanNanos, () -> disk.full = false);
+    }
+
+    /** The promise holds while no more than a minority has lost its disks since all had last caught up. */
+    private void loseDisk(Kind kind, ControllerMachine controller, long spanNanos) {
+        int seat = controller.id.index();
+        if (forgetful.entrySet().stream().allMatch(lost -> hasPassed(lost.getKey(), lost.getValue()))) {
+            forgetful.clear();
+        }
+        if (forgetful.size() + (forgetful.containsKey(seat) ? 0 : 1) > world.controllers.size() / 2) {
+            return;
+        }
+        if (kind == Kind.REPLACE) {
+            replace(controller, spanNanos);
+            return;
+        }
+        if (!UNTIL_JOINED.equals(forgetful.get(seat))) {
+            markForgetful(seat);
+        }
+        restart(controller, spanNanos);
+        List<MemoryDisk> old = backups.getOrDefault(seat, List.of());
+        controller.disk = kind == Kind.WIPE || old.isEmpty() ? new MemoryDisk(time) : any(old).copy();
+    }
+
+    private void markForgetful(int seat) {
+        long lastIndex = world.controllers.stream()
+                .mapToLong(each -> Math.max(
+                        each.replica.status().lastIndex(),
+                        each.disk.recover().last().getIndex()))
+                .max()
+                .orElseThrow();
+        forgetful.put(seat, Positions.of((int) world.promises.latestTerm(), lastIndex));
+    }
+
+    private boolean hasPassed(int seat, Position mark) {
+        Position last = world.controllers.get(seat).disk.recover().last();
+        return !mark.equals(UNTIL_JOINED) && last.getTerm() >= mark.getTerm() && last.getIndex() > mark.getIndex();
+    }
+
+    /** The old machine runs on for a while, and the others learn the new address one by one. */
+    private void replace(ControllerMachine old, long spanNanos) {
+        int seat = old.id.index();
+        ControllerMachine newcomer = new ControllerMachine(world, seat);
+        backups.remove(seat);
+        forgetful.put(seat, UNTIL_JOINED);
+        world.controllers.set(seat, newcomer);
+        newcomer.peers.addAll(world.controllers);
+        newcomer.start();
+        for (ControllerMachine peer : world.controllers) {
+            time.after(time.random.nextLong(spanNanos), () -> peer.peers.set(seat, world.controllers.get(seat)));
+        }
+        time.after(SPAN_MAX_NANOS, () -> old.kill(false));
+    }
+
+    private <T> T any(List<T> choices) {
+        return choices.get(time.random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,157 @@
+package io.foreflow.lab.protocolsim;
+
+import static io.foreflow.lab.protocolsim.Timeline.MS;
+
+import io.foreflow.common.model.Epoch;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.lab.protocolsim.Chronicle.Event;
+import io.foreflow.lab.protocolsim.Violation.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** Judges each thing that happens, as it happens. */
+final class Promises {
+    private static final long FALLBACK_NANOS = 200 * MS;
+
+    private record Transfer(String agent, long incarnation, long sequence) {}
+
+    /** What a new leader knew: each agent's incarnation, and the live transfers. */
+    private record Knowledge(Map<String, Long> incarnations, Set<Transfer> transfers) {}
+
+    private final Timeline time;
+    private final Tally tally;
+    private final Consumer<Violation> onViolation;
+    private final Map<String, List<Long>> incarnations = new HashMap<>();
+    private final Map<Transfer, Long> acknowledgedInTerm = new HashMap<>();
+    private final NavigableMap<Long, Knowledge> leaders = new TreeMap<>();
+    private final Map<String, Epoch> heldEpochs = new HashMap<>();
+    private final Map<Integer, Long> digests = new HashMap<>();
+    private long termInOffice;
+
+    Promises(Timeline time, Tally tally, Consumer<Violation> onViolation) {
+        this.time = time;
+        this.tally = tally;
+        this.onViolation = onViolation;
+    }
+
+    long latestTerm() {
+        return leaders.isEmpty() ? 0 : leaders.lastKey();
+    }
+
+    void broken(Promise promise, String what) {
+        // From a step of its own, since the code under test might catch what this throws.
+        time.after(0, () -> onViolation.accept(new Violation(promise, what)));
+    }
+
+    void guided(NodeId node, long ageNanos, String since) {
+        tally.guidanceAgeMaxNanos = Math.max(tally.guidanceAgeMaxNanos, ageNanos);
+        if (ageNanos > FALLBACK_NANOS) {
+            broken(Promise.FALLBACK, node + " is still guided " + ageNanos / MS + " ms " + since);
+        }
+    }
+
+    void applied(int count, long digest) {
+        if (digests.computeIfAbsent(count, first -> digest) != digest) {
+            broken(Promise.DURABILITY, "replicas disagree on their first " + count + " entries");
+        }
+    }
+
+    void restored(int count, long digest) {
+        tally.restores++;
+        applied(count, digest);
+    }
+
+    void on(Event event) {
+        switch (event.name()) {
+            case "receiver_started" ->
+                incarnations
+                        .computeIfAbsent(event.node(), node -> new ArrayList<>())
+                        .add(event.number("incarnation"));
+            case "acknowledged" -> transfers(event).forEach(transfer -> acknowledged(transfer, event.number("term")));
+            case "ended" -> transfers(event).forEach(acknowledgedInTerm::remove);
+            case "leader_knows" -> elected(event);
+            case "cancelled" -> cancelled((Map<?, ?>) event.get("book"), event.get("cause"));
+            case "took_office" -> termInOffice = Math.max(termInOffice, event.number("term"));
+            case "epoch_accepted" -> accepted(event);
+            case "epoch_refused" -> tally.epochsRefused++;
+            default -> {}
+        }
+    }
+
+    private void acknowledged(Transfer transfer, long term) {
+        tally.acknowledged++;
+        acknowledgedInTerm.put(transfer, term);
+        // An acknowledgement may arrive after its sender has been succeeded.
+        leaders.tailMap(term, false).forEach((later, knowledge) -> requireKnown(transfer, later, knowledge));
+    }
+
+    private void elected(Event event) {
+        tally.terms++;
+        long term = event.number("term");
+        Knowledge knowledge = new Knowledge(new HashMap<>(), new HashSet<>());
+        for (Object each : (List<?>) event.get("books")) {
+            Map<?, ?> book = (Map<?, ?>) each;
+            String agent = "agent" + book.get("host");
+            long incarnation = (Long) book.get("incarnation");
+            knowledge.incarnations().put(agent, incarnation);
+            knowledge.transfers().addAll(transfers(agent, incarnation, book.get("sequences")));
+        }
+        if (leaders.put(term, knowledge) != null) {
+            broken(Promise.EPOCHS, "term " + term + " is led twice");
+        }
+        acknowledgedInTerm.forEach((transfer, since) -> {
+            if (since < term) {
+                requireKnown(transfer, term, knowledge);
+            }
+        });
+    }
+
+    private void requireKnown(Transfer transfer, long term, Knowledge knowledge) {
+        List<Long> lives = incarnations.get(transfer.agent());
+        boolean superseded =
+                lives.indexOf(knowledge.incarnations().get(transfer.agent())) > lives.indexOf(transfer.incarnation());
+        if (!superseded && !knowledge.transfers().contains(transfer)) {
+            broken(Promise.DURABILITY, "the leader of term " + term + " lacks the acknowledged " + transfer);
+        }
+    }
+
+    /** No run has two minutes of silence, so a restart is the only cause. */
+    private void cancelled(Map<?, ?> book, Object cause) {
+        List<Long> lives = incarnations.get("agent" + book.get("host"));
+        if (lives.get(lives.size() - 1).equals(book.get("incarnation"))) {
+            broken(Promise.DURABILITY, "a running agent's transfers are cancelled as " + cause + ": " + book);
+        }
+    }
+
+    private void accepted(Event event) {
+        Epoch epoch = new Epoch(event.number("term"), event.number("sequence"));
+        Epoch held = heldEpochs.put(event.node(), epoch);
+        if (held != null && epoch.isOlderThan(held)) {
+            broken(Promise.EPOCHS, event.node() + " accepts " + epoch + " after " + held);
+        }
+        if (epoch.term() < termInOffice) {
+            broken(Promise.EPOCHS, event.node() + " accepts " + epoch + " with term " + termInOffice + " in office");
+        }
+    }
+
+    private static List<Transfer> transfers(Event event) {
+        return transfers(event.node(), event.number("incarnation"), event.get("sequences"));
+    }
+
+    private static List<Transfer> transfers(String agent, long incarnation, Object pairs) {
+        return ((List<?>) pairs)
+                .stream()
+                        .map(pair -> (List<?>) pair)
+                        .flatMapToLong(pair -> LongStream.range((Long) pair.get(0), (Long) pair.get(1)))
+                        .mapToObj(sequence -> new Transfer(agent, incarnation, sequence))
+                        .toList();
+    }
+}

@@ -1,0 +1,118 @@
+package io.foreflow.lab.protocolsim;
+
+import static io.foreflow.lab.protocolsim.Timeline.MS;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.ControllerLinks;
+import io.foreflow.protocol.Receiver;
+import io.foreflow.protocol.ReceiverIo;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.ToController;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Random;
+
+/** What agents and switches share: one thread, a production {@link Receiver}, and its connections. */
+abstract class ReceiverNode extends Node implements ControllerLinks {
+    private static final long NONE = -1;
+
+    Life.Strand loop;
+    Receiver receiver;
+
+    private Line[] lines;
+    // Seen on the wire, and so not the receiver's own word.
+    private long latestWordSentNanos;
+    private long unansweredReportNanos;
+
+    ReceiverNode(World world, NodeId id) {
+        super(world, id);
+    }
+
+    abstract Receiver newReceiver(ReceiverIo surroundings);
+
+    /** Takes a packet of the data path, on the loop. */
+    abstract void onPacket(byte[] packet);
+
+    @Override
+    final void boot() {
+        loop = life.newStrand();
+        lines = new Line[world.controllers.size()];
+        unansweredReportNanos = NONE;
+        receiver = newReceiver(new ReceiverIo(
+                lines.length, this, new Random(time.random.nextLong()), history, world.sabotage.safeguards()));
+        loop.execute(this::tick);
+        loop.every(100 * MS, this::connect);
+    }
+
+    @Override
+    void died(boolean powerCut) {
+        Arrays.stream(lines).filter(line -> line != null && !powerCut).forEach(Line::hangUp);
+    }
+
+    final void forward(ReceiverNode to, byte[] packet) {
+        world.weather.send(this, to, () -> to.loop.execute(() -> to.onPacket(packet)));
+    }
+
+    /** Called whenever this node acts on a controller's guidance. */
+    final void usedGuidance() {
+        world.promises.guided(id, time.now() - latestWordSentNanos, "since a controller sent it anything");
+        if (unansweredReportNanos != NONE) {
+            world.promises.guided(id, time.now() - unansweredReportNanos, "after a report that is still unanswered");
+        }
+    }
+
+    final void arrived(Line line, int controller, FromController message, long sentNanos) {
+        loop.execute(() -> {
+            if (lines[controller] != line) {
+                return;
+            }
+            if (!message.hasStanding() && !message.hasClose()) {
+                latestWordSentNanos = Math.max(latestWordSentNanos, sentNanos);
+            }
+            if (message.hasAnswer() || message.hasResume()) {
+                unansweredReportNanos = NONE;
+            }
+            receiver.received(controller, message, time.now());
+        });
+    }
+
+    final void lost(Line line, int controller) {
+        loop.execute(() -> {
+            if (lines[controller] == line) {
+                lines[controller] = null;
+                receiver.disconnected(controller, time.now());
+            }
+        });
+    }
+
+    @Override
+    public final void send(int controller, ToController message) {
+        if (message.hasReport()) {
+            unansweredReportNanos = time.now();
+        }
+        if (lines[controller] != null) {
+            lines[controller].toController(message);
+        }
+    }
+
+    @Override
+    public final void reconnect(int controller) {
+        Line line = Objects.requireNonNull(lines[controller]);
+        line.hangUp();
+        lost(line, controller);
+    }
+
+    private void tick() {
+        loop.schedule(this::tick, receiver.tick(time.now()));
+    }
+
+    private void connect() {
+        for (ControllerMachine server : world.controllers) {
+            int controller = server.id.index();
+            if (lines[controller] == null && server.life.isAlive()) {
+                lines[controller] = new Line(this, server);
+                receiver.connected(controller, time.now());
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.foreflow.lab.protocolsim;
+
+import io.foreflow.common.net.Packet;
+import io.foreflow.controller.raft.ReplicaStatus;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.controller.raft.logic.Positions;
+import io.foreflow.protocol.Safeguards;
+import io.foreflow.wire.replica.PeerMessage;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Breaks one mechanism from outside, to show that the checks can fail. The product has no switch for any of them. */
+enum Sabotage {
+    NONE,
+    ACKNOWLEDGE_BEFORE_COMMIT,
+    /** Every answer to a probe claims an empty log and no term, so a replica starts from its own disk alone. */
+    NO_VOTE_GUARD,
+    /** Epochs are not compared, and a leader renews leases without asking its quorum. */
+    NO_FENCE,
+    /** Chunks are numbered as they arrive. */
+    NO_REORDERING,
+    NO_LEASE;
+
+    private static final int CHUNK_KIND = 2;
+    private static final int SENDER_AT = Packet.HEADER_BYTES + 1;
+    private static final int SEQUENCE_AT = SENDER_AT + 3 * Long.BYTES;
+
+    Safeguards safeguards() {
+        Safeguards standard = Safeguards.STANDARD;
+        return new Safeguards(
+                this == NO_FENCE ? (offered, held) -> true : standard.fence(),
+                this == NO_LEASE ? 1000 * Timeline.SECOND : standard.leaseNanos());
+    }
+
+    PeerMessage onPeerMessage(PeerMessage message) {
+        if (this != NO_VOTE_GUARD || !message.hasAnswer()) {
+            return message;
+        }
+        return message.toBuilder()
+                .clearTerm()
+                .setAnswer(message.getAnswer().toBuilder()
+                        .setLast(Positions.START)
+                        .clearVoucher()
+                        .setJoined(true)
+                        .clearProvisional())
+                .build();
+    }
+
+    /** For the packets that reach one agent. */
+    UnaryOperator<byte[]> onPackets() {
+        Map<Long, Map<Long, Long>> arrivalsBySender = new HashMap<>();
+        return packet -> {
+            if (this != NO_REORDERING || packet[Packet.HEADER_BYTES] != CHUNK_KIND) {
+                return packet;
+            }
+            ByteBuffer bytes = ByteBuffer.wrap(packet.clone());
+            Map<Long, Long> arrivals =
+                    arrivalsBySender.computeIfAbsent(bytes.getLong(SENDER_AT), end -> new HashMap<>());
+            arrivals.putIfAbsent(bytes.getLong(SEQUENCE_AT), (long) arrivals.size());
+            return bytes.putLong(SEQUENCE_AT, arrivals.get(bytes.getLong(SEQUENCE_AT)))
+                    .array();
+        };
+    }
+
+    ReplicatedLog onLog(ReplicatedLog log) {
+        return new ReplicatedLog() {
+            @Override
+            public CompletableFuture<Void> append(long term, byte[] entry) {
+                return unless(ACKNOWLEDGE_BEFORE_COMMIT, log.append(term, entry));
+            }
+
+            @Override
+            public CompletableFuture<Void> confirmLeadership(long term) {
+                return unless(NO_FENCE, log.confirmLeadership(term));
+            }
+
+            @Override
+            public OptionalInt leaderHint() {
+                return log.leaderHint();
+            }
+
+            @Override
+            public ReplicaStatus status() {
+                return log.status();
+            }
+
+            @Override
+            public void close() {
+                log.close();
+            }
+        };
+    }
+
+    private CompletableFuture<Void> unless(Sabotage hasty, CompletableFuture<Void> honest) {
+        return this == hasty ? CompletableFuture.completedFuture(null) : honest;
+    }
+}

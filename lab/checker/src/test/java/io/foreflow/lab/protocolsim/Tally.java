@@ -1,0 +1,52 @@
+package io.foreflow.lab.protocolsim;
+
+import java.util.Locale;
+
+/** What runs got up to, so that a pass is known not to be empty. */
+final class Tally {
+    long steps;
+    long faults;
+    long terms;
+    long restores;
+    long acknowledged;
+    long epochsRefused;
+    long steeredPackets;
+    long ruledPackets;
+    long blocksVerified;
+    long guidanceAgeMaxNanos;
+    long failoverMaxNanos;
+
+    synchronized void add(Tally other) {
+        steps += other.steps;
+        faults += other.faults;
+        terms += other.terms;
+        restores += other.restores;
+        acknowledged += other.acknowledged;
+        epochsRefused += other.epochsRefused;
+        steeredPackets += other.steeredPackets;
+        ruledPackets += other.ruledPackets;
+        blocksVerified += other.blocksVerified;
+        guidanceAgeMaxNanos = Math.max(guidanceAgeMaxNanos, other.guidanceAgeMaxNanos);
+        failoverMaxNanos = Math.max(failoverMaxNanos, other.failoverMaxNanos);
+    }
+
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "%,d steps, %,d faults, %,d leaders, %,d snapshots restored, %,d transfers acknowledged, %,d epochs"
+                        + " refused, %,d packets steered and %,d ruled, %,d blocks verified; guidance was at most %d ms"
+                        + " old, and placement resumed within %d ms of a leader's loss",
+                steps,
+                faults,
+                terms,
+                restores,
+                acknowledged,
+                epochsRefused,
+                steeredPackets,
+                ruledPackets,
+                blocksVerified,
+                guidanceAgeMaxNanos / Timeline.MS,
+                failoverMaxNanos / Timeline.MS);
+    }
+}

@@ -1,0 +1,278 @@
+package io.foreflow.lab.harness.cluster;
+
+import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.NodeId.Role;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Size;
+import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.lab.harness.hedera.HederaConfig;
+import io.foreflow.lab.scenario.Policy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Every node's configuration for one policy. Switches and disks get the same physics whatever the policy. */
+public final class Blueprint {
+    public static final int CONTROLLERS = 3;
+    public static final Size CONTROLLER_DISK = new Size(4_000_000_000L);
+
+    /** The product's own sizes, before {@code scale}, and the least that scaling may leave of them. */
+    private static final long CHUNK_BYTES = 512_000;
+
+    /** Holds a disk's whole slice at scale 64. A slice split in two doubles the packets, and they are the lab's main cost. */
+    private static final long CHUNK_MIN_BYTES = 10_000;
+
+    private static final long WINDOW_BYTES = 2_000_000;
+    private static final long WINDOW_MIN_BYTES = 20_000;
+    private static final long SOCKET_BUFFER_BYTES = 1_000_000;
+    private static final long SOCKET_BUFFER_MIN_BYTES = 4_000;
+
+    private static final long HEDERA_LARGE_BYTES = 1_000_000;
+
+    /** Windows bound what the fabric holds. The model has no loss, so a port must hold all that they let in. */
+    private static final Size PORT_BUFFER = new Size(1_000_000_000);
+
+    /** The directories that all of a cluster's nodes share when they are on one machine. */
+    public record Files(Path topology, Path fabric, Path history, Path controllers) {
+        public Path dataOf(int controller) {
+            return controllers.resolve("controller" + controller);
+        }
+    }
+
+    private final HostLayout layout;
+    private final Places places;
+    private final io.foreflow.lab.scenario.Cluster hardware;
+    private final int scale;
+    private final Policy policy;
+    private final Files files;
+    private final Wiring wiring;
+    private final Map<String, Address> addresses = new HashMap<>();
+    private final List<Node> nodes = new ArrayList<>();
+
+    public Blueprint(HostLayout layout, Policy policy, Files files, Wiring wiring) {
+        this.layout = layout;
+        this.places = layout.places();
+        this.hardware = layout.scenario().cluster();
+        this.scale = layout.scenario().scale();
+        this.policy = requireRunnable(policy);
+        this.files = files;
+        this.wiring = wiring;
+        IntStream.range(0, controllerCount()).forEach(this::addController);
+        IntStream.range(0, hardware.spines()).forEach(spine -> addSwitch(new NodeId(Role.SPINE, spine)));
+        IntStream.range(0, hardware.racks()).forEach(rack -> addSwitch(new NodeId(Role.LEAF, rack)));
+        IntStream.range(0, hardware.hosts()).forEach(this::addDisks);
+        IntStream.range(0, hardware.hosts()).forEach(this::addGateway);
+        if (policy == Policy.HEDERA) {
+            addHedera();
+        }
+    }
+
+    public static Policy requireRunnable(Policy policy) {
+        if (policy == Policy.VARYS) {
+            throw new BadInputException(
+                    "--policy: " + policy + " exists only in the simulator; use 'foreflow simulate'");
+        }
+        return policy;
+    }
+
+    public static String disksOf(int host) {
+        return "disks" + host;
+    }
+
+    /** Each after those that it connects to. */
+    public List<Node> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    public int controllerCount() {
+        return policy == Policy.FOREFLOW ? CONTROLLERS : 0;
+    }
+
+    public Topology topology() {
+        Topology uniform = hardware.topology(scale);
+        List<Topology.Host> hosts = IntStream.range(0, hardware.hosts())
+                .mapToObj(host -> new Topology.Host(layout.name(host), layout.address(host), hardware.rackOf(host)))
+                .toList();
+        return new Topology(uniform.spines(), uniform.nic(), uniform.uplink(), uniform.ruleCapacity(), hosts);
+    }
+
+    private void addController(int index) {
+        NodeId id = new NodeId(Role.CONTROLLER, index);
+        Map<String, Object> settings = common(id);
+        settings.put("listen", reachable(id, "listen"));
+        settings.put(
+                "replica",
+                Map.of(
+                        "id",
+                        index,
+                        "peers",
+                        controllersFrom(id, "replica"),
+                        "directory",
+                        files.dataOf(index),
+                        "quota",
+                        CONTROLLER_DISK));
+        settings.put("planner", layout.changes().planner(PlannerSettings.class));
+        add(id, Node.Kind.CONTROLLER, settings);
+    }
+
+    private void addSwitch(NodeId id) {
+        Map<String, Object> settings = common(id);
+        settings.put("tier", id.role());
+        settings.put("index", id.index());
+        settings.put("listen", reachable(id, "listen"));
+        if (id.role() == Role.LEAF) {
+            settings.put(
+                    "spines",
+                    IntStream.range(0, hardware.spines())
+                            .mapToObj(spine -> reachable(new NodeId(Role.SPINE, spine), "listen"))
+                            .toList());
+        }
+        settings.put("controllers", controllersFrom(id, "listen"));
+        if (policy == Policy.HEDERA && id.role() == Role.LEAF) {
+            settings.put("flow_port", local(id.index(), "flows"));
+        }
+        settings.put("stats_delay", hardware.statsDelay());
+        settings.put("port_buffer", PORT_BUFFER);
+        settings.put("lab", files.fabric());
+        add(id, Node.Kind.SWITCH, settings);
+    }
+
+    /** It is no target for faults, which can only favour it. */
+    private void addHedera() {
+        List<Address> leaves = IntStream.range(0, hardware.racks())
+                .mapToObj(rack -> local(rack, "flows"))
+                .toList();
+        Address status = local(0, "hedera");
+        HederaConfig settings = new HederaConfig(files.topology(), leaves, scaled(HEDERA_LARGE_BYTES, 1), status);
+        nodes.add(new Node("hedera", Node.Kind.HEDERA, settings, status));
+    }
+
+    private void addDisks(int host) {
+        Map<String, Object> settings = new LinkedHashMap<>();
+        settings.put("host", host);
+        settings.put("listen", local(host, "disks"));
+        settings.put("server", layout.server(host));
+        settings.put("framework", framework(host));
+        settings.put("model", hardware.disk().scaled(scale));
+        settings.put("cache", local(host, "cache"));
+        settings.put("cache_memory", scaled(hardware.agentMemory().bytes(), 1));
+        settings.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
+        settings.put("lab", files.fabric());
+        nodes.add(new Node(disksOf(host), Node.Kind.DISKS, settings, local(host, "disks")));
+    }
+
+    private void addGateway(int host) {
+        NodeId id = new NodeId(Role.AGENT, host);
+        Map<String, Object> settings = common(id);
+        settings.put("host", host);
+        settings.put("gateway", gateway(host));
+        if (policy == Policy.STOCK) {
+            add(id, Node.Kind.FORWARDER, settings);
+            return;
+        }
+        settings.put("framework", framework(host));
+        settings.put("scheduler", scheduler().scaledDown(scale));
+        settings.put("controllers", controllersFrom(id, "listen"));
+        settings.put("cache", local(host, "cache"));
+        settings.put("state", id + ".state");
+        add(id, Node.Kind.AGENT, settings);
+    }
+
+    private SchedulerSettings scheduler() {
+        Size memory = hardware.agentMemory();
+        return switch (policy) {
+            case FOREFLOW -> layout.changes().scheduler(SchedulerSettings.class, memory);
+            case LOCAL_READAHEAD ->
+                SchedulerSettings.localReadAhead(memory, hardware.disk().knee());
+            case LOCAL_ADAPTIVE ->
+                SchedulerSettings.localAdaptive(memory, hardware.disk().knee());
+            default -> SchedulerSettings.local(memory, hardware.disk().knee());
+        };
+    }
+
+    private Map<String, Object> gateway(int host) {
+        Map<String, Object> gateway = new LinkedHashMap<>(layout.usesProxy() ? proxy(host) : routes(host));
+        gateway.put("leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"));
+        gateway.put("chunk", scaled(CHUNK_BYTES, CHUNK_MIN_BYTES));
+        gateway.put("window", scaled(WINDOW_BYTES, WINDOW_MIN_BYTES));
+        gateway.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
+        return gateway;
+    }
+
+    private Map<String, Object> proxy(int host) {
+        List<Integer> ports = IntStream.range(0, hardware.hosts())
+                .mapToObj(to -> layout.server(to).port())
+                .toList();
+        // Stock has no supervisor.
+        Map<String, Object> proxy = policy == Policy.STOCK
+                ? Map.of("listen", layout.proxy(host), "ports", ports)
+                : Map.of("front", layout.proxy(host), "listen", local(host, "proxy"), "ports", ports);
+        return Map.of(
+                "services", List.of(Map.of("port", ports.get(host), "server", local(host, "disks"))), "proxy", proxy);
+    }
+
+    private Map<String, Object> routes(int host) {
+        List<Object> services = new ArrayList<>();
+        List<Object> routes = new ArrayList<>();
+        services.add(Map.of("port", layout.shufflePort(), "server", local(host, "disks")));
+        for (int port : layout.plainPorts()) {
+            services.add(Map.of("port", port, "server", new Address(layout.address(host), port), "shuffle", false));
+        }
+        for (int to = 0; to < hardware.hosts(); to++) {
+            if (to != host || layout.server(host).port() != layout.shufflePort()) {
+                routes.add(route(host, to, layout.shufflePort()));
+            }
+            for (int port : to == host ? List.<Integer>of() : layout.plainPorts()) {
+                routes.add(route(host, to, port));
+            }
+        }
+        return Map.of("services", services, "routes", routes);
+    }
+
+    private Map<String, Object> route(int from, int to, int port) {
+        return Map.of("listen", new Address(layout.routeAddress(from, to), port), "host", to, "port", port);
+    }
+
+    private Map<String, Object> framework(int host) {
+        return Map.of("name", layout.framework(), "disks", layout.disks(host), "logs", List.of(layout.logs(host)));
+    }
+
+    private Map<String, Object> common(NodeId id) {
+        Map<String, Object> settings = new LinkedHashMap<>();
+        settings.put("topology", files.topology());
+        settings.put("history", files.history());
+        settings.put("status", reachable(id, "status"));
+        settings.put("tls", places.tls(id));
+        return settings;
+    }
+
+    private void add(NodeId id, Node.Kind kind, Map<String, Object> settings) {
+        nodes.add(new Node(id.toString(), kind, settings, reachable(id, "status")));
+    }
+
+    private List<Address> controllersFrom(NodeId from, String purpose) {
+        return IntStream.range(0, controllerCount())
+                .mapToObj(index -> new NodeId(Role.CONTROLLER, index))
+                .map(to -> to.equals(from) ? reachable(to, purpose) : wiring.route(from, to, reachable(to, purpose)))
+                .toList();
+    }
+
+    private Address reachable(NodeId node, String purpose) {
+        return addresses.computeIfAbsent(node + purpose, key -> new Address(places.machineOf(node), places.port()));
+    }
+
+    private Address local(int host, String purpose) {
+        return addresses.computeIfAbsent(host + purpose, key -> Address.loopback(places.port()));
+    }
+
+    private Size scaled(long bytes, long leastBytes) {
+        return new Size(Math.max(leastBytes, bytes / scale));
+    }
+}

@@ -1,0 +1,136 @@
+package io.foreflow.lab.harness.cluster;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.settings.Address;
+import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.scenario.Scenario;
+import io.foreflow.lab.scenario.SettingChanges;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What a workload and the cluster under it agree on: each host's addresses and directories. It is the same for every
+ * policy, so a framework can stay up while clusters come and go.
+ */
+public final class HostLayout {
+    /** Each pair of hosts has a loopback address, with one byte for each of the two. */
+    public static final int HOSTS_MAX = 250;
+
+    private final Places places;
+    private final SettingChanges changes;
+    private final Scenario scenario;
+    private final String framework;
+    private final int shufflePort;
+    private final List<Integer> plainPorts;
+    private List<Address> servers;
+
+    /**
+     * Lays out the scenario's {@code cluster} at its {@code scale}, on this machine.
+     *
+     * @param framework the adapter's name, such as {@code spark}
+     * @param plainPortCount how many ports to carry between hosts besides the shuffle service's
+     */
+    public HostLayout(Sandbox sandbox, Scenario scenario, String framework, int plainPortCount) {
+        this(Places.in(sandbox), scenario, framework, plainPortCount, new SettingChanges());
+    }
+
+    public HostLayout(Places places, Scenario scenario, String framework, int plainPortCount, SettingChanges changes) {
+        if (scenario.cluster().hosts() > HOSTS_MAX) {
+            throw new BadInputException("the lab runs at most " + HOSTS_MAX + " hosts, and " + scenario.name() + " has "
+                    + scenario.cluster().hosts());
+        }
+        this.places = places;
+        this.changes = changes;
+        this.scenario = scenario;
+        this.framework = framework;
+        this.shufflePort = places.port();
+        this.plainPorts = Stream.generate(places::port).limit(plainPortCount).toList();
+        this.servers = Stream.generate(() -> Address.loopback(places.port()))
+                .limit(hosts())
+                .toList();
+    }
+
+    /**
+     * For executors that serve their own blocks. They advertise the port that they listen on, so each takes the shuffle
+     * port at its host's address, and a host has no route to itself. Call it before anything starts.
+     */
+    public HostLayout withServersOnShufflePort() {
+        servers = IntStream.range(0, hosts())
+                .mapToObj(host -> new Address(address(host), shufflePort))
+                .toList();
+        return this;
+    }
+
+    public Places places() {
+        return places;
+    }
+
+    SettingChanges changes() {
+        return changes;
+    }
+
+    public Scenario scenario() {
+        return scenario;
+    }
+
+    public String framework() {
+        return framework;
+    }
+
+    public int hosts() {
+        return scenario.cluster().hosts();
+    }
+
+    public String name(int host) {
+        return "h" + host;
+    }
+
+    /** The host's own loopback address, on which its servers listen at the plain ports. */
+    public String address(int host) {
+        return places.loopback(0, 1 + host);
+    }
+
+    /** The framework's local directories, one on each emulated disk. */
+    public List<Path> disks(int host) {
+        return IntStream.range(0, scenario.cluster().disksPerHost())
+                .mapToObj(disk -> places.bulkDirectory(name(host) + "/disk" + disk))
+                .toList();
+    }
+
+    /** Where the framework keeps its tasks' logs. */
+    public Path logs(int host) {
+        return places.bulkDirectory(name(host) + "/work");
+    }
+
+    /** Where the framework's shuffle server must really listen. */
+    public Address server(int host) {
+        return servers.get(host);
+    }
+
+    /** The port that clients know every shuffle server by. */
+    public int shufflePort() {
+        return shufflePort;
+    }
+
+    /** Whether clients name each {@link #server}'s own port and go through a {@link #proxy}, in place of routes. */
+    public boolean usesProxy() {
+        return framework.equals("hadoop");
+    }
+
+    /** The HTTP proxy of a host's clients. */
+    public Address proxy(int host) {
+        return new Address(address(host), shufflePort);
+    }
+
+    /** Carried from {@link #routeAddress} to the same port of the other host's {@link #address}. */
+    public List<Integer> plainPorts() {
+        return plainPorts;
+    }
+
+    /** The address at which one host reaches another, or itself. */
+    public String routeAddress(int from, int to) {
+        return from == to ? address(to) : places.loopback(1 + from, 1 + to);
+    }
+}

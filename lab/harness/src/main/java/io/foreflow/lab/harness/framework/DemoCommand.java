@@ -1,0 +1,120 @@
+package io.foreflow.lab.harness.framework;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.lab.harness.cluster.Blueprint;
+import io.foreflow.lab.harness.cluster.Figures;
+import io.foreflow.lab.harness.cluster.HostLayout;
+import io.foreflow.lab.harness.cluster.LabCluster;
+import io.foreflow.lab.harness.launch.FileTrees;
+import io.foreflow.lab.harness.launch.LabFailure;
+import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.harness.run.Progress;
+import io.foreflow.lab.harness.run.Trial;
+import io.foreflow.lab.report.Comparison;
+import io.foreflow.lab.report.ReportFiles;
+import io.foreflow.lab.report.Rounds;
+import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.Policy;
+import io.foreflow.lab.scenario.RunOptions;
+import io.foreflow.lab.scenario.Scenario;
+import io.foreflow.lab.scenario.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the same real jobs under each policy, on one installation of the framework. */
+@Command(name = "demo", description = "Compare policies on real jobs of an unmodified framework, in a lab cluster.")
+public final class DemoCommand implements Callable<Integer> {
+    @Mixin
+    private FrameworkOptions options;
+
+    @Mixin
+    private RunOptions run;
+
+    @Option(
+            names = "--repeat",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "Run N rounds, each starting one policy later, and report medians. Default: 1.")
+    private int rounds;
+
+    @Override
+    public Integer call() throws IOException {
+        if (rounds < 1) {
+            throw new BadInputException("--repeat: must be at least 1");
+        }
+        Scenario scenario = run.read(options.file());
+        run.policies().forEach(Blueprint::requireRunnable);
+        run.out().ifPresent(ReportFiles::prepare);
+        Workload workload = Workload.scaled(scenario);
+        List<RunReport> reports;
+        // The last policy's files may still be there when the next one writes its own.
+        try (Sandbox sandbox = Sandbox.open(3 * workload.bytes())) {
+            HostLayout layout = options.layOut(sandbox, scenario);
+            try {
+                reports = compare(sandbox, layout, workload);
+            } finally {
+                sandbox.killAll();
+                keepLogs(sandbox, layout);
+            }
+        } catch (LabFailure e) {
+            System.err.println("foreflow: the demo broke off: " + e.getMessage());
+            return 1;
+        }
+        System.out.print(new Rounds(reports).jobTable());
+        return Comparison.publish(scenario.name() + " on " + options.framework(), reports, run.out(), System.out);
+    }
+
+    private List<RunReport> compare(Sandbox sandbox, HostLayout layout, Workload workload) throws IOException {
+        System.err.println("Starting " + options.framework() + " on " + layout.hosts() + " emulated hosts");
+        Installation installation = options.install(sandbox, layout);
+        try (LabCluster unmeasured = LabCluster.start(sandbox, layout, Policy.STOCK)) {
+            installation.awaitReady();
+            System.err.println("Warming up");
+            installation.warmUp(workload);
+        }
+        List<RunReport> reports = new ArrayList<>();
+        for (int round = 0; round < rounds; round++) {
+            String name = "round" + (round + 1);
+            Optional<Path> out = run.out().map(directory -> rounds == 1 ? directory : directory.resolve(name));
+            for (Policy policy : Rounds.order(run.policies(), round)) {
+                Progress progress = new Progress(policy, System.err);
+                progress.say("starting its nodes" + (rounds == 1 ? "" : " for round " + (round + 1)));
+                try (Trial trial = new Trial(sandbox, layout, policy, out, progress)) {
+                    reports.add(measure(trial, installation, workload, progress));
+                }
+            }
+        }
+        return reports;
+    }
+
+    private void keepLogs(Sandbox sandbox, HostLayout layout) throws IOException {
+        if (run.out().isPresent()) {
+            Path kept = run.out().get().resolve("logs");
+            FileTrees.delete(kept);
+            FileTrees.copy(sandbox.logs(), kept);
+            for (int host = 0; host < layout.hosts(); host++) {
+                FileTrees.copy(layout.logs(host), kept.resolve(layout.name(host)));
+            }
+        }
+    }
+
+    private static RunReport measure(Trial trial, Installation installation, Workload workload, Progress progress)
+            throws IOException {
+        trial.cluster().awaitReady();
+        progress.say("running " + workload.jobs().size() + " jobs");
+        trial.begin(installation.hosts());
+        List<JobOutcome> jobs = installation.run(workload, job -> progress.say(trial.elapsed(), job + " ended"));
+        Outcomes outcomes = new Outcomes(jobs, workload.scenario().scale());
+        jobs.stream().filter(JobOutcome::failed).forEach(job -> progress.say(job.name() + " " + job.problem()));
+        progress.say(outcomes.summary());
+        return trial.finish(
+                outcomes.spans(), outcomes.delivery(), null, new Figures.Findings(null, List.of(), outcomes.counts()));
+    }
+}

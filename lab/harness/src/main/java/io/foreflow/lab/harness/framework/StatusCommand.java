@@ -1,0 +1,99 @@
+package io.foreflow.lab.harness.framework;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Size;
+import io.foreflow.lab.harness.cluster.LabCluster;
+import io.foreflow.lab.harness.cluster.Node;
+import io.foreflow.lab.harness.cluster.Statuses;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Asks each node of the kept cluster how it is. Exits with 1 if there is no cluster, or a node does not answer. */
+@Command(name = "status", description = "Show the cluster that 'foreflow up' started.")
+public final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    private LabDirectory state;
+
+    @Override
+    public Integer call() throws IOException {
+        if (state.keeper().isEmpty()) {
+            System.out.println("No cluster is up. Start one with 'foreflow up'.");
+            return 1;
+        }
+        // Most of this command's time is spent loading the JSON and network libraries, so they load side by side.
+        CompletableFuture<Statuses> opening = CompletableFuture.supplyAsync(() -> new Statuses(Network.PLAIN));
+        Optional<LabDirectory.Description> description = state.description();
+        try (Statuses statuses = opening.join()) {
+            if (description.isEmpty()) {
+                System.out.println("The cluster is starting.");
+                return 1;
+            }
+            return show(description.get(), statuses) ? 0 : 1;
+        }
+    }
+
+    private static boolean show(LabDirectory.Description cluster, Statuses statuses) {
+        List<CompletableFuture<JsonNode>> answers = cluster.nodes().stream()
+                .map(member -> statuses.of(new Node(member.name(), member.kind(), Map.of(), member.status())))
+                .toList();
+        System.out.println(cluster.title() + "\n");
+        boolean allAnswer = true;
+        Set<String> blindSpots = new LinkedHashSet<>();
+        for (int i = 0; i < answers.size(); i++) {
+            LabDirectory.Member member = cluster.nodes().get(i);
+            JsonNode status = answers.get(i).join();
+            allAnswer &= !status.isMissingNode();
+            String summary = status.isMissingNode() ? "DOES NOT ANSWER" : summary(member.kind(), status);
+            System.out.printf("%-12s %-24s %s%n", member.name(), "http://" + member.status(), summary);
+            blindSpots.addAll(blindSpots(member.name(), status.path("sight")));
+        }
+        System.out.println();
+        blindSpots.forEach(System.out::println);
+        System.out.println("Logs: " + cluster.logs() + "\n" + cluster.howToSubmit());
+        return allAnswer;
+    }
+
+    private static String summary(Node.Kind kind, JsonNode status) {
+        return switch (kind) {
+            case CONTROLLER ->
+                status.path("role").asText() + " in term " + status.path("term")
+                        + (LabCluster.leads(status)
+                                ? ": " + status.path("agents_leased") + " agents, " + status.path("switches_leased")
+                                        + " switches, " + status.path("live_transfers") + " live transfers"
+                                : "");
+            case AGENT ->
+                status.path("sight").path("outputs") + " map outputs, " + status.path("held_requests")
+                        + " requests held, "
+                        + status.path("fetches_completed") + " fetches and "
+                        + new Size(status.path("served_bytes").asLong()).rounded() + " served";
+            default -> "up";
+        };
+    }
+
+    private static List<String> blindSpots(String agent, JsonNode sight) {
+        List<String> spots = new ArrayList<>();
+        if (sight.path("opaque_connections").asLong() > 0) {
+            spots.add(agent + " cannot read " + sight.path("opaque_connections") + " connections, as when they are"
+                    + " encrypted: it passes them on untouched, and sees neither their blocks nor their disks.");
+        }
+        if (sight.path("unresolved_blocks").asLong() > 0) {
+            spots.add(
+                    agent + " found no file for " + sight.path("unresolved_blocks") + " blocks, which passed ungated.");
+        }
+        if (sight.path("rescans").asLong() > 0) {
+            spots.add(agent + " lost file events, and caught up by listing " + sight.path("rescans")
+                    + " directories again.");
+        }
+        return spots;
+    }
+}

@@ -1,0 +1,66 @@
+package io.foreflow.lab.harness.storm;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** How long after they were due fetches reached each stage. */
+final class Delays {
+    enum Stage {
+        /** Handed to the agent's client. What this takes is the load generator's own lag. */
+        ANNOUNCED,
+        ASSIGNED,
+        /** Assigned and acknowledged: the benchmark's latency. */
+        ANSWERED
+    }
+
+    private final Histogram[] micros = new Histogram[Stage.values().length];
+
+    Delays() {
+        Arrays.setAll(micros, stage -> new Histogram(3));
+    }
+
+    @JsonCreator
+    static Delays decode(Map<Stage, byte[]> encoded) throws DataFormatException {
+        Delays delays = new Delays();
+        for (Map.Entry<Stage, byte[]> stage : encoded.entrySet()) {
+            delays.microsTo(stage.getKey())
+                    .add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(stage.getValue()), 0));
+        }
+        return delays;
+    }
+
+    @JsonValue
+    Map<Stage, byte[]> encode() {
+        Map<Stage, byte[]> encoded = new EnumMap<>(Stage.class);
+        for (Stage stage : Stage.values()) {
+            ByteBuffer buffer = ByteBuffer.allocate(microsTo(stage).getNeededByteBufferCapacity());
+            encoded.put(stage, Arrays.copyOf(buffer.array(), microsTo(stage).encodeIntoCompressedByteBuffer(buffer)));
+        }
+        return encoded;
+    }
+
+    void record(long announcedNanos, long assignedNanos, long acknowledgedNanos) {
+        microsTo(Stage.ANNOUNCED).recordValue(announcedNanos / 1000);
+        microsTo(Stage.ASSIGNED).recordValue(assignedNanos / 1000);
+        microsTo(Stage.ANSWERED).recordValue(Math.max(assignedNanos, acknowledgedNanos) / 1000);
+    }
+
+    Delays plus(Delays other) {
+        Delays sum = new Delays();
+        for (Stage stage : Stage.values()) {
+            sum.microsTo(stage).add(microsTo(stage));
+            sum.microsTo(stage).add(other.microsTo(stage));
+        }
+        return sum;
+    }
+
+    Histogram microsTo(Stage stage) {
+        return micros[stage.ordinal()];
+    }
+}

@@ -1,0 +1,206 @@
+package io.foreflow.lab.harness.storm;
+
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.protocol.AgentClient;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Demand;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Plays one host's part in the storms, through the agent's own client. Its event loop owns it. */
+final class LoadAgent implements Guidance {
+    /** How long before a storm its sizes are known, when they come first. The driver leaves at least this much time. */
+    static final long SIZES_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** An old storm completes from this long before the new one until this long after. */
+    static final long COMPLETION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final int COMPLETION_STEPS = 8;
+
+    /** An event loop spins while a deadline is near, and a finer grid would keep every loop spinning. */
+    private static final long COMPLETION_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final int host;
+
+    private final AgentClient client;
+    private final Deque<StormShare> live = new ArrayDeque<>();
+    private final List<Step> steps = new ArrayList<>();
+    private long nextSequence;
+    private int malformed;
+    private boolean replacing;
+    private @Nullable Long firstLapsedNanos;
+    private @Nullable Long placedAgainNanos;
+
+    LoadAgent(int host, AgentClient client) {
+        this.host = host;
+        this.client = client;
+    }
+
+    void start() {
+        client.start(this, this::acknowledgedBelow);
+    }
+
+    /** Makes every message ahead of time, so that the storm times the product and not the generator. */
+    List<Step> prepare(Storm storm) {
+        List<Storm.Output> outputs = storm.outputsOf(host, nextSequence);
+        StormShare wave = new StormShare(nextSequence, outputs);
+        nextSequence = wave.endSequence();
+        steps.clear();
+        firstLapsedNanos = null;
+        placedAgainNanos = null;
+        if (live.size() >= storm.spec().stormsKept()) {
+            planCompletion(
+                    live.removeFirst(), storm.spec().spreadNanos(), storm.spec().number());
+        }
+        live.addLast(wave);
+        if (storm.spec().sizesFirst()) {
+            planObservation(-SIZES_LEAD_NANOS, wave.demands, List.of());
+        }
+        planAnnouncements(wave, outputs, !storm.spec().sizesFirst());
+        planObservation(0, List.of(), storm.reducersOn(host));
+        return List.copyOf(steps);
+    }
+
+    boolean isLeased() {
+        return client.status().session().leased();
+    }
+
+    boolean isSettled() {
+        return isLeased() && live.stream().allMatch(StormShare::isAnswered);
+    }
+
+    void addTo(Tally tally) {
+        AgentClient.Status status = client.status();
+        tally.addAgent(status.session().lapses(), status.transfers().refusals(), malformed);
+        tally.addRecovery(firstLapsedNanos, placedAgainNanos);
+        live.forEach(wave -> tally.addWave(host, wave, wave == live.getLast()));
+    }
+
+    @Override
+    public void resumed(long nowNanos) {
+        Observation.Builder observation = Observation.newBuilder();
+        live.forEach(wave -> observation.addAllDemands(wave.demands));
+        client.observed(observation.build());
+        notePlacement(nowNanos);
+    }
+
+    @Override
+    public void advised(Advice advice, long nowNanos) {
+        // Decoding it is all that costs time here. What a scheduler would announce in reply is the storm itself.
+    }
+
+    @Override
+    public void assigned(Assignments assignments, long nowNanos) {
+        if (!isWellFormed(assignments)) {
+            malformed++;
+            return;
+        }
+        for (StormShare wave : live) {
+            wave.assigned(assignments, nowNanos);
+        }
+        notePlacement(nowNanos);
+    }
+
+    @Override
+    public void lapsed(long nowNanos) {
+        live.forEach(StormShare::lapsed);
+        replacing = true;
+        if (firstLapsedNanos == null) {
+            firstLapsedNanos = nowNanos;
+        }
+    }
+
+    private void acknowledgedBelow(long sequence) {
+        long nowNanos = System.nanoTime();
+        for (StormShare wave : live) {
+            wave.acknowledgedBelow(sequence, nowNanos);
+        }
+    }
+
+    private void notePlacement(long nowNanos) {
+        if (replacing && live.stream().allMatch(wave -> wave.unplaced.isEmpty())) {
+            replacing = false;
+            placedAgainNanos = nowNanos;
+        }
+    }
+
+    /** Maps that finish at the same instant are announced in one step, each by a call of its own. */
+    private void planAnnouncements(StormShare wave, List<Storm.Output> outputs, boolean withSizes) {
+        for (int from = 0, to; from < outputs.size(); from = to) {
+            long offsetNanos = outputs.get(from).offsetNanos();
+            to = from + 1;
+            while (to < outputs.size() && outputs.get(to).offsetNanos() == offsetNanos) {
+                to++;
+            }
+            List<Storm.Output> finished = outputs.subList(from, to);
+            List<Demand> grown = StormShare.demandsOf(outputs.subList(0, to)).stream()
+                    .filter(demand ->
+                            finished.stream().anyMatch(done -> done.shuffle().key() == demand.getShuffle()))
+                    .toList();
+            Observation sizes = Observation.newBuilder().addAllDemands(grown).build();
+            steps.add(new Step(offsetNanos, dueNanos -> {
+                if (withSizes) {
+                    client.observed(sizes);
+                }
+                for (Storm.Output output : finished) {
+                    wave.announced(output.transfers().getSizeBytesCount(), dueNanos, System.nanoTime());
+                    client.announce(output.transfers());
+                }
+            }));
+        }
+    }
+
+    /** Each step ends rows from all over the wave, and each host has a phase of its own. */
+    private void planCompletion(StormShare old, long spreadNanos, int storm) {
+        long gapNanos = (spreadNanos + 2 * COMPLETION_MARGIN_NANOS) / COMPLETION_STEPS;
+        gapNanos -= gapNanos % COMPLETION_GRID_NANOS;
+        long offsetNanos = Math.floorMod((host + storm) * 0x9E3779B97F4A7C15L, gapNanos) - COMPLETION_MARGIN_NANOS;
+        offsetNanos -= Math.floorMod(offsetNanos, COMPLETION_GRID_NANOS);
+        for (int step = 0; step < COMPLETION_STEPS; step++) {
+            Endings.Builder draft = Endings.newBuilder();
+            for (int row = step; row < old.size; row += COMPLETION_STEPS) {
+                draft.addSequence(old.firstSequence + row);
+            }
+            Endings endings = draft.build();
+            steps.add(new Step(offsetNanos + step * gapNanos, dueNanos -> client.ended(endings)));
+        }
+        List<Demand> drained = old.demands.stream()
+                .map(demand -> demand.toBuilder().clearBytesByDisk().build())
+                .toList();
+        planObservation(offsetNanos + (COMPLETION_STEPS - 1) * gapNanos, drained, List.of());
+    }
+
+    private void planObservation(long offsetNanos, List<Demand> demands, List<Reducer> reducers) {
+        if (!demands.isEmpty() || !reducers.isEmpty()) {
+            Observation observation = Observation.newBuilder()
+                    .addAllDemands(demands)
+                    .addAllReducers(reducers)
+                    .build();
+            steps.add(new Step(offsetNanos, dueNanos -> client.observed(observation)));
+        }
+    }
+
+    /** Paths are judged after the storm, against the switches' tables. */
+    private static boolean isWellFormed(Assignments assignments) {
+        int rows = assignments.getLabelCount();
+        boolean valid = assignments.getPriorityCount() == rows
+                && assignments.getRankCount() == rows
+                && assignments.getRateCapBytesPerSecondCount() == rows;
+        for (int row = 0; valid && row < rows; row++) {
+            valid = Integer.compareUnsigned(assignments.getLabel(row), 255) <= 0
+                    && Integer.compareUnsigned(assignments.getPriority(row), Steering.CLASSES) < 0
+                    && assignments.getRank(row) >= 0
+                    && assignments.getRateCapBytesPerSecond(row) >= 0;
+        }
+        return valid;
+    }
+}

@@ -1,0 +1,157 @@
+package io.foreflow.lab.harness.storm;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusServer;
+import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.controller.server.WarmUpController;
+import io.netty.channel.EventLoopGroup;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "load", description = "Play some racks' agents and switches, for 'bench storm'.")
+public final class LoadCommand implements Callable<Integer> {
+    private static final int REHEARSED_STORMS = 12;
+    private static final int REHEARSED_FETCHES_PER_HOST = 160;
+    private static final long REHEARSED_SPREAD_NANOS = 50_000_000;
+    private static final long REHEARSAL_POLL_MILLIS = 20;
+    private static final Duration REHEARSAL_PATIENCE = Duration.ofSeconds(15);
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "From 'bench layout'.")
+    private Path file;
+
+    private List<LoadGroup> groups = List.of();
+
+    // The requests' thread owns these.
+    private CompletableFuture<?> preparing = CompletableFuture.completedFuture(null);
+    private CompletableFuture<StormOutcome> outcome = new CompletableFuture<>();
+    private long startNanos;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        SettingsFile<LoadConfig> settings = SettingsFile.read(file, LoadConfig.class);
+        LoadConfig config = settings.value();
+        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        if (config.racks().isEmpty() || config.racks().stream().anyMatch(rack -> rack >= topology.countRacks())) {
+            throw settings.errorAt("racks must name at least one rack, and only the topology's", "racks");
+        }
+        rehearse(config, topology);
+        groups = connect(Network.crowdedLoops("load", threadsOf(config)), config, topology);
+        Executor requests = Executors.newSingleThreadExecutor();
+        new StatusServer()
+                .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
+                .action("/api/prepare", requests, query -> prepare(query, topology))
+                .get("/api/prepared", requests, query -> Reply.json(isDone(preparing)))
+                .action("/api/begin", requests, this::begin)
+                .get("/api/settled", requests, query -> Reply.json(isSettled()))
+                .action("/api/tally", requests, query -> tally())
+                .get("/api/tallied", requests, query -> Reply.json(isDone(outcome)))
+                .get("/api/outcome", requests, query -> outcome.isDone() ? Reply.json(outcome.join()) : tooEarly())
+                .listen(Optional.of(config.status()), Network.of(config.tls()), config.adminToken());
+        Thread.currentThread().join();
+        return 0;
+    }
+
+    /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
+    private void rehearse(LoadConfig config, Topology topology) throws InterruptedException {
+        EventLoopGroup loops = Network.crowdedLoops("rehearsal", threadsOf(config));
+        int hosts = topology.hosts().size();
+        long deadlineNanos = System.nanoTime() + REHEARSAL_PATIENCE.toNanos();
+        try (WarmUpController stage = new WarmUpController(topology, PlannerSettings.DEFAULT)) {
+            groups = connect(loops, config.against(stage.address()), topology);
+            for (int number = 0; number <= REHEARSED_STORMS; number++) {
+                while (!isSettled() && System.nanoTime() - deadlineNanos < 0) {
+                    Thread.sleep(REHEARSAL_POLL_MILLIS);
+                }
+                if (number < REHEARSED_STORMS && isSettled()) {
+                    StormSpec spec = new StormSpec(
+                            -1,
+                            number,
+                            REHEARSED_FETCHES_PER_HOST * hosts,
+                            number % 3 * REHEARSED_SPREAD_NANOS,
+                            false,
+                            2);
+                    Storm storm = new Storm(spec, hosts);
+                    all(group -> group.prepare(storm)).join();
+                    groups.forEach(group -> group.begin(System.nanoTime()));
+                }
+            }
+            all(group -> group.outcome(0)).join();
+            Network.stop(loops);
+        }
+    }
+
+    private static int threadsOf(LoadConfig config) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return Math.min(config.racks().size(), Math.min(config.threads(), cores));
+    }
+
+    private static List<LoadGroup> connect(EventLoopGroup loops, LoadConfig config, Topology topology) {
+        Function<NodeId, Network> networks = node -> Network.of(
+                config.tls().map(own -> Authority.filesOf(own.certificate().resolveSibling(""), node.toString())));
+        List<LoadGroup> made = Stream.generate(
+                        () -> new LoadGroup(loops.next(), topology, config.controllers(), networks))
+                .limit(threadsOf(config))
+                .toList();
+        for (int i = 0; i < config.racks().size(); i++) {
+            made.get(i % made.size()).addRack(config.racks().get(i));
+        }
+        config.spines().forEach(made.get(made.size() - 1)::addSpine);
+        return made;
+    }
+
+    private boolean isSettled() {
+        return !all(LoadGroup::isSettled).join().contains(false);
+    }
+
+    private Reply prepare(Map<String, String> query, Topology topology) {
+        Storm storm = new Storm(StormSpec.parse(query), topology.hosts().size());
+        // Real agents share no heap, so no pause stops thousands of them. This one has room for a storm afterwards.
+        preparing = all(group -> group.prepare(storm)).thenRunAsync(System::gc);
+        return Reply.json(true);
+    }
+
+    private Reply begin(Map<String, String> query) {
+        long atNanos = StormQuery.number(query, "start_ns");
+        startNanos = atNanos;
+        groups.forEach(group -> group.begin(atNanos));
+        return Reply.json(true);
+    }
+
+    private Reply tally() {
+        outcome = all(group -> group.outcome(startNanos))
+                .thenApply(parts -> parts.stream().reduce(StormOutcome::plus).orElseThrow());
+        return Reply.json(true);
+    }
+
+    private <T> CompletableFuture<List<T>> all(Function<LoadGroup, CompletableFuture<T>> work) {
+        List<CompletableFuture<T>> started = groups.stream().map(work).toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> started.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Throws if the work has failed. */
+    private static boolean isDone(CompletableFuture<?> work) {
+        work.getNow(null);
+        return work.isDone();
+    }
+
+    private static Reply tooEarly() {
+        return Reply.text(409, "no storm has been tallied");
+    }
+}

@@ -1,0 +1,140 @@
+package io.foreflow.lab.harness.storm;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.NodeId.Role;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.controller.server.WarmUpController;
+import io.foreflow.lab.emulator.switches.RuleTable;
+import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.SwitchClient;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The agents and switches on one event loop. A rack is never split, so its agents can be judged against its leaf. Work
+ * for many agents is done one agent to a turn of the loop, lest the benchmark's own bookkeeping hold up a renewal.
+ */
+final class LoadGroup {
+    private static final int STEPS_BETWEEN_READS = 64;
+
+    private final EventLoop loop;
+    private final Topology topology;
+    private final List<Address> controllers;
+    private final Function<NodeId, Network> networks;
+    private final MeterRegistry noMeters = WarmUpController.noMeters();
+    private final List<LoadAgent> agents = new ArrayList<>();
+    private final List<LoadSwitch> switches = new ArrayList<>();
+    private final Queue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::offsetNanos));
+    private final Map<Integer, RuleTable> tableByRack = new HashMap<>();
+    private long stepsTaken;
+
+    LoadGroup(EventLoop loop, Topology topology, List<Address> controllers, Function<NodeId, Network> networks) {
+        this.loop = loop;
+        this.topology = topology;
+        this.controllers = controllers;
+        this.networks = networks;
+    }
+
+    void addRack(int rack) {
+        tableByRack.put(rack, addSwitch(new NodeId(Role.LEAF, rack), topology.spines()));
+        for (int host = 0; host < topology.hosts().size(); host++) {
+            if (topology.rackOf(host) == rack) {
+                Network network = networks.apply(new NodeId(Role.AGENT, host));
+                AgentClient client = new AgentClient(loop, network, controllers, host, History.NONE, noMeters);
+                LoadAgent agent = new LoadAgent(host, client);
+                agents.add(agent);
+                agent.start();
+            }
+        }
+    }
+
+    void addSpine(int spine) {
+        addSwitch(new NodeId(Role.SPINE, spine), topology.countRacks());
+    }
+
+    CompletableFuture<Void> prepare(Storm storm) {
+        return forEachAgent(agent -> steps.addAll(agent.prepare(storm)));
+    }
+
+    void begin(long startNanos) {
+        loop.execute(() -> takeNextStep(startNanos));
+    }
+
+    /** Whether every node holds a lease, and every live transfer both its answers. */
+    CompletableFuture<Boolean> isSettled() {
+        return CompletableFuture.supplyAsync(
+                () -> steps.isEmpty()
+                        && agents.stream().allMatch(LoadAgent::isSettled)
+                        && switches.stream()
+                                .allMatch(each -> each.client().status().leased()),
+                loop);
+    }
+
+    CompletableFuture<StormOutcome> outcome(long startNanos) {
+        Tally tally = new Tally(topology, rack -> Objects.requireNonNull(tableByRack.get(rack)), startNanos);
+        return forEachAgent(agent -> agent.addTo(tally))
+                .thenApplyAsync(
+                        done -> {
+                            switches.forEach(tally::addSwitch);
+                            return tally.outcome();
+                        },
+                        loop);
+    }
+
+    /** One step to a task, so that the first agent's report is on the wire before the last agent has begun. */
+    private void takeNextStep(long startNanos) {
+        if (steps.isEmpty()) {
+            return;
+        }
+        long dueNanos = startNanos + steps.element().offsetNanos();
+        long waitNanos = dueNanos - System.nanoTime();
+        if (waitNanos > 0) {
+            loop.schedule(() -> takeNextStep(startNanos), waitNanos, TimeUnit.NANOSECONDS);
+        } else {
+            steps.remove().action().accept(dueNanos);
+            if (++stepsTaken % STEPS_BETWEEN_READS == 0) {
+                afterSockets(() -> takeNextStep(startNanos));
+            } else {
+                loop.execute(() -> takeNextStep(startNanos));
+            }
+        }
+    }
+
+    /** A loop runs its tasks, and the tasks that they add, before it looks at any socket or timer. */
+    private void afterSockets(Runnable task) {
+        loop.schedule(task, 1, TimeUnit.NANOSECONDS);
+    }
+
+    private RuleTable addSwitch(NodeId node, int ports) {
+        RuleTable table = new RuleTable(topology.ruleCapacity(), topology.spines());
+        LoadSwitch added = new LoadSwitch(
+                new SwitchClient(loop, networks.apply(node), controllers, node, History.NONE, noMeters, table::install),
+                table);
+        added.reportCounters(loop, ports);
+        switches.add(added);
+        return table;
+    }
+
+    private CompletableFuture<Void> forEachAgent(Consumer<LoadAgent> action) {
+        CompletableFuture<Void> chain = CompletableFuture.completedFuture(null);
+        for (LoadAgent agent : agents) {
+            chain = chain.thenRunAsync(() -> action.accept(agent), this::afterSockets);
+        }
+        return chain;
+    }
+}

@@ -1,0 +1,107 @@
+package io.foreflow.lab.harness.storm;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Topology;
+import io.foreflow.lab.harness.launch.Child;
+import io.foreflow.lab.harness.launch.Jvm;
+import io.foreflow.lab.harness.launch.Sandbox;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Three controllers and the load processes, on this machine. */
+final class LocalCluster {
+    private static final int CONTROLLERS = 3;
+    private static final int HOSTS_PER_LOAD = 2500;
+    private static final int SPARE_FILES = 1000;
+    /** What a played agent allocates from one storm to the next, with room to spare. */
+    private static final int YOUNG_MEGABYTES_PER_HOST = 1;
+
+    private static final int YOUNG_MIN_MEGABYTES = 128;
+
+    private final Path directory;
+    private final List<Child> controllers = new ArrayList<>();
+    private final List<Child> children = new ArrayList<>();
+
+    LocalCluster(Sandbox sandbox, Topology topology, boolean tls) throws IOException {
+        int hosts = topology.hosts().size();
+        int cores = Runtime.getRuntime().availableProcessors();
+        int loads = (hosts + HOSTS_PER_LOAD - 1) / HOSTS_PER_LOAD;
+        requireFiles(Math.max(hosts, CONTROLLERS * hosts / loads) + SPARE_FILES);
+        StormClusterFiles layout = new StormClusterFiles(
+                topology,
+                Stream.generate(() ->
+                                new StormClusterFiles.Replica(sandbox.address(), sandbox.address(), sandbox.address()))
+                        .limit(CONTROLLERS)
+                        .toList(),
+                Stream.generate(sandbox::address).limit(loads).toList(),
+                Math.max(1, Math.min(16, cores / 2) / loads),
+                tls);
+        directory = sandbox.directory("cluster");
+        layout.write(directory);
+        for (int id = 0; id < CONTROLLERS; id++) {
+            Jvm jvm = Jvm.foreflow("controller", "--config", directory.resolve(StormClusterFiles.controllerFile(id)));
+            controllers.add(sandbox.start("controller" + id, forLatency(jvm, "controller/jvm.options", cores)));
+        }
+        children.addAll(controllers);
+        for (int index = 0; index < loads; index++) {
+            Jvm jvm = Jvm.foreflow("bench", "load", "--config", directory.resolve(StormClusterFiles.loadFile(index)));
+            int youngMegabytes = Math.max(YOUNG_MIN_MEGABYTES, hosts / loads * YOUNG_MEGABYTES_PER_HOST);
+            children.add(sandbox.start(
+                    "load" + index,
+                    forLatency(jvm, "lab/storm-load.options", cores)
+                            .options("-Xmn" + youngMegabytes + "m", "-Xms" + youngMegabytes * 3 / 2 + "m")));
+        }
+    }
+
+    Path clusterFile() {
+        return directory.resolve(StormClusterFiles.CLUSTER_FILE);
+    }
+
+    void strike(int controller, LeaderFault fault) {
+        Child victim = controllers.get(controller);
+        children.remove(victim);
+        switch (fault) {
+            case KILL -> victim.process().destroyForcibly();
+            case PAUSE -> Child.signal("STOP", List.of(victim.process().toHandle()));
+        }
+    }
+
+    /** Throws, with the end of its log, if a process has died that was not struck. */
+    void requireAlive() {
+        for (Child child : children) {
+            if (!child.isAlive()) {
+                throw child.failure("ended with status " + child.process().exitValue());
+            }
+        }
+    }
+
+    /** As {@code ./foreflow} would run it, in place of the lab's lean defaults. */
+    private static Jvm forLatency(Jvm jvm, String optionsFile, int cores) {
+        String more = System.getenv().getOrDefault("FOREFLOW_JAVA_OPTS", "");
+        return jvm.optimising()
+                .options(
+                        "-XX:-UseSerialGC",
+                        "-XX:ActiveProcessorCount=" + cores,
+                        "@" + Jvm.home().resolve(optionsFile))
+                .options(Pattern.compile("\\S+")
+                        .matcher(more)
+                        .results()
+                        .map(MatchResult::group)
+                        .toArray(String[]::new));
+    }
+
+    private static void requireFiles(long needed) {
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                && system.getMaxFileDescriptorCount() < needed) {
+            throw new BadInputException("a process may open " + system.getMaxFileDescriptorCount()
+                    + " files, and this many hosts need " + needed + "; raise 'ulimit -n' or lower --hosts");
+        }
+    }
+}

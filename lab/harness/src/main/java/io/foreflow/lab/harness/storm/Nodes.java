@@ -1,0 +1,120 @@
+package io.foreflow.lab.harness.storm;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.foreflow.common.Json;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusClient;
+import io.foreflow.controller.server.ControllerStatus;
+import io.foreflow.lab.harness.launch.LabFailure;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The driver's requests to the controllers and the load processes. */
+final class Nodes implements AutoCloseable {
+    private static final int CLOCK_SAMPLES = 12;
+
+    private final ClusterFile cluster;
+    private final StatusClient client;
+
+    Nodes(ClusterFile cluster) {
+        this.cluster = cluster;
+        Network network = Network.of(cluster.tls());
+        cluster.controllers().forEach(network::requireAllowed);
+        cluster.loads().forEach(network::requireAllowed);
+        this.client = new StatusClient(network);
+    }
+
+    /** Does not wait for a controller that is paused, once another has said that it leads. */
+    Optional<ControllerStatus> leader() {
+        CompletableFuture<ControllerStatus> leader = new CompletableFuture<>();
+        CompletableFuture<?>[] asked = cluster.controllers().stream()
+                .map(address -> client.get(address, "/api/status")
+                        .thenApply(reply -> read(address, reply, ControllerStatus.class))
+                        .thenAccept(status -> {
+                            if (status.leads()) {
+                                leader.complete(status);
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(asked).whenComplete((all, failure) -> leader.complete(null));
+        return Optional.ofNullable(leader.join());
+    }
+
+    boolean areControllersReady() {
+        return cluster.controllers().stream().allMatch(address -> client.get(address, "/health")
+                .handle((reply, failure) -> failure == null && reply.code() == Reply.OK)
+                .join());
+    }
+
+    /** False too while a load process is not listening yet. */
+    boolean isTrueOfAllLoads(String uri) {
+        List<CompletableFuture<Reply>> asked = cluster.loads().stream()
+                .map(address -> client.get(address, uri).exceptionally(failure -> Reply.json(false)))
+                .toList();
+        return asked.stream().allMatch(reply -> reply.join().body().equals("true"));
+    }
+
+    void tellLoads(IntFunction<String> uri) {
+        askLoads(load -> client.post(cluster.loads().get(load), uri.apply(load), cluster.adminToken()), Boolean.class);
+    }
+
+    StormOutcome outcome() {
+        return askLoads(load -> client.get(cluster.loads().get(load), "/api/outcome"), StormOutcome.class).stream()
+                .reduce(StormOutcome::plus)
+                .orElseThrow();
+    }
+
+    /** What to add to this process's clock to get each load's, to within the quickest answer's time on the way. */
+    long[] clockOffsetsNanos() {
+        return cluster.loads().stream()
+                .mapToLong(address -> IntStream.range(0, CLOCK_SAMPLES)
+                        .mapToLong(sample ->
+                                await(address, client.get(address, "/api/clock").thenApply(reply -> {
+                                    long receivedNanos = System.nanoTime();
+                                    return read(address, reply, Long.class) - receivedNanos;
+                                })))
+                        .max()
+                        .orElseThrow())
+                .toArray();
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private <T> List<T> askLoads(IntFunction<CompletableFuture<Reply>> request, Class<T> type) {
+        List<Address> loads = cluster.loads();
+        List<CompletableFuture<Reply>> asked =
+                IntStream.range(0, loads.size()).mapToObj(request).toList();
+        return IntStream.range(0, loads.size())
+                .mapToObj(load -> read(loads.get(load), await(loads.get(load), asked.get(load)), type))
+                .toList();
+    }
+
+    private static <T> T await(Address address, CompletableFuture<T> answer) {
+        try {
+            return answer.join();
+        } catch (CompletionException e) {
+            throw new LabFailure(address + " does not answer: " + e.getCause(), e);
+        }
+    }
+
+    private static <T> T read(Address address, Reply reply, Class<T> type) {
+        if (reply.code() != Reply.OK) {
+            throw new LabFailure(
+                    address + " answered " + reply.code() + ": " + reply.body().strip());
+        }
+        try {
+            return Json.MAPPER.readValue(reply.body(), type);
+        } catch (JsonProcessingException e) {
+            throw new LabFailure(address + " is not a node of this version: " + e.getOriginalMessage(), e);
+        }
+    }
+}

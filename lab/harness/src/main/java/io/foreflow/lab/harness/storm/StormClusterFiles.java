@@ -1,0 +1,125 @@
+package io.foreflow.lab.harness.storm;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.NodeId.Role;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.SettingsWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * The files of one benchmark cluster. Paths in them are relative, so their directory can be copied to other machines.
+ *
+ * @param loadThreads for each load process
+ */
+record StormClusterFiles(
+        Topology topology, List<Replica> controllers, List<Address> loads, int loadThreads, boolean tls) {
+    static final int HOSTS_PER_RACK = 40;
+    static final String CLUSTER_FILE = "cluster.yaml";
+
+    private static final Path TOPOLOGY_FILE = Path.of("topology.yaml");
+    private static final Path TOKEN_FILE = Path.of("admin.token");
+    private static final int SPINES = 4;
+    private static final int RULE_CAPACITY = 4000;
+
+    /** One controller's three ports. */
+    record Replica(Address listen, Address peer, Address status) {}
+
+    /** Racks of 40, or at least two smaller ones, with 3:1 oversubscribed uplinks to four spines. */
+    static Topology topologyOf(int hosts) {
+        int perRack = Math.min(HOSTS_PER_RACK, hosts / 2);
+        Rate nic = Rate.parse("10Gbit/s");
+        Rate uplink = Rate.parse(perRack * 10_000 / 3 / SPINES + "Mbit/s");
+        Topology whole = Topology.uniform((hosts + perRack - 1) / perRack, perRack, SPINES, nic, uplink, RULE_CAPACITY);
+        return new Topology(SPINES, nic, uplink, RULE_CAPACITY, whole.hosts().subList(0, hosts));
+    }
+
+    static String controllerFile(int id) {
+        return "controller" + id + ".yaml";
+    }
+
+    static String loadFile(int index) {
+        return "load" + index + ".yaml";
+    }
+
+    void write(Path directory) throws IOException {
+        SettingsWriter.write(Files.createDirectories(directory).resolve(TOPOLOGY_FILE), topology);
+        Optional<Path> token = tls ? Optional.empty() : Optional.of(TOKEN_FILE);
+        if (tls) {
+            certifyReceivers(directory);
+        } else {
+            Path file = Files.createFile(
+                    directory.resolve(TOKEN_FILE),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.writeString(file, UUID.randomUUID().toString());
+        }
+        List<Address> peers = controllers.stream().map(Replica::peer).toList();
+        for (int id = 0; id < controllers.size(); id++) {
+            SettingsWriter.write(
+                    directory.resolve(controllerFile(id)),
+                    Map.of(
+                            "listen", controllers.get(id).listen(),
+                            "replica", Map.of("id", id, "peers", peers, "directory", "data/controller" + id),
+                            "topology", TOPOLOGY_FILE,
+                            "status", controllers.get(id).status(),
+                            "tls", certify(directory, new NodeId(Role.CONTROLLER, id))));
+        }
+        Optional<TlsFiles> operator = certify(directory, NodeId.OPERATOR);
+        for (int index = 0; index < loads.size(); index++) {
+            SettingsWriter.write(
+                    directory.resolve(loadFile(index)),
+                    new LoadConfig(
+                            TOPOLOGY_FILE,
+                            controllers.stream().map(Replica::listen).toList(),
+                            shareOf(index, topology.countRacks()),
+                            shareOf(index, topology.spines()),
+                            loadThreads,
+                            loads.get(index),
+                            token,
+                            operator));
+        }
+        List<Address> statuses = controllers.stream().map(Replica::status).toList();
+        SettingsWriter.write(
+                directory.resolve(CLUSTER_FILE), new ClusterFile(TOPOLOGY_FILE, statuses, loads, token, operator));
+    }
+
+    private List<Integer> shareOf(int load, int count) {
+        return IntStream.range(0, count)
+                .filter(index -> index % loads.size() == load)
+                .boxed()
+                .toList();
+    }
+
+    private void certifyReceivers(Path directory) throws IOException {
+        Authority authority = Authority.in(directory.resolve("certs"));
+        Map<Role, Integer> counts = Map.of(
+                Role.AGENT, topology.hosts().size(), Role.LEAF, topology.countRacks(), Role.SPINE, topology.spines());
+        for (Map.Entry<Role, Integer> count : counts.entrySet()) {
+            for (int index = 0; index < count.getValue(); index++) {
+                authority.issue(new NodeId(count.getKey(), index));
+            }
+        }
+    }
+
+    private Optional<TlsFiles> certify(Path directory, NodeId node) throws IOException {
+        if (!tls) {
+            return Optional.empty();
+        }
+        TlsFiles files = Authority.in(directory.resolve("certs")).issue(node);
+        return Optional.of(new TlsFiles(
+                directory.relativize(files.authority()),
+                directory.relativize(files.certificate()),
+                directory.relativize(files.key())));
+    }
+}

@@ -1,0 +1,130 @@
+package io.foreflow.lab.harness.storm;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.lab.harness.launch.LabFailure;
+import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.report.ReportFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "storm", description = "Time storms against three controller processes.", sortOptions = false)
+public final class StormCommand implements Callable<Integer> {
+    /** What a controller takes by default. */
+    private static final int LIVE_MAX = 16_000_000;
+
+    @Mixin
+    private HostsOption hosts;
+
+    @Option(names = "--fetches", paramLabel = "N", description = "Large transfers in each storm. Default: 400000.")
+    private int fetches = 400_000;
+
+    @Option(names = "--spread", paramLabel = "TIME", description = "Over how long they are announced. Default: 0s.")
+    private Duration spread = Duration.ZERO;
+
+    @Option(names = "--repeat", paramLabel = "N", description = "How many storms. Default: 20.")
+    private int repeat = 20;
+
+    @Option(names = "--sizes-first", description = "Report sizes 300 ms before destinations, and not with them.")
+    private boolean sizesFirst;
+
+    @Option(
+            names = "--live",
+            paramLabel = "N",
+            description = "Transfers that stay live, in whole storms. Older ones complete during each new storm."
+                    + " Default: two storms.")
+    private @Nullable Integer live;
+
+    @Option(names = "--fault", paramLabel = "kill|pause", description = "Strike the leader amid the last storm.")
+    private @Nullable LeaderFault fault;
+
+    @Option(names = "--tls", description = "Use mutual TLS, though all is on this machine.")
+    private boolean tls;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Of the workload. Default: 1.")
+    private long seed = 1;
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            description = "Use the running processes of a 'bench layout', and its number of hosts.")
+    private @Nullable Path clusterFile;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Where to write report.json and report.html.")
+    private @Nullable Path out;
+
+    @Override
+    public Integer call() throws IOException {
+        checkOptions();
+        Optional<Path> directory = Optional.ofNullable(out).map(ReportFiles::prepare);
+        try {
+            StormReport report = clusterFile == null ? runHere() : run(clusterFile, () -> {}, Optional.empty());
+            report.describe().forEach(System.out::println);
+            directory.ifPresent(present -> ReportFiles.writeFigures(present, "Storms of announcements", report));
+            return report.violations().isEmpty() ? 0 : 1;
+        } catch (LabFailure e) {
+            System.err.println("foreflow: " + e.getMessage());
+            return 1;
+        }
+    }
+
+    private void checkOptions() {
+        if (fetches < 1 || repeat < 1 || (live != null && live < 1)) {
+            throw new BadInputException("--fetches, --repeat and --live must be at least 1");
+        }
+        if ((long) fetches * Math.min(repeat, stormsKept()) > LIVE_MAX) {
+            throw new BadInputException(
+                    "a controller holds " + LIVE_MAX + " live transfers; lower --fetches or --live");
+        }
+        if (spread.compareTo(Duration.ofHours(1)) > 0) {
+            throw new BadInputException("--spread must be at most 1h");
+        }
+        if (clusterFile != null && fault != null) {
+            throw new BadInputException("--fault strikes only processes that the benchmark starts, so not --cluster's");
+        }
+    }
+
+    private int stormsKept() {
+        return live == null ? 2 : (live - 1) / fetches + 1;
+    }
+
+    private StormReport runHere() throws IOException {
+        Topology topology = hosts.topology();
+        try (Sandbox sandbox = Sandbox.open(0)) {
+            System.out.println(
+                    "Starting three controllers and " + topology.hosts().size() + " agents.");
+            LocalCluster cluster = new LocalCluster(sandbox, topology, tls);
+            Optional<IntConsumer> strike =
+                    Optional.ofNullable(fault).map(chosen -> leader -> cluster.strike(leader, chosen));
+            return run(cluster.clusterFile(), cluster::requireAlive, strike);
+        }
+    }
+
+    private StormReport run(Path file, Runnable requireAlive, Optional<IntConsumer> strike) {
+        ClusterFile cluster = SettingsFile.read(file, ClusterFile.class).value();
+        Topology topology =
+                SettingsFile.read(cluster.topology(), Topology.class).value();
+        try (Nodes nodes = new Nodes(cluster)) {
+            StormRunner driver = new StormRunner(nodes, requireAlive);
+            List<StormRunner.Result> results = new ArrayList<>();
+            for (int number = 0; number < repeat; number++) {
+                StormSpec storm = new StormSpec(seed, number, fetches, spread.toNanos(), sizesFirst, stormsKept());
+                results.add(driver.run(storm, number == repeat - 1 ? strike : Optional.empty()));
+                System.out.println(
+                        StormReport.Row.of(number, results.get(number)).describe());
+            }
+            return StormReport.of(topology.hosts().size(), topology.spines(), fetches, driver.atRest(), results);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.foreflow.lab.harness.storm;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What some agents and switches saw of one storm.
+ *
+ * @param assigned of this storm's fetches, those with a sound pacing and a path that their leaf has a rule for
+ * @param live this storm's fetches and those of earlier storms that have not completed
+ * @param liveAssigned of those, the ones assigned under the present lease
+ * @param placedBytes the live bytes on each link: uplinks, then downlinks, each by rack and then by spine
+ * @param hashedBytes the same, had the paths been hashed
+ * @param lapses since the start, as are {@code refusals}, {@code malformed} and the figures of rules
+ * @param lapsedNanos when the last agent first fell back, counted from the storm's start
+ * @param placedAgainNanos when the last agent that fell back had every live transfer assigned again
+ */
+record StormOutcome(
+        long acknowledged,
+        long assigned,
+        long live,
+        long liveAssigned,
+        Delays delays,
+        long[] placedBytes,
+        long[] hashedBytes,
+        long lapses,
+        long refusals,
+        long malformed,
+        int rulesPeak,
+        long ruleOverflows,
+        @Nullable Long lapsedNanos,
+        @Nullable Long placedAgainNanos) {
+
+    static @Nullable Long later(@Nullable Long one, @Nullable Long other) {
+        return one == null || (other != null && other - one > 0) ? other : one;
+    }
+
+    StormOutcome plus(StormOutcome other) {
+        return new StormOutcome(
+                acknowledged + other.acknowledged,
+                assigned + other.assigned,
+                live + other.live,
+                liveAssigned + other.liveAssigned,
+                delays.plus(other.delays),
+                sum(placedBytes, other.placedBytes),
+                sum(hashedBytes, other.hashedBytes),
+                lapses + other.lapses,
+                refusals + other.refusals,
+                malformed + other.malformed,
+                Math.max(rulesPeak, other.rulesPeak),
+                ruleOverflows + other.ruleOverflows,
+                later(lapsedNanos, other.lapsedNanos),
+                later(placedAgainNanos, other.placedAgainNanos));
+    }
+
+    private static long[] sum(long[] one, long[] other) {
+        long[] sum = new long[one.length];
+        Arrays.setAll(sum, link -> one[link] + other[link]);
+        return sum;
+    }
+}

@@ -1,0 +1,118 @@
+package io.foreflow.lab.harness.storm;
+
+import io.foreflow.common.model.Topology;
+import io.foreflow.lab.emulator.switches.RuleTable;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Judges the answers that some racks' agents hold, against those racks' own rule tables. */
+final class Tally {
+    private final Topology topology;
+    private final int racks;
+    private final IntFunction<RuleTable> tableOfRack;
+    private final long originNanos;
+    private final Delays delays = new Delays();
+    private final long[] placedBytes;
+    private final long[] hashedBytes;
+    private long acknowledged;
+    private long assigned;
+    private long live;
+    private long liveAssigned;
+    private long lapses;
+    private long refusals;
+    private long malformed;
+    private int rulesPeak;
+    private long ruleOverflows;
+    private @Nullable Long lapsedNanos;
+    private @Nullable Long placedAgainNanos;
+
+    /** The outcome's times count from {@code originNanos}. */
+    Tally(Topology topology, IntFunction<RuleTable> tableOfRack, long originNanos) {
+        this.topology = topology;
+        this.racks = topology.countRacks();
+        this.tableOfRack = tableOfRack;
+        this.originNanos = originNanos;
+        this.placedBytes = new long[2 * racks * topology.spines()];
+        this.hashedBytes = new long[placedBytes.length];
+    }
+
+    /** How far the busiest link is above the least that any choice of spines could leave on it: 1 at best. */
+    static double imbalance(long[] linkBytes, int spines) {
+        long busiest = 0;
+        double best = 0;
+        for (int first = 0; first < linkBytes.length; first += spines) {
+            long total = 0;
+            for (int link = first; link < first + spines; link++) {
+                total += linkBytes[link];
+                busiest = Math.max(busiest, linkBytes[link]);
+            }
+            best = Math.max(best, (double) total / spines);
+        }
+        return busiest == 0 ? 1 : busiest / best;
+    }
+
+    void addAgent(long agentLapses, long agentRefusals, long agentMalformed) {
+        lapses += agentLapses;
+        refusals += agentRefusals;
+        malformed += agentMalformed;
+    }
+
+    void addRecovery(@Nullable Long lapsed, @Nullable Long placedAgain) {
+        lapsedNanos = StormOutcome.later(lapsedNanos, lapsed == null ? null : lapsed - originNanos);
+        placedAgainNanos = StormOutcome.later(placedAgainNanos, placedAgain == null ? null : placedAgain - originNanos);
+    }
+
+    void addSwitch(LoadSwitch fabricSwitch) {
+        lapses += fabricSwitch.client().status().lapses();
+        rulesPeak = Math.max(rulesPeak, fabricSwitch.table().peak());
+        ruleOverflows += fabricSwitch.table().refused();
+    }
+
+    void addWave(int host, StormShare wave, boolean newest) {
+        int from = topology.rackOf(host);
+        RuleTable table = tableOfRack.apply(from);
+        int valid = 0;
+        for (int row = 0; row < wave.size; row++) {
+            int to = topology.rackOf(wave.destinations[row]);
+            int spine = table.lookUp(to, Byte.toUnsignedInt(wave.labels[row]));
+            valid += wave.isPlaced(row) && (from == to || spine != RuleTable.MISS) ? 1 : 0;
+            if (from != to) {
+                long flow = HashCommon.murmurHash3((long) host << 40 | (wave.firstSequence + row));
+                int hashed = Math.floorMod(flow, topology.spines());
+                charge(hashedBytes, from, to, hashed, wave.sizesBytes[row]);
+                charge(placedBytes, from, to, spine == RuleTable.MISS ? hashed : spine, wave.sizesBytes[row]);
+            }
+        }
+        live += wave.size;
+        liveAssigned += valid;
+        if (newest) {
+            acknowledged += wave.acknowledged();
+            assigned += valid;
+            wave.recordDelays(delays, System.nanoTime());
+        }
+    }
+
+    StormOutcome outcome() {
+        return new StormOutcome(
+                acknowledged,
+                assigned,
+                live,
+                liveAssigned,
+                delays,
+                placedBytes,
+                hashedBytes,
+                lapses,
+                refusals,
+                malformed,
+                rulesPeak,
+                ruleOverflows,
+                lapsedNanos,
+                placedAgainNanos);
+    }
+
+    private void charge(long[] linkBytes, int from, int to, int spine, long bytes) {
+        linkBytes[from * topology.spines() + spine] += bytes;
+        linkBytes[(racks + to) * topology.spines() + spine] += bytes;
+    }
+}

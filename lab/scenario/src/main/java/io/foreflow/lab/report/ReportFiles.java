@@ -1,0 +1,80 @@
+package io.foreflow.lab.report;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Json;
+import io.foreflow.common.status.Page;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Writes {@code report.json} and {@code report.html}. */
+public final class ReportFiles {
+    private ReportFiles() {}
+
+    /** Call before a long run, so that a directory that cannot be written is refused at once. */
+    public static Path prepare(Path directory) {
+        try {
+            Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw BadInputException.ofFile("cannot make the directory " + directory, e);
+        }
+        if (!Files.isWritable(directory)) {
+            throw new BadInputException("the directory " + directory + " is not writable");
+        }
+        return directory;
+    }
+
+    /** The policies of one workload, side by side. */
+    public static void writeRuns(Path directory, String title, List<RunReport> runs) {
+        Rounds rounds = new Rounds(runs);
+        List<RunReport> typical = rounds.typical();
+        Map<String, Object> json = new LinkedHashMap<>();
+        json.put("runs", typical.stream().map(ReportFiles::figures).toList());
+        if (rounds.isRepeated()) {
+            json.put("job_times", rounds.jobTimes());
+            json.put("all_runs", runs.stream().map(ReportFiles::figures).toList());
+        }
+        Map<String, Object> page = new LinkedHashMap<>(json);
+        page.put("title", title);
+        page.put("loads", typical.stream().map(RunReport::loads).toList());
+        write(directory, json, page);
+    }
+
+    /** A benchmark's figures: any record or map that Jackson can write. */
+    public static void writeFigures(Path directory, String title, Object figures) {
+        write(directory, figures, Map.of("title", title, "figures", figures));
+    }
+
+    private static void write(Path directory, Object json, Object pageData) {
+        try {
+            Json.MAPPER
+                    .writerWithDefaultPrettyPrinter()
+                    .writeValue(prepare(directory).resolve("report.json").toFile(), json);
+            Files.writeString(directory.resolve("report.html"), Page.render(ReportFiles.class, "report.js", pageData));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static ObjectNode figures(RunReport run) {
+        ObjectNode node = Json.MAPPER
+                .createObjectNode()
+                .put("policy", run.policy())
+                .put("makespan_s", run.makespanS())
+                .put("bound_s", run.boundS())
+                .put("job_mean_s", run.jobMeanS())
+                .put("job_p95_s", run.jobP95S())
+                .put("jobs_failed", run.jobsFailed());
+        for (Object part : List.of(run.delivery(), run.prediction(), run.placement(), run.counts())) {
+            node.setAll(Json.MAPPER.<ObjectNode>valueToTree(part));
+        }
+        return node.putPOJO("violations", run.violations())
+                .put("emulation_valid", run.emulationValid())
+                .putPOJO("jobs", run.jobs());
+    }
+}

@@ -1,0 +1,82 @@
+package io.foreflow.lab.report;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One policy's run, as {@code report.json} has it. Bytes are as the scenario states them, before {@code scale}.
+ *
+ * @param counts further figures by their key in the file, such as {@code read_ahead_unused_bytes}
+ */
+public record RunReport(
+        String policy,
+        @Nullable Double boundS,
+        List<JobSpan> jobs,
+        Delivery delivery,
+        Prediction prediction,
+        Placement placement,
+        List<String> violations,
+        boolean emulationValid,
+        Map<String, Number> counts,
+        Loads loads) {
+
+    /** From when the job might start until its end, in seconds from time 0. */
+    public record JobSpan(String name, double startS, double endS, boolean failed) {}
+
+    /** What the reducers got. */
+    public record Delivery(long bytesExpected, long bytesVerified, int mapsRerun, double fetchWaitMaxS) {}
+
+    /** Zero for a policy that predicts nothing. */
+    public record Prediction(double predictedShare, double predictedPrecision) {
+        public static final Prediction NONE = new Prediction(0, 0);
+    }
+
+    /** What the switches saw. */
+    public record Placement(
+            double placedShare,
+            double standingPlanShare,
+            @Nullable Double fallbackMaxMs,
+            int rulesPeak,
+            long ruleOverflows,
+            long moves) {
+        public static final Placement NONE = new Placement(0, 0, null, 0, 0, 0);
+    }
+
+    /** Use over time, for the heat maps. Keep to a few hundred rows and steps. */
+    public record Loads(double stepS, List<Load> links, List<Load> disks) {
+        public static final Loads NONE = new Loads(1, List.of(), List.of());
+    }
+
+    /** One link or disk, or a group of them: the share of its nominal rate that it delivered in each step. */
+    public record Load(String name, float[] shares) {}
+
+    public double makespanS() {
+        return jobs.stream().mapToDouble(JobSpan::endS).max().orElse(0);
+    }
+
+    public double jobMeanS() {
+        return jobs.stream()
+                .mapToDouble(job -> job.endS() - job.startS())
+                .average()
+                .orElse(0);
+    }
+
+    /** By nearest rank. */
+    public double jobP95S() {
+        double[] times = jobs.stream()
+                .mapToDouble(job -> job.endS() - job.startS())
+                .sorted()
+                .toArray();
+        return times.length == 0 ? 0 : times[(int) Math.ceil(0.95 * times.length) - 1];
+    }
+
+    public long jobsFailed() {
+        return jobs.stream().filter(JobSpan::failed).count();
+    }
+
+    /** Whether every job ended, every byte was right and every promise held. */
+    public boolean succeeded() {
+        return jobsFailed() == 0 && delivery.bytesVerified() == delivery.bytesExpected() && violations.isEmpty();
+    }
+}

@@ -1,0 +1,108 @@
+package io.foreflow.lab.simulator;
+
+import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.Bound;
+import io.foreflow.lab.scenario.Policy;
+import io.foreflow.lab.scenario.Scenario;
+import io.foreflow.lab.scenario.Workload;
+import io.foreflow.lab.simulator.clock.Clock;
+import io.foreflow.lab.simulator.clock.World;
+import io.foreflow.lab.simulator.fetch.Racks;
+import io.foreflow.lab.simulator.fetch.SimulatedCache;
+import io.foreflow.lab.simulator.flow.FlowNetwork;
+import io.foreflow.lab.simulator.jobs.JobRunner;
+import io.foreflow.lab.simulator.policy.Deployment;
+import io.foreflow.lab.simulator.policy.Tuning;
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One policy's night in simulated time. The same arguments give the same report. It runs once. */
+public final class Simulation {
+    private static final long WATCH_NANOS = 1_000_000_000;
+    /** A night in which nothing has moved for this long, and nothing is due to change, has failed. */
+    private static final long STUCK_NANOS = 120 * WATCH_NANOS;
+
+    /** How far a run has got. */
+    public record Progress(double simulatedSeconds, double deliveredShare) {}
+
+    private final World world;
+    private final Clock clock;
+    private final Workload workload;
+    private final long expectedBytes;
+    private final Policy policy;
+    private final FlowNetwork network;
+    private final Racks racks;
+    private final Deployment deployment;
+    private final JobRunner night;
+    private final Mishaps mishaps;
+    private final LoadRecorder loads;
+    private long lastWorkNanos;
+    private long lastDeliveredBytes;
+    private volatile Progress progress = new Progress(0, 0);
+
+    /** With the default {@link Precision}. */
+    public Simulation(Scenario scenario, Policy policy, Tuning tuning) {
+        this(scenario, policy, tuning, Precision.of(scenario));
+    }
+
+    public Simulation(Scenario scenario, Policy policy, Tuning tuning, Precision precision) {
+        this.workload = Workload.of(scenario);
+        this.expectedBytes = workload.bytes();
+        this.policy = policy;
+        world = new World(precision.zones());
+        clock = world.hub().clock();
+        network = new FlowNetwork(world, scenario.cluster(), precision.tolerance());
+        racks = new Racks(world, network, scenario.seed());
+        deployment = new Deployment(policy, tuning, workload, world, racks);
+        night = new JobRunner(clock, workload, deployment.servers());
+        mishaps = new Mishaps(clock, racks, night, deployment, scenario.events());
+        loads = new LoadRecorder(clock, network);
+    }
+
+    /** Call before {@link #run}. */
+    public void writeTimelineTo(PrintWriter out) {
+        new LoadTimeline(clock, racks, out).start();
+    }
+
+    /** Any thread may ask. */
+    public Progress progress() {
+        return progress;
+    }
+
+    /** More than one thread helps only with more than one zone. */
+    public RunReport run(int threads) {
+        night.begin();
+        clock.every(WATCH_NANOS, this::watch);
+        world.runWhile(() -> !night.isOver() && clock.nowNanos() - lastWorkNanos < STUCK_NANOS, threads);
+        List<RunReport.JobSpan> jobs = night.close();
+        return new RunReport(
+                policy.toString(),
+                Bound.of(workload.scenario()).seconds(),
+                jobs,
+                new RunReport.Delivery(expectedBytes, night.deliveredBytes(), 0, racks.fetchWaitMaxSeconds()),
+                deployment.prediction(),
+                racks.placement(mishaps.fallbackMs()),
+                List.of(),
+                true,
+                counts(),
+                loads.loads());
+    }
+
+    private void watch() {
+        long deliveredBytes = night.deliveredBytes();
+        if (deliveredBytes != lastDeliveredBytes || !mishaps.areOver() || night.isWorking() || network.isWorking()) {
+            lastWorkNanos = clock.nowNanos();
+        }
+        lastDeliveredBytes = deliveredBytes;
+        progress = new Progress(clock.nowSeconds(), (double) deliveredBytes / (double) Math.max(1, expectedBytes));
+    }
+
+    private Map<String, Number> counts() {
+        Map<String, Number> counts = new LinkedHashMap<>(deployment.figures());
+        counts.put("read_ahead_bytes", racks.sumOverCaches(SimulatedCache::readBytes));
+        counts.put("read_ahead_unused_bytes", racks.sumOverCaches(SimulatedCache::unusedBytes));
+        return counts;
+    }
+}

@@ -1,0 +1,23 @@
+package io.foreflow.lab.simulator.fetch;
+
+import io.foreflow.common.model.Shuffle;
+
+/** Whatever stands before one host's shuffle server. It starts each fetch, sooner or later, with its {@link Rack}. */
+public interface Gate {
+    void requested(BlockFetch fetch);
+
+    /** The fetch was delivered, or given up, whether it had started or not. */
+    default void ended(BlockFetch fetch, boolean complete) {}
+
+    default void heldBackChanged(BlockFetch fetch) {}
+
+    default void outputWritten(Output output) {}
+
+    default void outputRemoved(Output output) {}
+
+    /** A reducer on this host has written its first log line. */
+    default void reducerLaunched(Shuffle shuffle, int partition) {}
+
+    /** The host's agent has lost its memory. It has no fetch now, and hears of each output again. */
+    default void restarted() {}
+}

@@ -1,0 +1,73 @@
+package io.foreflow.lab.simulator.fetch;
+
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.scenario.Job;
+import java.util.BitSet;
+
+/** One map's file. The product sees it only as a {@link MapOutput}, which is what an index file tells. */
+public final class Output implements MapOutput {
+    private final Job job;
+    private final Shuffle shuffle;
+    private final int map;
+    private final int host;
+    private final int disk;
+    /** The partitions in its host's {@link SimulatedCache}. */
+    final BitSet cached = new BitSet(0);
+
+    public Output(Job job, Shuffle shuffle, int map) {
+        this.job = job;
+        this.shuffle = shuffle;
+        this.map = map;
+        this.host = job.mapHost(map);
+        this.disk = job.mapDisk(map);
+    }
+
+    public Job job() {
+        return job;
+    }
+
+    public int map() {
+        return map;
+    }
+
+    public int host() {
+        return host;
+    }
+
+    @Override
+    public Shuffle shuffle() {
+        return shuffle;
+    }
+
+    @Override
+    public long attempt() {
+        return map;
+    }
+
+    @Override
+    public int disk() {
+        return disk;
+    }
+
+    @Override
+    public int partitions() {
+        return job.reducers();
+    }
+
+    @Override
+    public long offsetOf(int partition) {
+        return job.offset(map, partition);
+    }
+
+    /** The same in every run, so that the order of a hash table cannot change a result. */
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(shuffle.key()) + map;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other;
+    }
+}

@@ -1,0 +1,77 @@
+package io.foreflow.lab.simulator.fetch;
+
+import io.foreflow.common.model.Steering.Basis;
+import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.Cluster;
+import io.foreflow.lab.simulator.clock.World;
+import io.foreflow.lab.simulator.flow.FlowNetwork;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Every {@link Rack}, and the sums of what they have counted. */
+public final class Racks {
+    private final FlowNetwork network;
+    private final List<Rack> racks;
+
+    public Racks(World world, FlowNetwork network, long seed) {
+        this.network = network;
+        this.racks = IntStream.range(0, network.cluster().racks())
+                .mapToObj(number -> new Rack(number, world, network, seed))
+                .toList();
+    }
+
+    public FlowNetwork network() {
+        return network;
+    }
+
+    public Cluster cluster() {
+        return network.cluster();
+    }
+
+    public List<Rack> all() {
+        return racks;
+    }
+
+    public Rack get(int rack) {
+        return racks.get(rack);
+    }
+
+    public Rack ofHost(int host) {
+        return racks.get(cluster().rackOf(host));
+    }
+
+    public long moves() {
+        return each(rack -> rack.moves).sum();
+    }
+
+    public double fetchWaitMaxSeconds() {
+        return (double) each(rack -> rack.silenceMaxNanos).max().orElse(0) / 1e9;
+    }
+
+    public long sumOverCaches(ToLongFunction<SimulatedCache> figure) {
+        return each(rack -> Arrays.stream(rack.caches).mapToLong(figure).sum()).sum();
+    }
+
+    public RunReport.Placement placement(@Nullable Double fallbackMaxMs) {
+        return new RunReport.Placement(
+                shareSentOn(Basis.ASSIGNMENT),
+                shareSentOn(Basis.STANDING_PLAN),
+                fallbackMaxMs,
+                (int) each(rack -> rack.rules.peak).max().orElse(0),
+                each(rack -> rack.rules.overflows).sum(),
+                moves());
+    }
+
+    private double shareSentOn(Basis basis) {
+        long all = each(rack -> LongStream.of(rack.largeBytesByBasis).sum()).sum();
+        return (double) each(rack -> rack.largeBytesByBasis[basis.ordinal()]).sum() / (double) Math.max(1, all);
+    }
+
+    private LongStream each(ToLongFunction<Rack> figure) {
+        return racks.stream().mapToLong(figure);
+    }
+}

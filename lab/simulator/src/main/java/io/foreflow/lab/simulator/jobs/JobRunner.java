@@ -1,0 +1,153 @@
+package io.foreflow.lab.simulator.jobs;
+
+import io.foreflow.lab.report.RunReport.JobSpan;
+import io.foreflow.lab.scenario.Cluster;
+import io.foreflow.lab.scenario.FetchPattern;
+import io.foreflow.lab.scenario.Job;
+import io.foreflow.lab.scenario.Workload;
+import io.foreflow.lab.simulator.clock.Clock;
+import io.foreflow.lab.simulator.fetch.Server;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Plays the job framework: starts each job when it may, and runs its tasks in their hosts' slots. The hub owns it. */
+public final class JobRunner {
+    final Clock clock;
+    final FetchPattern framework;
+
+    private final List<Job> jobs;
+    private final List<Server> servers;
+    private final List<SimulatedSlots<Task>> mapSlots;
+    private final List<SimulatedSlots<Reducer>> reduceSlots;
+    private final List<List<Job>> successors;
+    private final Set<RunningJob> running = new LinkedHashSet<>();
+    /** For each job, its unfinished predecessors, and one more until its submit time. */
+    private final int[] obstacles;
+
+    private final double[] startSeconds;
+    private final double[] endSeconds;
+    private int unsubmitted;
+    private int unfinished;
+    private long deliveredBytes;
+
+    public JobRunner(Clock clock, Workload workload, List<Server> servers) {
+        Cluster cluster = workload.scenario().cluster();
+        this.clock = clock;
+        this.framework = workload.scenario().framework();
+
+        this.jobs = workload.jobs();
+        this.servers = servers;
+        mapSlots = servers.stream()
+                .map(server -> new SimulatedSlots<>(cluster.mapSlots()))
+                .toList();
+        reduceSlots = servers.stream()
+                .map(server -> new SimulatedSlots<Reducer>(cluster.reduceSlots()))
+                .toList();
+        successors = jobs.stream().<List<Job>>map(job -> new ArrayList<>()).toList();
+        obstacles = jobs.stream().mapToInt(job -> job.after().size() + 1).toArray();
+        startSeconds = new double[jobs.size()];
+        Arrays.fill(startSeconds, Double.POSITIVE_INFINITY);
+        endSeconds = startSeconds.clone();
+        unsubmitted = jobs.size();
+        unfinished = jobs.size();
+    }
+
+    public void begin() {
+        for (Job job : jobs) {
+            job.after().forEach(predecessor -> successors.get(predecessor).add(job));
+            clock.after(job.submitNanos(), () -> {
+                unsubmitted--;
+                clearObstacle(job);
+            });
+        }
+    }
+
+    public boolean isOver() {
+        return unfinished == 0;
+    }
+
+    /** Whether anything but a transfer is under way: a task's compute, or the wait for a submit time. */
+    public boolean isWorking() {
+        return unsubmitted > 0
+                || Stream.concat(mapSlots.stream(), reduceSlots.stream())
+                        .flatMap(slots -> slots.running().stream())
+                        .anyMatch(Task::isComputing);
+    }
+
+    /** Each block counts once, however often it was fetched. */
+    public long deliveredBytes() {
+        return deliveredBytes;
+    }
+
+    /** Gives up every open fetch, and says how each job went. One that has not ended has failed. */
+    public List<JobSpan> close() {
+        reducers().forEach(Reducer::abortFetches);
+        return jobs.stream()
+                .map(job -> new JobSpan(
+                        job.name(),
+                        Math.min(startSeconds[job.index()], clock.nowSeconds()),
+                        Math.min(endSeconds[job.index()], clock.nowSeconds()),
+                        Double.isInfinite(endSeconds[job.index()])))
+                .toList();
+    }
+
+    /** Stops or resumes the compute of a machine's tasks. */
+    public void setFrozen(int host, boolean frozen) {
+        mapSlots(host).setFrozen(frozen);
+        reduceSlots(host).setFrozen(frozen);
+    }
+
+    /** A host's agent starts afresh, and every fetch to or from it starts over. So do its tasks, if it was the machine. */
+    public void restart(int host, boolean machine) {
+        reducers().forEach(reducer -> reducer.disconnect(host));
+        server(host)
+                .restart(running.stream()
+                        .flatMap(job -> job.outputsOn(host).stream())
+                        .toList());
+        if (machine) {
+            mapSlots(host).running().forEach(Task::begin);
+            reduceSlots(host).running().forEach(Task::begin);
+        }
+        reducers().forEach(Reducer::fetchMore);
+    }
+
+    Server server(int host) {
+        return servers.get(host);
+    }
+
+    SimulatedSlots<Task> mapSlots(int host) {
+        return mapSlots.get(host);
+    }
+
+    SimulatedSlots<Reducer> reduceSlots(int host) {
+        return reduceSlots.get(host);
+    }
+
+    void countDelivered(long bytes) {
+        deliveredBytes += bytes;
+    }
+
+    void jobFinished(RunningJob finished) {
+        running.remove(finished);
+        endSeconds[finished.job.index()] = clock.nowSeconds();
+        unfinished--;
+        successors.get(finished.job.index()).forEach(this::clearObstacle);
+    }
+
+    private Stream<Reducer> reducers() {
+        return reduceSlots.stream().flatMap(slots -> slots.running().stream());
+    }
+
+    private void clearObstacle(Job job) {
+        if (--obstacles[job.index()] == 0) {
+            startSeconds[job.index()] = clock.nowSeconds();
+            RunningJob started = new RunningJob(this, job);
+            running.add(started);
+            started.start();
+        }
+    }
+}

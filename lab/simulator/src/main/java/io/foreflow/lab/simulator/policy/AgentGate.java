@@ -1,0 +1,215 @@
+package io.foreflow.lab.simulator.policy;
+
+import io.foreflow.agent.scheduler.Fetch;
+import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.agent.scheduler.SchedulerCounts;
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.Steering;
+import io.foreflow.lab.simulator.clock.Clock;
+import io.foreflow.lab.simulator.clock.DeferredStep;
+import io.foreflow.lab.simulator.clock.DelayLine;
+import io.foreflow.lab.simulator.clock.Timer;
+import io.foreflow.lab.simulator.fetch.BlockFetch;
+import io.foreflow.lab.simulator.fetch.Gate;
+import io.foreflow.lab.simulator.fetch.Output;
+import io.foreflow.lab.simulator.fetch.Rack;
+import io.foreflow.lab.simulator.flow.Flow;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Plays one host's agent around the production {@link HostScheduler}, and tells it only what an agent would see. */
+final class AgentGate implements Gate {
+    /** An agent takes about this long to be sure that a stream's window has filled, or emptied. */
+    private static final long HELD_BACK_NANOS = 20_000_000;
+
+    /** Progress is told when the scheduler would look at it: at a disk's events, and at its own timers this far apart. */
+    private static final long PROGRESS_NANOS = 100_000_000;
+
+    private final Clock clock;
+    private final Rack rack;
+    private final int host;
+    private final Function<HostScheduler.Actions, HostScheduler> schedulers;
+    private final DelayLine<BlockFetch> doubts;
+    private final DeferredStep advancing;
+    private final Timer wakeUp;
+    private final Consumer<Flow> progressReport = this::reportProgress;
+    private HostScheduler scheduler;
+    private SchedulerCounts earlierCounts = SchedulerCounts.ZERO;
+    private long progressNanos;
+
+    AgentGate(
+            Rack rack,
+            int host,
+            DelayLine<BlockFetch> doubts,
+            Function<HostScheduler.Actions, HostScheduler> schedulers) {
+        this.clock = rack.zone().clock();
+        this.rack = rack;
+        this.host = host;
+        this.doubts = doubts;
+        this.schedulers = schedulers;
+        this.scheduler = schedulers.apply(new Hands());
+        this.advancing = clock.decision(this::advance);
+        this.wakeUp = clock.timer(this::wakeUp);
+    }
+
+    /** One line serves a zone's hosts: it brings each fetch back to its gate when a change in it would be noticed. */
+    static DelayLine<BlockFetch> doubts(Clock clock, List<AgentGate> gates) {
+        return new DelayLine<>(
+                clock,
+                HELD_BACK_NANOS,
+                fetches -> fetches.forEach(
+                        fetch -> gates.get(fetch.output().host()).resolveDoubt(fetch)));
+    }
+
+    /** For passing one event on. The scheduler is advanced afterwards. */
+    private HostScheduler scheduler() {
+        advancing.request();
+        return scheduler;
+    }
+
+    void resumed() {
+        scheduler().resumed(clock.nowNanos());
+    }
+
+    void advised(Advice advice) {
+        scheduler().advised(advice, clock.nowNanos());
+    }
+
+    void assigned(Assignments assignments) {
+        scheduler().assigned(assignments, clock.nowNanos());
+    }
+
+    void lapsed() {
+        scheduler().lapsed(clock.nowNanos());
+    }
+
+    SchedulerCounts counts() {
+        return earlierCounts.plus(scheduler.counts());
+    }
+
+    @Override
+    public void requested(BlockFetch fetch) {
+        rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
+        // Each open fetch has a connection of its own, so nothing is ever ahead of it.
+        scheduler().requested(fetch, clock.nowNanos());
+        scheduler.ready(fetch, clock.nowNanos());
+    }
+
+    @Override
+    public void ended(BlockFetch fetch, boolean complete) {
+        if (complete) {
+            report(fetch, fetch.sizeBytes());
+            rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
+        }
+        scheduler().ended(fetch, complete, clock.nowNanos());
+    }
+
+    @Override
+    public void heldBackChanged(BlockFetch fetch) {
+        if (!fetch.heldBackInDoubt) {
+            fetch.heldBackInDoubt = true;
+            doubts.send(fetch);
+        }
+    }
+
+    @Override
+    public void outputWritten(Output output) {
+        scheduler().outputWritten(output, clock.nowNanos());
+    }
+
+    @Override
+    public void outputRemoved(Output output) {
+        scheduler().outputRemoved(output, clock.nowNanos());
+    }
+
+    @Override
+    public void reducerLaunched(Shuffle shuffle, int partition) {
+        scheduler().reducerSeen(shuffle, partition, partition + 1, clock.nowNanos());
+    }
+
+    @Override
+    public void restarted() {
+        earlierCounts = counts();
+        scheduler = schedulers.apply(new Hands());
+    }
+
+    private void advance() {
+        long delayNanos = scheduler.advance(clock.nowNanos());
+        // Waking early does no harm, and leaving the timer alone is cheaper than moving it.
+        if (delayNanos < wakeUp.remainingNanos()) {
+            wakeUp.setIn(Math.max(1, delayNanos));
+        }
+    }
+
+    private void resolveDoubt(BlockFetch fetch) {
+        fetch.heldBackInDoubt = false;
+        Flow flow = fetch.flow();
+        if (flow != null && flow.isHeldBack() != fetch.reportedHeldBack) {
+            fetch.reportedHeldBack = flow.isHeldBack();
+            flow.disk().forEachFlow(progressReport);
+            scheduler().heldBack(fetch, fetch.reportedHeldBack, clock.nowNanos());
+        }
+    }
+
+    private void wakeUp() {
+        advancing.request();
+        if (clock.nowNanos() - progressNanos < PROGRESS_NANOS) {
+            return;
+        }
+        progressNanos = clock.nowNanos();
+        for (int disk = 0; disk < rack.network().cluster().disksPerHost(); disk++) {
+            rack.network().disk(host, disk).forEachFlow(progressReport);
+        }
+        rack.network().memory(host).forEachFlow(progressReport);
+    }
+
+    private void reportProgress(Flow flow) {
+        if (flow.listener() instanceof BlockFetch fetch) {
+            report(fetch, flow.sentBytes());
+        }
+    }
+
+    private void report(BlockFetch fetch, long sentBytes) {
+        if (sentBytes > fetch.reportedBytes) {
+            scheduler().progressed(fetch, sentBytes - fetch.reportedBytes, clock.nowNanos());
+            fetch.reportedBytes = sentBytes;
+        }
+    }
+
+    private final class Hands implements HostScheduler.Actions {
+        @Override
+        public void release(Fetch fetch) {
+            rack.start((BlockFetch) fetch);
+        }
+
+        @Override
+        public void steer(Fetch fetch, Steering steering) {
+            rack.steer((BlockFetch) fetch, steering);
+        }
+
+        @Override
+        public void rehash(Fetch fetch) {
+            rack.rehash((BlockFetch) fetch);
+        }
+
+        @Override
+        public void readAhead(Block range) {
+            if (!rack.cache(host).read(range, () -> readAheadEnded(range, true))) {
+                clock.after(0, () -> readAheadEnded(range, false));
+            }
+        }
+
+        @Override
+        public void drop(Block range) {
+            rack.cache(host).drop(range);
+        }
+
+        private void readAheadEnded(Block range, boolean complete) {
+            scheduler().readAheadEnded(range, complete, clock.nowNanos());
+        }
+    }
+}

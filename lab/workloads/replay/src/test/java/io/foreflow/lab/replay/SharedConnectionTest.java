@@ -1,0 +1,209 @@
+package io.foreflow.lab.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.foreflow.agent.server.Agent;
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.common.status.StatusClient;
+import io.foreflow.lab.harness.launch.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.spark.network.TransportContext;
+import org.apache.spark.network.buffer.ManagedBuffer;
+import org.apache.spark.network.client.ChunkFetchFailureException;
+import org.apache.spark.network.client.ChunkReceivedCallback;
+import org.apache.spark.network.client.TransportClient;
+import org.apache.spark.network.client.TransportClientFactory;
+import org.apache.spark.network.server.NoOpRpcHandler;
+import org.apache.spark.network.shuffle.BlockFetchingListener;
+import org.apache.spark.network.shuffle.DownloadFile;
+import org.apache.spark.network.shuffle.DownloadFileManager;
+import org.apache.spark.network.shuffle.OneForOneBlockFetcher;
+import org.apache.spark.network.shuffle.SimpleDownloadFile;
+import org.apache.spark.network.shuffle.protocol.BlockTransferMessage;
+import org.apache.spark.network.shuffle.protocol.OpenBlocks;
+import org.apache.spark.network.shuffle.protocol.StreamHandle;
+import org.apache.spark.network.util.MapConfigProvider;
+import org.apache.spark.network.util.TransportConf;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Spark's own client and service, with an agent between them, and tasks that fetch over one connection. */
+class SharedConnectionTest {
+    private static final long BLOCK_BYTES = 8 << 20;
+
+    @AutoClose
+    private final Ports freePorts = new Ports();
+
+    private final int statusPort = freePorts.next();
+    private final TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(Map.of()));
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aDownloadThatTheAgentCannotLabelDoesNotTakeTheBlockOfOneThatItHolds() throws Exception {
+        int servicePort = freePorts.next();
+        ShuffleService service = new ShuffleService(conf);
+        service.register(writeOutput(0, directory.resolve("managed")));
+        service.register(writeOutput(1, directory.resolve("unmanaged")));
+        service.listen(Address.loopback(servicePort));
+        int agentPort = startAgent(servicePort);
+
+        try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler(), true, true);
+                TransportClientFactory factory = context.createClientFactory()) {
+            TransportClient client = factory.createClient("127.0.0.1", agentPort);
+            for (int round = 0; round < 3; round++) {
+                List<Download> downloads = List.of(
+                        new Download(client, 0, 0),
+                        new Download(client, 0, 1),
+                        new Download(client, 0, 2),
+                        new Download(client, 1, 0));
+                for (Download download : downloads) {
+                    assertThat(download.isRight.get(60, TimeUnit.SECONDS)).isTrue();
+                }
+            }
+        }
+    }
+
+    @Test
+    void aRequestWhoseShuffleHasBeenDeletedIsRefusedWithoutClosingTheConnection() throws Exception {
+        int servicePort = freePorts.next();
+        ShuffleService service = new ShuffleService(conf);
+        Path disk = directory.resolve("managed");
+        ExecutorFiles files = writeOutput(0, disk);
+        service.register(files);
+        service.listen(Address.loopback(servicePort));
+        int agentPort = startAgent(servicePort);
+
+        try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler(), true, true);
+                TransportClientFactory factory = context.createClientFactory()) {
+            TransportClient client = factory.createClient("127.0.0.1", agentPort);
+            // The service remembers the index, and so will fail only when it comes to send the data.
+            assertThat(new Download(client, 0, 0).isRight.get(60, TimeUnit.SECONDS))
+                    .isTrue();
+            long stream = open(client);
+            // Only the watcher can find this one.
+            MapOutputFiles another = new MapOutputFiles(files, 9, new long[] {BLOCK_BYTES});
+            another.writeData(partition -> BlockContents.of(0, 9, partition));
+            another.commit();
+            awaitOutputs(2);
+            try (Stream<Path> tree = Files.walk(disk)) {
+                tree.filter(Files::isRegularFile).forEach(file -> file.toFile().delete());
+            }
+            awaitOutputs(0);
+
+            assertRefused(client, stream);
+            // As when Spark retries.
+            assertRefused(client, open(client));
+            assertThat(client.isActive()).isTrue();
+        }
+    }
+
+    private static long open(TransportClient client) {
+        OpenBlocks open = new OpenBlocks("app", "0", new String[] {ExecutorFiles.blockId(0, 1)});
+        return ((StreamHandle)
+                        BlockTransferMessage.Decoder.fromByteBuffer(client.sendRpcSync(open.toByteBuffer(), 60_000)))
+                .streamId;
+    }
+
+    private static void assertRefused(TransportClient client, long stream) throws Exception {
+        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        client.fetchChunk(stream, 0, new ChunkReceivedCallback() {
+            @Override
+            public void onSuccess(int chunk, ManagedBuffer data) {
+                failure.cancel(false);
+            }
+
+            @Override
+            public void onFailure(int chunk, Throwable cause) {
+                failure.complete(cause);
+            }
+        });
+        assertThat(failure.get(60, TimeUnit.SECONDS)).isInstanceOf(ChunkFetchFailureException.class);
+    }
+
+    private void awaitOutputs(int count) {
+        try (StatusClient status = new StatusClient(Network.PLAIN)) {
+            await().until(() -> status.get(Address.loopback(statusPort), "/api/status")
+                    .join()
+                    .body()
+                    .contains("\"outputs\":" + count + ","));
+        }
+    }
+
+    private static ExecutorFiles writeOutput(int executor, Path disk) throws IOException {
+        ExecutorFiles files = new ExecutorFiles("app", executor, List.of(disk));
+        MapOutputFiles output = new MapOutputFiles(files, executor, new long[] {BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES});
+        output.writeData(partition -> BlockContents.of(0, executor, partition));
+        output.commit();
+        return files;
+    }
+
+    private int startAgent(int servicePort) throws IOException {
+        int port = freePorts.next();
+        SettingsWriter.write(
+                directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
+        Path config =
+                Files.writeString(directory.resolve("agent.yaml"), """
+                host: 0
+                topology: topology.yaml
+                framework: {name: spark, disks: [managed]}
+                gateway: {services: [{port: %d, listen: %d, server: %d}]}
+                status: %d
+                """.formatted(port, port, servicePort, statusPort));
+        new Agent(SettingsFile.read(config, AgentConfig.class).value()).start();
+        return port;
+    }
+
+    private final class Download implements BlockFetchingListener, DownloadFileManager {
+        final CompletableFuture<Boolean> isRight = new CompletableFuture<>();
+        private final BlockContents expected;
+
+        Download(TransportClient client, int executor, int partition) {
+            expected = BlockContents.of(0, executor, partition);
+            String[] blockIds = {ExecutorFiles.blockId(executor, partition)};
+            new OneForOneBlockFetcher(client, "app", Integer.toString(executor), blockIds, this, conf, this).start();
+        }
+
+        @Override
+        public void onBlockFetchSuccess(String blockId, ManagedBuffer data) {
+            try {
+                isRight.complete(data.size() == BLOCK_BYTES && expected.matches(data.nioByteBuffer()));
+            } catch (IOException e) {
+                isRight.completeExceptionally(e);
+            }
+        }
+
+        @Override
+        public void onBlockFetchFailure(String blockId, Throwable cause) {
+            isRight.completeExceptionally(cause);
+        }
+
+        @Override
+        public DownloadFile createTempFile(TransportConf transportConf) {
+            return new SimpleDownloadFile(
+                    directory.resolve(UUID.randomUUID().toString()).toFile(), transportConf);
+        }
+
+        @Override
+        public boolean registerTempFileToClean(DownloadFile file) {
+            return false;
+        }
+    }
+}

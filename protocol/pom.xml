@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 http://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.foreflow</groupId>
+    <artifactId>foreflow</artifactId>
+    <version>${revision}</version>
+  </parent>
+
+  <artifactId>foreflow-protocol</artifactId>
+  <description>The receivers' side of the control protocol: sessions, epochs and leases.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-common</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../common/src/main/proto</importPath>
+          </importPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,113 @@
+package io.foreflow.protocol;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.plan.Reports;
+import io.foreflow.common.settings.Address;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Transfers;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An agent's link to the controllers. Once started, it is called and calls back only on the given event loop, and never
+ * calls back from within one of its own methods.
+ */
+public final class AgentClient implements Reports, AutoCloseable {
+    /** For the agent's status page. */
+    public record Status(Receiver.Status session, AgentReceiver.Counts transfers) {}
+
+    private final Connections connections;
+    private final int host;
+    private final History history;
+    private final MeterRegistry registry;
+    private @Nullable AgentReceiver receiver;
+
+    /** {@code controllers} has every replica, in order of number. With none, there is never a lease. */
+    public AgentClient(
+            EventLoop loop,
+            Network network,
+            List<Address> controllers,
+            int host,
+            History history,
+            MeterRegistry registry) {
+        this.connections = new Connections(loop, network, controllers);
+        this.host = host;
+        this.history = history;
+        this.registry = registry;
+    }
+
+    /** Apart from the constructor, because whoever takes the guidance needs these reports first. */
+    public void start(Guidance guidance) {
+        start(guidance, end -> {});
+    }
+
+    /** Also tells {@code acknowledged} each new sequence number below which every live transfer is durable. */
+    public void start(Guidance guidance, LongConsumer acknowledged) {
+        AgentReceiver agent = new AgentReceiver(host, guidance, connections.surroundings(history), System.nanoTime());
+        agent.onAcknowledged(acknowledged);
+        connections.beforeEachFlush(() -> agent.flush(System.nanoTime()));
+        receiver = agent;
+        FunctionCounter.builder("foreflow.transfers.acknowledged", agent, it -> it.counts()
+                        .acknowledged())
+                .description("Transfers that a leader has made durable")
+                .register(registry);
+        FunctionCounter.builder(
+                        "foreflow.transfers.dropped", agent, it -> it.counts().dropped())
+                .description("Transfers that overflowed the backlog and were never announced")
+                .register(registry);
+        FunctionCounter.builder(
+                        "foreflow.reports.refused", agent, it -> it.counts().refusals())
+                .description("Reports that an overloaded leader refused")
+                .register(registry);
+        Gauge.builder("foreflow.transfers.backlog", agent, it -> it.counts().backlog())
+                .description("Transfers that await acknowledgement")
+                .register(registry);
+        connections.start(agent, registry);
+    }
+
+    @Override
+    public void announce(Transfers transfers) {
+        receiver().announce(transfers);
+        connections.flushSoon();
+    }
+
+    @Override
+    public void ended(Endings endings) {
+        receiver().ended(endings);
+    }
+
+    @Override
+    public void observed(Observation observation) {
+        receiver().observed(observation);
+    }
+
+    /** Ask before each steered chunk: an agent that wakes from a pause sends before its timers run. */
+    public boolean isLeased(long nowNanos) {
+        return receiver().isLeased(nowNanos);
+    }
+
+    public Status status() {
+        return new Status(receiver().status(), receiver().counts());
+    }
+
+    /** Safe from any thread. */
+    @Override
+    public void close() {
+        connections.close();
+    }
+
+    private AgentReceiver receiver() {
+        if (receiver == null) {
+            throw new IllegalStateException("not started");
+        }
+        return receiver;
+    }
+}

@@ -1,0 +1,13 @@
+package io.foreflow.protocol;
+
+import io.foreflow.common.history.History;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a {@link Receiver} has of the world, apart from the time and the messages that it is handed.
+ *
+ * @param controllers how many replicas there are
+ * @param random must give other numbers after a restart, because it names incarnations and sessions
+ */
+public record ReceiverIo(
+        int controllers, ControllerLinks wire, RandomGenerator random, History history, Safeguards safeguards) {}

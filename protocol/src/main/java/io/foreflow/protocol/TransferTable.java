@@ -1,0 +1,149 @@
+package io.foreflow.protocol;
+
+import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/**
+ * The live transfers of one agent's incarnation, by sequence number: the agent's own backlog, and its book in the
+ * controller's ledger. A sequence number is taken at most once, so adding a batch again changes nothing.
+ */
+public final class TransferTable {
+    /** In order, and none of them empty. */
+    private final ArrayList<TransferPage> pages = new ArrayList<>();
+
+    private long nextSequence;
+    private int size;
+
+    /** One past the highest sequence number ever added or skipped. */
+    public long nextSequence() {
+        return nextSequence;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Takes the rows that are new and are not holes. Destinations and disks must fit in 16 bits. */
+    public void add(Transfers batch) {
+        long first = batch.getFirstSequence();
+        long end = first + batch.getSizeBytesCount();
+        for (long from = Math.max(first, nextSequence); from < end; ) {
+            long base = TransferPage.baseOf(from);
+            long to = Math.min(end, base + TransferPage.SLOTS);
+            if (pages.isEmpty() || pages.get(pages.size() - 1).base() != base) {
+                pages.add(TransferPage.empty(base));
+            }
+            int last = pages.size() - 1;
+            replace(last, pages.get(last).plus(batch, (int) (from - first), (int) (to - first)));
+            from = to;
+        }
+        skipTo(end);
+    }
+
+    /** Refuses sequence numbers below this one from now on. */
+    public void skipTo(long sequence) {
+        nextSequence = Math.max(nextSequence, sequence);
+    }
+
+    /** Removes those of {@code count} sequence numbers that are live. It is quickest when they come in order. */
+    public void remove(int count, IntToLongFunction sequences) {
+        for (int i = 0; i < count; ) {
+            long base = TransferPage.baseOf(sequences.applyAsLong(i));
+            long slots = 0;
+            for (; i < count && TransferPage.baseOf(sequences.applyAsLong(i)) == base; i++) {
+                slots |= 1L << (sequences.applyAsLong(i) - base);
+            }
+            int position = positionOf(base);
+            if (position >= 0) {
+                replace(position, pages.get(position).minus(slots));
+            }
+        }
+    }
+
+    public void removeBelow(long sequence) {
+        int whole = 0;
+        for (; whole < pages.size() && pages.get(whole).base() < TransferPage.baseOf(sequence); whole++) {
+            size -= pages.get(whole).size();
+        }
+        pages.subList(0, whole).clear();
+        if (!pages.isEmpty() && pages.get(0).base() < sequence) {
+            replace(0, pages.get(0).minus((1L << (sequence - pages.get(0).base())) - 1));
+        }
+    }
+
+    /** Drops the oldest transfers, a page at a time, until at most {@code sizeMax} are left. */
+    public void trimTo(int sizeMax) {
+        while (size > sizeMax) {
+            size -= pages.remove(0).size();
+        }
+    }
+
+    /** The oldest {@code countMax} transfers, or all if there are fewer. */
+    public List<Transfers> oldest(int countMax) {
+        BatchWriter out = new BatchWriter();
+        int left = countMax;
+        for (int position = 0; position < pages.size() && left > 0; position++) {
+            TransferPage page = pages.get(position);
+            for (long rest = page.live(); rest != 0 && left > 0; rest &= rest - 1, left--) {
+                page.writeRow(Long.numberOfTrailingZeros(rest), out);
+            }
+        }
+        return out.finish();
+    }
+
+    public List<Transfers> all() {
+        return oldest(size);
+    }
+
+    /** The live sequence numbers below a limit. */
+    public SequenceRanges runsBelow(long limit) {
+        SequenceRanges runs = new SequenceRanges();
+        for (TransferPage page : pages) {
+            for (long rest = page.live(); rest != 0; rest &= rest - 1) {
+                long sequence = page.base() + Long.numberOfTrailingZeros(rest);
+                if (sequence >= limit) {
+                    return runs;
+                }
+                runs.add(sequence);
+            }
+        }
+        return runs;
+    }
+
+    /** Takes time for each page, not for each transfer. */
+    public TransferTable copy() {
+        TransferTable copy = new TransferTable();
+        copy.pages.addAll(pages);
+        copy.nextSequence = nextSequence;
+        copy.size = size;
+        return copy;
+    }
+
+    private void replace(int position, TransferPage page) {
+        size += page.size() - pages.get(position).size();
+        if (page.size() == 0) {
+            pages.remove(position);
+        } else {
+            pages.set(position, page);
+        }
+    }
+
+    private int positionOf(long base) {
+        int low = 0;
+        int high = pages.size() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            long found = pages.get(middle).base();
+            if (found == base) {
+                return middle;
+            } else if (found < base) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return -1;
+    }
+}

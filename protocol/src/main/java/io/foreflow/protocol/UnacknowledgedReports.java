@@ -1,0 +1,89 @@
+package io.foreflow.protocol;
+
+import io.foreflow.wire.Cause;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Report;
+import io.foreflow.wire.Transfers;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.EnumMap;
+import java.util.Map;
+
+/**
+ * What an agent has said and no leader has yet acknowledged. It stays bounded however long no controller is there: a
+ * transfer that ends before it was ever offered leaves no trace, and there is at most one ending for each that was.
+ */
+final class UnacknowledgedReports {
+    /** About 25 MB. Older transfers are dropped, and run on the standing plan or on hashing. */
+    static final int TRANSFERS_MAX = 1 << 20;
+
+    // With these a report fits its frame even if every row and every hole takes the most bytes that it can.
+    private static final int REPORT_TRANSFERS_MAX = 8192;
+    private static final int REPORT_ENDINGS_MAX = 16_384;
+
+    /** A report, and one past the last sequence number that it announces; 0 if it announces none. */
+    record Offer(Report report, long endSequence) {}
+
+    private final TransferTable transfers = new TransferTable();
+    private final Map<Cause, LongArrayList> endings = new EnumMap<>(Cause.class);
+    private long offeredEnd;
+    private long dropped;
+
+    TransferTable transfers() {
+        return transfers;
+    }
+
+    long dropped() {
+        return dropped;
+    }
+
+    boolean hasEndings() {
+        return !endings.isEmpty();
+    }
+
+    void add(Transfers batch) {
+        transfers.add(batch);
+        int before = transfers.size();
+        transfers.trimTo(TRANSFERS_MAX);
+        dropped += before - transfers.size();
+    }
+
+    void add(Endings ended) {
+        transfers.remove(ended.getSequenceCount(), ended::getSequence);
+        for (int i = 0; i < ended.getSequenceCount(); i++) {
+            // An offer may have been committed even though its answer never came.
+            if (ended.getSequence(i) < offeredEnd) {
+                endings.computeIfAbsent(ended.getCause(), cause -> new LongArrayList())
+                        .add(ended.getSequence(i));
+            }
+        }
+    }
+
+    /** Everything in the offer stays here too, until it is acknowledged. */
+    Offer offer(boolean withTransfers) {
+        Report.Builder report = Report.newBuilder();
+        long endSequence = 0;
+        for (Transfers batch : transfers.oldest(withTransfers ? REPORT_TRANSFERS_MAX : 0)) {
+            report.addTransfers(batch.toByteString());
+            endSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
+        }
+        offeredEnd = Math.max(offeredEnd, endSequence);
+        endings.forEach((cause, sequences) -> {
+            Endings.Builder column = Endings.newBuilder().setCause(cause);
+            for (int i = 0; i < Math.min(sequences.size(), REPORT_ENDINGS_MAX); i++) {
+                column.addSequence(sequences.getLong(i));
+            }
+            report.addEndings(column);
+        });
+        return new Offer(report.build(), endSequence);
+    }
+
+    /** Forgets the endings of the latest offer. */
+    void forgetEndings(Offer offer) {
+        for (Endings column : offer.report().getEndingsList()) {
+            endings.computeIfPresent(column.getCause(), (cause, sequences) -> {
+                sequences.removeElements(0, column.getSequenceCount());
+                return sequences.isEmpty() ? null : sequences;
+            });
+        }
+    }
+}

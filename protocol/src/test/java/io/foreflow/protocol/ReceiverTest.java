@@ -1,0 +1,158 @@
+package io.foreflow.protocol;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Resume;
+import io.foreflow.wire.Rule;
+import io.foreflow.wire.Rules;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Plays the controllers by hand, against a leaf that holds rules from the leader of term 5. */
+class ReceiverTest implements ControllerLinks {
+    private static final Rules RULES =
+            Rules.newBuilder().addRules(Rule.newBuilder().setLabel(1)).build();
+    private static final Rules NONE = Rules.getDefaultInstance();
+
+    private final List<ToController> sent = new ArrayList<>();
+    private final List<Integer> reconnected = new ArrayList<>();
+    private final List<Rules> tables = new ArrayList<>();
+
+    // Close to where the clock wraps.
+    private long nowNanos = Long.MAX_VALUE - MILLISECONDS.toNanos(100);
+    private final Receiver leaf = new SwitchReceiver(
+            new NodeId(NodeId.Role.LEAF, 0),
+            tables::add,
+            new ReceiverIo(3, this, new Random(1), History.NONE, Safeguards.STANDARD),
+            nowNanos);
+    private long index;
+
+    @Override
+    public void send(int controller, ToController message) {
+        sent.add(message);
+    }
+
+    @Override
+    public void reconnect(int controller) {
+        reconnected.add(controller);
+    }
+
+    @BeforeEach
+    void lease() {
+        for (int controller = 0; controller < 3; controller++) {
+            leaf.connected(controller, nowNanos);
+        }
+        claim(0, 5);
+        leaf.received(0, stamped(5, 10, 1).build(), nowNanos);
+        leaf.received(0, stamped(5, 11, 1).setResume(Resume.newBuilder()).build(), nowNanos);
+        leaf.received(0, stamped(5, 12, 1).setRules(RULES).build(), nowNanos);
+        assertThat(tables).containsExactly(RULES);
+    }
+
+    @Test
+    void theLeaseRunsFromWhenTheNonceWasSentHoweverLateItsEchoComes() {
+        pass(159);
+        leaf.received(0, stamped(5, 13, 1).build(), nowNanos);
+        assertThat(leaf.isLeased(nowNanos)).isTrue();
+
+        pass(1);
+        assertThat(tables).containsExactly(RULES, NONE);
+    }
+
+    @Test
+    void aWokenReceiverIsUnleasedBeforeItsTimerRunsAndTakesNothingThatWaited() {
+        FromController waiting = stamped(5, 13, 1).setRules(RULES).build();
+        nowNanos += MILLISECONDS.toNanos(3000);
+        assertThat(leaf.isLeased(nowNanos)).isFalse();
+
+        leaf.received(0, waiting, nowNanos);
+        assertThat(tables).containsExactly(RULES, NONE);
+    }
+
+    @Test
+    void refusesAnOlderEpoch() {
+        leaf.received(0, stamped(5, 11, 1).setRules(RULES).build(), nowNanos);
+
+        assertThat(tables).containsExactly(RULES, NONE);
+        assertThat(leaf.status().epochsRefused()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesANonceThatItNeverSent() {
+        leaf.received(0, stamped(5, 13, 2).setRules(RULES).build(), nowNanos);
+
+        assertThat(tables).containsExactly(RULES, NONE);
+    }
+
+    @Test
+    void dropsARepeatAndEndsTheSessionAtAGap() {
+        FromController renewal = stamped(5, 13, 1).build();
+        leaf.received(0, renewal, nowNanos);
+        leaf.received(0, renewal, nowNanos);
+        assertThat(leaf.isLeased(nowNanos)).isTrue();
+
+        index++;
+        leaf.received(0, stamped(5, 15, 1).build(), nowNanos);
+        assertThat(leaf.isLeased(nowNanos)).isFalse();
+    }
+
+    @Test
+    void leavesForANewerLeaderAtOnceAndNeverGoesBack() {
+        FromController fromTheDeposed = stamped(5, 13, 1).setRules(RULES).build();
+        claim(1, 6);
+        assertThat(leaf.status().controller()).isEqualTo(1);
+        index = 0;
+        leaf.received(1, stamped(6, 1, 1).build(), nowNanos);
+
+        leaf.received(0, fromTheDeposed, nowNanos);
+        leaf.disconnected(1, nowNanos);
+        claim(0, 5);
+        pass(500);
+
+        assertThat(tables).containsExactly(RULES, NONE);
+        assertThat(leaf.status().controller()).isEqualTo(-1);
+    }
+
+    @Test
+    void replacesConnectionsThatStopAnswering() {
+        pass(2100);
+
+        assertThat(reconnected).containsExactlyInAnyOrder(1, 2);
+    }
+
+    private void claim(int controller, long term) {
+        Standing.Builder standing = Standing.newBuilder().setLeadingTerm(term);
+        leaf.received(
+                controller, FromController.newBuilder().setStanding(standing).build(), nowNanos);
+    }
+
+    private FromController.Builder stamped(long term, long sequence, long nonce) {
+        long session = sent.stream()
+                .filter(ToController::hasNonce)
+                .reduce((first, second) -> second)
+                .orElseThrow()
+                .getSession();
+        return FromController.newBuilder()
+                .setSession(session)
+                .setIndex(index++)
+                .setTerm(term)
+                .setSequence(sequence)
+                .setNonce(nonce);
+    }
+
+    private void pass(int millis) {
+        for (int i = 0; i < millis; i++) {
+            nowNanos += MILLISECONDS.toNanos(1);
+            leaf.tick(nowNanos);
+        }
+    }
+}

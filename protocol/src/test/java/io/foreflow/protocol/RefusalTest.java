@@ -1,0 +1,102 @@
+package io.foreflow.protocol;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Answer;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Resume;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
+import io.foreflow.wire.Transfers;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** An agent under a leader that renews every lease at once, and is slow to answer. */
+class RefusalTest implements ControllerLinks, Guidance {
+    private final AgentReceiver agent =
+            new AgentReceiver(0, this, new ReceiverIo(1, this, new Random(1), History.NONE, Safeguards.STANDARD), 0);
+    private ToController lastNonce = ToController.getDefaultInstance();
+    private long nowNanos;
+    private long index;
+    private int reports;
+    private int lapses;
+
+    @Test
+    void anOfferThatWaitsBehindAReportOfEndingsIsTimedFromWhenItWasDue() {
+        agent.connected(0, nowNanos);
+        agent.received(
+                0,
+                FromController.newBuilder()
+                        .setStanding(Standing.newBuilder().setLeadingTerm(1))
+                        .build(),
+                nowNanos);
+        tell(FromController.newBuilder());
+        tell(FromController.newBuilder().setResume(Resume.newBuilder()));
+        List<Integer> zeros = List.of(0, 0);
+        agent.announce(Transfers.newBuilder()
+                .addShuffles(1)
+                .addAllShuffle(zeros)
+                .addAllPartition(zeros)
+                .addAllDestination(zeros)
+                .addAllDisk(zeros)
+                .addAllSizeBytes(List.of(1L, 1L))
+                .build());
+        agent.flush(nowNanos);
+        agent.ended(Endings.newBuilder().addSequence(0).build());
+        tell(FromController.newBuilder().setAnswer(Answer.REFUSED));
+
+        pass(150);
+        assertThat(reports).as("the refused one, and one of endings").isEqualTo(2);
+        tell(FromController.newBuilder().setAnswer(Answer.ACKNOWLEDGED));
+        pass(80);
+        assertThat(reports).isEqualTo(3);
+        assertThat(lapses).isZero();
+
+        pass(10);
+        assertThat(lapses).as("a lease after the retry was due, at 75 ms").isOne();
+    }
+
+    private void pass(int millis) {
+        for (int i = 0; i < millis && lapses == 0; i++) {
+            nowNanos += MILLISECONDS.toNanos(1);
+            agent.tick(nowNanos);
+            tell(FromController.newBuilder());
+        }
+    }
+
+    private void tell(FromController.Builder message) {
+        message.setSession(lastNonce.getSession()).setNonce(lastNonce.getNonce());
+        agent.received(
+                0, message.setTerm(1).setSequence(index + 1).setIndex(index++).build(), nowNanos);
+    }
+
+    @Override
+    public void send(int controller, ToController message) {
+        lastNonce = message.hasNonce() ? message : lastNonce;
+        reports += message.hasReport() ? 1 : 0;
+    }
+
+    @Override
+    public void lapsed(long nowNanos) {
+        lapses++;
+    }
+
+    @Override
+    public void reconnect(int controller) {}
+
+    @Override
+    public void resumed(long nowNanos) {}
+
+    @Override
+    public void advised(Advice advice, long nowNanos) {}
+
+    @Override
+    public void assigned(Assignments assignments, long nowNanos) {}
+}
