@@ -58,12 +58,15 @@ final class SmallReads implements ReadAhead.Host {
 
     /** Returns whether the range was one of ours. */
     boolean readEnded(Block range, boolean complete, long nowNanos) {
-        Read read = ranges.remove(range);
-        if (read != null) {
-            scheduler.dequeue(read);
-            readAhead.readEnded(range, complete, nowNanos - read.activeNanos, nowNanos);
+        Read read = ranges.get(range);
+        // One that still waits at its gate cannot have ended: that was another reader's read of the same range.
+        if (read == null || read.stage != Read.Stage.RUNNING) {
+            return false;
         }
-        return read != null;
+        ranges.remove(range);
+        scheduler.dequeue(read);
+        readAhead.readEnded(range, complete, nowNanos - read.activeNanos, nowNanos);
+        return true;
     }
 
     @Override
