@@ -53,7 +53,9 @@ public final class SettingsFile<T extends Record> {
         return read(Path.of("settings"), yaml, type).value();
     }
 
-    private static <T extends Record> SettingsFile<T> read(Path file, String text, Class<T> type) {
+    /** Reads the text as if that file held it. */
+    public static <T extends Record> SettingsFile<T> read(Path file, String text, Class<T> type) {
+        YamlLimits.requireShort(file, text);
         try {
             return compose(file, text, type);
         } catch (BadInputException refusal) {

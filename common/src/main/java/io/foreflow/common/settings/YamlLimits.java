@@ -47,11 +47,15 @@ final class YamlLimits implements Parser {
             StringBuilder text = new StringBuilder();
             char[] buffer = new char[8192];
             for (int read = in.read(buffer); read >= 0; read = in.read(buffer)) {
-                if (text.append(buffer, 0, read).length() > CHARACTERS_MAX) {
-                    throw new BadInputException(file + ": longer than " + CHARACTERS_MAX + " characters");
-                }
+                requireShort(file, text.append(buffer, 0, read));
             }
             return text.toString();
+        }
+    }
+
+    static void requireShort(Path file, CharSequence text) {
+        if (text.length() > CHARACTERS_MAX) {
+            throw new BadInputException(file + ": longer than " + CHARACTERS_MAX + " characters");
         }
     }
 

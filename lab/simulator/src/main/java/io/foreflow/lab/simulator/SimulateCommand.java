@@ -4,10 +4,10 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.lab.report.Comparison;
 import io.foreflow.lab.report.ReportFiles;
 import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.Observed;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.RunOptions;
 import io.foreflow.lab.scenario.Scenario;
-import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.policy.Tuning;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -34,8 +34,6 @@ import picocli.CommandLine.Parameters;
 @Command(name = "simulate", description = "Run a scenario in the flow-level simulator and compare policies.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final long PROGRESS_SECONDS = 5;
-    /** About a day's work for one core. */
-    private static final long BLOCKS_MAX = 10_000_000_000L;
 
     private static final Duration TOLERANCE_MIN = Duration.ofNanos(1000);
     private static final Duration TOLERANCE_MAX = Duration.ofSeconds(1);
@@ -92,11 +90,7 @@ public final class SimulateCommand implements Callable<Integer> {
             throw new BadInputException("--tolerance must be from 0.001ms to 1s");
         }
         Scenario scenario = options.read(file);
-        long blocks = Workload.of(scenario).blocks();
-        if (blocks > BLOCKS_MAX) {
-            throw new BadInputException(file + ": too large: its jobs' maps times reducers make " + blocks
-                    + " blocks, and the simulator takes " + BLOCKS_MAX);
-        }
+        scenario.requireSimulable(file);
         if (threads < 1
                 || (zones != null && (zones < 1 || zones > scenario.cluster().racks()))) {
             throw new BadInputException("--threads must be at least 1, and --zones from 1 to the number of racks");
@@ -110,13 +104,33 @@ public final class SimulateCommand implements Callable<Integer> {
             List<RunReport> reports = runAll(policies.stream()
                     .map(policy -> new Run(policy, new Simulation(scenario, policy, tuning, precision)))
                     .toList());
-            return Comparison.publish(scenario.name() + ", simulated", reports, options.out(), System.out);
+            String title = scenario.name() + ", simulated"
+                    + scenario.observed()
+                            .map(real -> besideReality(real, reports))
+                            .orElse("");
+            return Comparison.publish(title, reports, options.out(), System.out);
         } catch (OutOfMemoryError e) {
             throw new BadInputException(
                     file + ": too large for this Java heap; simulate one policy at a time, or allow more memory with"
                             + " FOREFLOW_JAVA_OPTS=-Xmx32g",
                     e);
         }
+    }
+
+    /** Goes under the title, so that nobody reads the gains without it. */
+    private static String besideReality(Observed real, List<RunReport> reports) {
+        String verdict = reports.stream()
+                .filter(report -> report.policy().equals(Policy.STOCK.toString()))
+                .findFirst()
+                .map(stock -> real.resembles(stock.makespanS())
+                        ? ""
+                        : String.format(
+                                Locale.ROOT,
+                                "\nWARNING: `stock` takes %.1f s here, so this scenario is not that night, and the gains"
+                                        + " below say little about it. Correct `cluster` until the two agree.",
+                                stock.makespanS()))
+                .orElse("\nAdd the policy `stock` to see whether this scenario resembles that night.");
+        return ".\n" + real.summary() + verdict;
     }
 
     private List<RunReport> runAll(List<Run> runs) throws InterruptedException {

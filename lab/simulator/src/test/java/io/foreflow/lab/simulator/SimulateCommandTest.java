@@ -21,10 +21,14 @@ class SimulateCommandTest {
     Path directory;
 
     private int simulate(int tasks, String... options) throws IOException, InterruptedException {
-        Path file = Files.writeString(directory.resolve("night.yaml"), """
+        return simulateNight("""
                 cluster: {racks: 2, hosts_per_rack: 2}
                 jobs: [{name: a, maps: %d, reducers: %<d, shuffle: 1GB}]
-                """.formatted(tasks));
+                """.formatted(tasks), options);
+    }
+
+    private int simulateNight(String night, String... options) throws IOException, InterruptedException {
+        Path file = Files.writeString(directory.resolve("night.yaml"), night);
         SimulateCommand command = new SimulateCommand();
         new CommandLine(command)
                 .registerConverter(Duration.class, Durations::parse)
@@ -40,6 +44,21 @@ class SimulateCommandTest {
         assertThat(status).isZero();
         assertThat(directory.resolve("report.json")).content().containsSubsequence("varys", "foreflow");
         assertThat(directory.resolve("varys.csv")).isNotEmptyFile();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"17s, false", "8s, true", "60s, true"})
+    void anImportedNightIsComparedWithWhatReallyHappened(String span, boolean warns)
+            throws IOException, InterruptedException {
+        simulateNight("""
+                cluster: {racks: 2, hosts_per_rack: 2}
+                jobs: [{name: a, maps: 4, reducers: 4, shuffle: 1GB}]
+                observed: {span: %s, fetch_wait: 20%%}
+                """.formatted(span), "--policy=stock", "--out=" + directory);
+
+        String page = Files.readString(directory.resolve("report.html"));
+        assertThat(page).contains("1.25 times as fast");
+        assertThat(page.contains("this scenario is not that night")).isEqualTo(warns);
     }
 
     @ParameterizedTest

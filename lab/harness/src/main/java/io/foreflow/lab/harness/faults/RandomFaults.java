@@ -65,7 +65,8 @@ public final class RandomFaults {
                 scenario.cluster(),
                 scenario.framework(),
                 scenario.jobs(),
-                events);
+                events,
+                scenario.observed());
     }
 
     private Event draw(long atMillis) {

@@ -31,7 +31,8 @@ public record Script(Scenario scenario, List<Job> jobs) {
                 scenario.cluster(),
                 scenario.framework(),
                 Stream.concat(scenario.jobs().stream(), Stream.of(warmUp)).toList(),
-                List.of());
+                List.of(),
+                scenario.observed());
         return new Script(scenario, Workload.scaled(extended).jobs());
     }
 
