@@ -10,6 +10,11 @@ import java.util.UUID;
  * @param name for people: the framework's application or job id, a slash, and the shuffle's number within it
  */
 public record Shuffle(long key, String name) {
+    /** What an application's encrypted fetches are reported as, since they do not show their shuffle. */
+    public static String encryptedName(String application) {
+        return application + "/encrypted";
+    }
+
     public static Shuffle of(String application, int number) {
         String name = application + "/" + number;
         return new Shuffle(

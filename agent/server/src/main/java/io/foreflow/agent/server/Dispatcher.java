@@ -2,6 +2,7 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Conversation;
+import io.foreflow.agent.measure.FetchMeter;
 import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Deferred;
 import io.foreflow.agent.proxy.Duplex;
@@ -16,6 +17,7 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Observer;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
+import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Set;
 import java.util.function.Function;
@@ -54,6 +56,7 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     private final ReferenceLinkedOpenHashSet<ServedConnection> wantingTurn = new ReferenceLinkedOpenHashSet<>();
     private final HostScheduler scheduler;
     private final Adapter adapter;
+    private final FetchMeter meter;
 
     private Mode mode = Mode.ACTIVE;
     private long nowNanos;
@@ -72,6 +75,7 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         this.transit = transit;
         this.cache = cache;
         this.settle = new Deferred(timers, this::settle);
+        this.meter = new FetchMeter(() -> mode == Mode.PASS_THROUGH, timers.nanoTime());
         this.scheduler = newScheduler.apply(this);
         this.adapter = newAdapter.apply(this);
     }
@@ -98,7 +102,13 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     Relay serve(Duplex client, int clientHost, Duplex server) {
         if (mode == Mode.PASS_THROUGH) {
-            return new Relay(client, server);
+            return new Relay(client, server) {
+                @Override
+                protected void fromServer(ByteBuf bytes) {
+                    meter.passedThrough(bytes.readableBytes());
+                    super.fromServer(bytes);
+                }
+            };
         }
         readClock();
         ServedConnection connection = new ServedConnection(client, clientHost, server, this);
@@ -146,21 +156,25 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     @Override
     public void outputWritten(MapOutput output, long nowNanos) {
+        meter.outputWritten(output, nowNanos);
         scheduler.outputWritten(output, heard(nowNanos));
     }
 
     @Override
     public void outputRemoved(MapOutput output, long nowNanos) {
+        meter.outputRemoved(output, nowNanos);
         scheduler.outputRemoved(output, heard(nowNanos));
     }
 
     @Override
     public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
+        meter.reducerSeen(shuffle, firstPartition, endPartition, nowNanos);
         scheduler.reducerSeen(shuffle, firstPartition, endPartition, heard(nowNanos));
     }
 
     @Override
     public void resumed(long nowNanos) {
+        meter.reportAllAgain();
         scheduler.resumed(heard(nowNanos));
     }
 
@@ -188,6 +202,10 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     Adapter adapter() {
         return adapter;
+    }
+
+    FetchMeter meter() {
+        return meter;
     }
 
     FetchCounts counts() {

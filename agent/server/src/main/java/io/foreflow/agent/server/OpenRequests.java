@@ -32,12 +32,12 @@ final class OpenRequests {
         return held.isEmpty() ? null : held.getFirst().first();
     }
 
-    Request sendNext() {
+    OpenRequest sendNext() {
         OpenRequest ticket = held.removeFirst();
         sent.add(ticket);
         owedBytes += ticket.sizeBytes();
         mayReorder = true;
-        return ticket.request();
+        return ticket;
     }
 
     /** Answers come in order, so it is nearly always the first. */

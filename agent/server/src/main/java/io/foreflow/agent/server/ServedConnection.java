@@ -2,6 +2,8 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Request;
+import io.foreflow.agent.measure.ConnectionMeter;
+import io.foreflow.agent.measure.Wait;
 import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.scheduler.HostScheduler;
@@ -31,6 +33,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     private final OpenRequests tickets = new OpenRequests();
     private final ReadPacer pacer = new ReadPacer();
     private final BackPressure backPressure;
+    private final ConnectionMeter meter;
 
     private @Nullable ServedFetch streaming;
     private OpaqueTurns.@Nullable Pass opaque;
@@ -42,11 +45,13 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         this.scheduler = dispatcher.scheduler();
         this.clientHost = clientHost;
         this.backPressure = new BackPressure(dispatcher.nowNanos());
+        this.meter = dispatcher.meter().connected();
         this.conversation = dispatcher.converse(this);
     }
 
     @Override
     public void toServer(ByteBuf bytes) {
+        meter.asked(dispatcher.nowNanos());
         server.write(bytes);
     }
 
@@ -54,7 +59,8 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     public void requested(Request request) {
         List<ServedFetch> fetches = new ArrayList<>(request.blocks().size());
         for (Block block : request.blocks()) {
-            fetches.add(new ServedFetch(block, clientHost, this));
+            fetches.add(new ServedFetch(
+                    block, clientHost, this, meter.arrived(block, dispatcher.isActive(), dispatcher.nowNanos())));
         }
         fetches.get(0).followers = fetches.subList(1, fetches.size());
         tickets.hold(new OpenRequest(request, fetches));
@@ -80,6 +86,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         if (opaque != null && dispatcher.isActive()) {
             opaque.read(bytes.readableBytes(), dispatcher.nowNanos());
         }
+        meter.answered(bytes.readableBytes(), dispatcher.nowNanos());
         client.write(bytes);
     }
 
@@ -122,6 +129,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     @Override
     public void becameOpaque() {
+        meter.becameOpaque("", dispatcher.nowNanos());
         opaque = dispatcher.opaqueTurns().join(() -> dispatcher.wantsTurn(this));
         passOnAndForget();
     }
@@ -233,6 +241,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         if (opaque != null) {
             opaque.leave(dispatcher.nowNanos());
         }
+        meter.closed();
         dispatcher.closed(this);
     }
 
@@ -251,7 +260,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             paused = true;
             dispatcher.after(waitNanos, this::resume);
         }
-        return (room || isFinishingPipelined()) && waitNanos == 0 && (opaque == null || opaque.mayRead());
+        boolean allowed = waitNanos == 0 && (opaque == null || opaque.mayRead());
+        meter.pacedBy(!room ? Wait.SENDING : allowed ? Wait.READING : Wait.HELD, nowNanos);
+        return (room || isFinishingPipelined()) && allowed;
     }
 
     private boolean hasRoomForNext() {
@@ -280,7 +291,11 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     }
 
     private void send() {
-        server.write(tickets.sendNext().bytes());
+        OpenRequest ticket = tickets.sendNext();
+        for (ServedFetch fetch : ticket.fetches()) {
+            fetch.timing.sent(dispatcher.nowNanos());
+        }
+        server.write(ticket.request().bytes());
     }
 
     /** Accounts for a fetch that the server has begun unasked, as it does a request's later blocks. */
@@ -308,6 +323,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             setCap(0);
         }
         dispatcher.counts().ended(complete);
+        fetch.timing.ended(fetch.receivedBytes, false, dispatcher.nowNanos());
         scheduler.ended(fetch, complete, dispatcher.nowNanos());
         dispatcher.wantsTurn(this);
     }

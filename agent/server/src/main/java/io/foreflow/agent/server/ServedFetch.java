@@ -1,5 +1,6 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.measure.FetchTiming;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
@@ -19,15 +20,18 @@ final class ServedFetch extends Fetch {
     /** Kept, because asking the block goes through the index. */
     final long sizeBytes;
 
+    final FetchTiming timing;
+
     Stage stage = Stage.QUEUED;
     Steering steering = Steering.DEFAULT;
     long receivedBytes;
     boolean heldBack;
     List<ServedFetch> followers = List.of();
 
-    ServedFetch(Block block, int destination, ServedConnection connection) {
+    ServedFetch(Block block, int destination, ServedConnection connection, FetchTiming timing) {
         super(block, destination);
         this.connection = connection;
+        this.timing = timing;
         this.sizeBytes = block.sizeBytes();
     }
 

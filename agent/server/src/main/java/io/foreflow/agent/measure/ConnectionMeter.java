@@ -1,0 +1,92 @@
+package io.foreflow.agent.measure;
+
+import io.foreflow.common.model.Block;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Measures one connection from an executor, whose tasks share it. */
+public final class ConnectionMeter {
+    /** A reducer is known by the first partition that it asks for. */
+    record ReducerId(long shuffle, int partition) {}
+
+    final FetchMeter host;
+    final Map<ReducerId, WaitingReducer> reducers = new HashMap<>();
+
+    private @Nullable EncryptedExchanges encrypted;
+    private Wait pace = Wait.READING;
+
+    ConnectionMeter(FetchMeter host) {
+        this.host = host;
+    }
+
+    /** {@code managed} says whether the agent schedules the fetch, or only watches it. */
+    public FetchTiming arrived(Block block, boolean managed, long nowNanos) {
+        ReducerId id = new ReducerId(block.output().shuffle().key(), block.firstPartition());
+        WaitingReducer reducer = reducers.get(id);
+        if (reducer == null) {
+            reducer = new WaitingReducer(
+                    this, id, host.account(block.output().shuffle().name(), nowNanos), nowNanos);
+            reducers.put(id, reducer);
+        }
+        FetchTiming fetch = new FetchTiming(reducer, block.output().disk(), managed, nowNanos);
+        reducer.add(fetch, nowNanos);
+        return fetch;
+    }
+
+    /**
+     * Says what sets the pace of the server's answers from now on: the server itself ({@code READING}), the agent
+     * ({@code HELD}), or a client that takes no more ({@code SENDING}).
+     */
+    public void pacedBy(Wait wait, long nowNanos) {
+        if (wait != pace) {
+            pace = wait;
+            for (WaitingReducer reducer : reducers.values()) {
+                reducer.update(nowNanos);
+            }
+            if (encrypted != null) {
+                encrypted.pacedBy(wait, nowNanos);
+            }
+        }
+    }
+
+    /** The rest cannot be parsed. The application is empty if the connection never named one. */
+    public void becameOpaque(String application, long nowNanos) {
+        encrypted = new EncryptedExchanges(host, application, pace, nowNanos);
+    }
+
+    /** The client has sent bytes that are no known request. */
+    public void asked(long nowNanos) {
+        if (encrypted != null) {
+            encrypted.asked(nowNanos);
+        }
+    }
+
+    /** The server has sent bytes that are no known fetch's payload. */
+    public void answered(long bytes, long nowNanos) {
+        if (encrypted != null) {
+            encrypted.answered(bytes, nowNanos);
+        } else {
+            host.totals.unlabelledBytes += bytes;
+        }
+    }
+
+    /** Call it after every fetch has ended. */
+    public void closed() {
+        if (encrypted != null) {
+            encrypted.endExchange();
+        }
+        host.connections.remove(this);
+    }
+
+    Wait pace() {
+        return pace;
+    }
+
+    void sample(long nowNanos) {
+        reducers.values().forEach(reducer -> reducer.sample(nowNanos));
+        if (encrypted != null) {
+            encrypted.sample(nowNanos);
+        }
+    }
+}

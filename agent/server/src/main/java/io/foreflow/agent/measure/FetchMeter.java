@@ -1,0 +1,145 @@
+package io.foreflow.agent.measure;
+
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.plan.Observer;
+import io.foreflow.wire.AgentReport;
+import io.foreflow.wire.ShuffleReport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Measures what happens to this host's fetches, for metrics, the live page and {@code explain}. It decides nothing and
+ * estimates nothing. The agent's event loop owns it.
+ */
+public final class FetchMeter implements Observer {
+    /** Beyond this, the shuffle that has been quiet the longest is forgotten. */
+    private static final int SHUFFLES_MAX = 4096;
+
+    /** A hold that has ended counts as recent for one to two of these, so that no scrape misses it. */
+    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final CompositeMeterRegistry registry = new CompositeMeterRegistry();
+
+    final Totals totals = new Totals();
+    final Histograms parsed = Histograms.of("parsed", registry);
+    final Histograms encrypted = Histograms.of("encrypted", registry);
+    final Set<ConnectionMeter> connections = new ReferenceLinkedOpenHashSet<>();
+
+    private final Object2ObjectLinkedOpenHashMap<String, ShuffleAccount> accounts =
+            new Object2ObjectLinkedOpenHashMap<>();
+    private final BooleanSupplier passingThrough;
+    private long recentSinceNanos;
+    private long recentHoldNanos;
+    private long earlierHoldNanos;
+
+    public FetchMeter(BooleanSupplier passingThrough, long nowNanos) {
+        this.passingThrough = passingThrough;
+        this.recentSinceNanos = nowNanos;
+    }
+
+    /** Publishes the histograms. */
+    public void bindTo(MeterRegistry metrics) {
+        registry.add(metrics);
+    }
+
+    public ConnectionMeter connected() {
+        ConnectionMeter connection = new ConnectionMeter(this);
+        connections.add(connection);
+        return connection;
+    }
+
+    public void passedThrough(long bytes) {
+        totals.passThroughBytes += bytes;
+    }
+
+    @Override
+    public void outputWritten(MapOutput output, long nowNanos) {
+        ShuffleAccount account = watched(output.shuffle(), nowNanos);
+        account.outputs++;
+        account.writtenBytes += output.offsetOf(output.partitions());
+    }
+
+    @Override
+    public void outputRemoved(MapOutput output, long nowNanos) {
+        ShuffleAccount account = accounts.get(output.shuffle().name());
+        if (account != null && account.outputs > 0) {
+            account.outputs--;
+            account.unreported = true;
+        }
+    }
+
+    @Override
+    public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
+        watched(shuffle, nowNanos).reducersStarted++;
+    }
+
+    /** The host's totals, with open fetches counted up to now. Call it about once a second. */
+    public AgentReport.Builder sample(long nowNanos) {
+        if (nowNanos - recentSinceNanos >= RECENT_NANOS) {
+            recentSinceNanos = nowNanos;
+            earlierHoldNanos = recentHoldNanos;
+            recentHoldNanos = 0;
+        }
+        connections.forEach(connection -> connection.sample(nowNanos));
+        return AgentReport.newBuilder()
+                .setTraffic(totals.traffic())
+                .setWaits(totals.waits())
+                .setReadAheadUsedBytes(totals.readAheadBytes)
+                .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(recentHoldNanos, earlierHoldNanos)));
+    }
+
+    /** Up to {@code limit} shuffles that have changed since they were last taken, the most recently active first. */
+    public List<ShuffleReport> takeUnreported(int limit, long nowNanos) {
+        List<ShuffleReport> reports = new ArrayList<>();
+        for (ShuffleAccount account : accounts.values()) {
+            if (account.unreported && reports.size() < limit) {
+                account.unreported = false;
+                reports.add(account.report(nowNanos));
+            }
+        }
+        return reports;
+    }
+
+    /** For a leader that may have heard none of it. */
+    public void reportAllAgain() {
+        accounts.values().forEach(account -> account.unreported = true);
+    }
+
+    ShuffleAccount account(String name, long nowNanos) {
+        ShuffleAccount account = accounts.getAndMoveToFirst(name);
+        if (account == null) {
+            account = new ShuffleAccount(name, nowNanos);
+            accounts.putAndMoveToFirst(name, account);
+            if (accounts.size() > SHUFFLES_MAX) {
+                accounts.removeLast();
+            }
+        }
+        account.unreported = true;
+        return account;
+    }
+
+    void waited(ShuffleAccount account, Wait wait, int disk, long nanos, long nowNanos) {
+        totals.waitNanos[wait.ordinal()] += nanos;
+        account.waited(wait, disk, nanos, nowNanos);
+        account.unreported = true;
+    }
+
+    /** The hold may have ended or still last. */
+    void held(long nanos) {
+        recentHoldNanos = Math.max(recentHoldNanos, nanos);
+    }
+
+    private ShuffleAccount watched(Shuffle shuffle, long nowNanos) {
+        ShuffleAccount account = account(shuffle.name(), nowNanos);
+        account.passedThrough |= passingThrough.getAsBoolean();
+        return account;
+    }
+}

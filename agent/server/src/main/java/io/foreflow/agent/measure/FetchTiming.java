@@ -1,0 +1,42 @@
+package io.foreflow.agent.measure;
+
+import java.util.concurrent.TimeUnit;
+
+/** One fetch, from its arrival to its end. */
+public final class FetchTiming {
+    final int disk;
+    final long arrivedNanos;
+    boolean sent;
+    boolean ended;
+
+    private final WaitingReducer reducer;
+    private final boolean managed;
+
+    FetchTiming(WaitingReducer reducer, int disk, boolean managed, long arrivedNanos) {
+        this.reducer = reducer;
+        this.disk = disk;
+        this.managed = managed;
+        this.arrivedNanos = arrivedNanos;
+    }
+
+    /** Its request has gone to the shuffle service. */
+    public void sent(long nowNanos) {
+        if (!sent && !ended) {
+            sent = true;
+            FetchMeter host = reducer.connection.host;
+            host.parsed.hold().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
+            host.held(nowNanos - arrivedNanos);
+            reducer.sent(nowNanos);
+        }
+    }
+
+    /** Call it once, whether the fetch was answered or given up. */
+    public void ended(long bytes, boolean readAhead, long nowNanos) {
+        ended = true;
+        FetchMeter host = reducer.connection.host;
+        host.parsed.fetch().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
+        host.totals.fetched(bytes, managed, readAhead);
+        reducer.account.totals.fetched(bytes, managed, readAhead);
+        reducer.remove(this, nowNanos);
+    }
+}

@@ -1,0 +1,67 @@
+package io.foreflow.agent.measure;
+
+import java.util.ArrayDeque;
+
+/**
+ * A reducer while it has fetches open on one connection. Time is counted for the reducer and not for each fetch, since a
+ * reducer that asks for a hundred blocks at once waits only once.
+ */
+final class WaitingReducer {
+    final ConnectionMeter connection;
+    final ShuffleAccount account;
+
+    private final ConnectionMeter.ReducerId id;
+    /** In order of arrival. The first is always open; later ones may have ended. */
+    private final ArrayDeque<FetchTiming> fetches = new ArrayDeque<>(4);
+
+    private int sent;
+    private Wait wait = Wait.HELD;
+    private long sinceNanos;
+
+    WaitingReducer(ConnectionMeter connection, ConnectionMeter.ReducerId id, ShuffleAccount account, long nowNanos) {
+        this.connection = connection;
+        this.id = id;
+        this.account = account;
+        this.sinceNanos = nowNanos;
+        account.waiting[wait.ordinal()]++;
+    }
+
+    void add(FetchTiming fetch, long nowNanos) {
+        fetches.add(fetch);
+        update(nowNanos);
+    }
+
+    void sent(long nowNanos) {
+        sent++;
+        update(nowNanos);
+    }
+
+    void remove(FetchTiming fetch, long nowNanos) {
+        sent -= fetch.sent ? 1 : 0;
+        update(nowNanos);
+        while (!fetches.isEmpty() && fetches.getFirst().ended) {
+            fetches.removeFirst();
+        }
+        if (fetches.isEmpty()) {
+            account.waiting[wait.ordinal()]--;
+            connection.reducers.remove(id);
+        }
+    }
+
+    void sample(long nowNanos) {
+        update(nowNanos);
+        fetches.stream()
+                .filter(fetch -> !fetch.sent && !fetch.ended)
+                .findFirst()
+                .ifPresent(oldest -> connection.host.held(nowNanos - oldest.arrivedNanos));
+    }
+
+    /** Books the time since the last call to the oldest fetch's disk, and notes what the reducer waits for now. */
+    void update(long nowNanos) {
+        connection.host.waited(account, wait, fetches.getFirst().disk, Math.max(0, nowNanos - sinceNanos), nowNanos);
+        sinceNanos = nowNanos;
+        account.waiting[wait.ordinal()]--;
+        wait = sent == 0 && connection.pace() == Wait.READING ? Wait.HELD : connection.pace();
+        account.waiting[wait.ordinal()]++;
+    }
+}
