@@ -12,7 +12,10 @@ public record FetchPattern(
         double slowstart,
 
         @Setting(value = "From a reducer's first log line to its first fetch.", byDefault = "12ms")
-        Duration launchDelay) {
+        Duration launchDelay,
+
+        @Setting(value = "For `simulate` only: whose requests, timeouts and retries it plays.", byDefault = "spark")
+        Fetcher fetcher) {
 
     /** How many of a job's maps must have finished before its reducers ask for slots. */
     public int mapsBeforeReducers(int maps) {

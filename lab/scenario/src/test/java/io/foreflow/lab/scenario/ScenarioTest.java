@@ -39,7 +39,7 @@ class ScenarioTest {
         assertThat(scenario.cluster().hosts()).isEqualTo(2400);
         assertThat(scenario.cluster().uplink().bytesPerSecond()).isEqualTo(4_166_666_667L);
         assertThat(scenario.cluster().topology(10).nic().bytesPerSecond()).isEqualTo(125_000_000);
-        assertThat(scenario.framework()).isEqualTo(new FetchPattern(5, 1, Duration.ofMillis(12)));
+        assertThat(scenario.framework()).isEqualTo(new FetchPattern(5, 1, Duration.ofMillis(12), Fetcher.SPARK));
         assertThat(IntStream.rangeClosed(3, 8)
                         .mapToLong(streams -> (long) (scenario.cluster().disk().bytesPerSecond(streams) / 1e5)))
                 .containsExactly(1500L, 1500L, 675L, 468L, 417L, 404L);

@@ -75,7 +75,8 @@ final class Mishaps {
         boolean hung = event.effect().equals(new Fault(Fault.Kind.PAUSE, kill.target()))
                 && event.lasting().map(time -> time.compareTo(HUNG) > 0).orElse(true);
         if (hung) {
-            schedule(event.at(), kill, Optional.of(HUNG.plus(RESTART)));
+            schedule(event.at(), event.effect(), Optional.of(HUNG));
+            schedule(event.at().plus(HUNG), kill, Optional.of(RESTART));
         } else if (event.effect().equals(kill)) {
             schedule(
                     event.at(),
@@ -110,9 +111,14 @@ final class Mishaps {
         active.add(effect);
         apply(target);
         clock.after(Quorum.LEASE_NANOS, () -> updateLease(target));
+        boolean killsHost = (target.kind() == Kind.MACHINE || target.kind() == Kind.AGENT)
+                && effect instanceof Fault fault
+                && fault.kind() == Fault.Kind.KILL;
+        if (killsHost) {
+            night.resetConnections(target.host(cluster));
+        }
         return () -> {
-            boolean host = target.kind() == Kind.MACHINE || target.kind() == Kind.AGENT;
-            if (host && effect instanceof Fault fault && fault.kind() == Fault.Kind.KILL) {
+            if (killsHost) {
                 // However short the outage was, the lease died with the process.
                 updateLease(target);
                 night.restart(target.host(cluster), target.kind() == Kind.MACHINE);

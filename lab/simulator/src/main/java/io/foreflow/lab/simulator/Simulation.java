@@ -8,21 +8,24 @@ import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.clock.World;
 import io.foreflow.lab.simulator.fetch.Racks;
+import io.foreflow.lab.simulator.fetch.Server;
 import io.foreflow.lab.simulator.fetch.SimulatedCache;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
 import io.foreflow.lab.simulator.jobs.JobRunner;
 import io.foreflow.lab.simulator.policy.Deployment;
 import io.foreflow.lab.simulator.policy.Tuning;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** One policy's night in simulated time. The same arguments give the same report. It runs once. */
 public final class Simulation {
     private static final long WATCH_NANOS = 1_000_000_000;
-    /** A night in which nothing has moved for this long, and nothing is due to change, has failed. */
-    private static final long STUCK_NANOS = 120 * WATCH_NANOS;
+    /** A night in which nothing has moved for this long, and nothing is due to change, has failed. It outlasts a request's retries. */
+    private static final long STUCK_NANOS = 800 * WATCH_NANOS;
 
     /** How far a run has got. */
     public record Progress(double simulatedSeconds, double deliveredShare) {}
@@ -35,6 +38,7 @@ public final class Simulation {
     private final FlowNetwork network;
     private final Racks racks;
     private final Deployment deployment;
+    private final List<Server> servers;
     private final JobRunner night;
     private final Mishaps mishaps;
     private final LoadRecorder loads;
@@ -56,7 +60,8 @@ public final class Simulation {
         network = new FlowNetwork(world, scenario.cluster(), precision.tolerance());
         racks = new Racks(world, network, scenario.seed());
         deployment = new Deployment(policy, tuning, workload, world, racks);
-        night = new JobRunner(clock, workload, deployment.servers());
+        servers = deployment.servers(scenario.framework().fetcher());
+        night = new JobRunner(clock, workload, servers);
         mishaps = new Mishaps(clock, racks, night, deployment, scenario.events());
         loads = new LoadRecorder(clock, network);
     }
@@ -81,13 +86,26 @@ public final class Simulation {
                 policy.toString(),
                 Bound.of(workload.scenario()).seconds(),
                 jobs,
-                new RunReport.Delivery(expectedBytes, night.deliveredBytes(), 0, racks.fetchWaitMaxSeconds()),
+                new RunReport.Delivery(
+                        expectedBytes, night.deliveredBytes(), night.mapsRerun(), racks.fetchWaitMaxSeconds()),
                 deployment.prediction(),
                 racks.placement(mishaps.fallbackMs()),
                 List.of(),
                 true,
                 counts(),
                 loads.loads());
+    }
+
+    /** Call after {@link #run}. Lets reads that were under way end, and then says what each host still holds, if anything. */
+    Map<Integer, Map<String, Long>> heldAfter(Duration rest) {
+        long endNanos = clock.nowNanos() + rest.toNanos();
+        world.runWhile(() -> clock.nowNanos() < endNanos || !mishaps.areOver(), 1);
+        Map<Integer, Map<String, Long>> held = new TreeMap<>();
+        for (int host = 0; host < servers.size(); host++) {
+            held.put(host, servers.get(host).held());
+        }
+        held.values().removeIf(Map::isEmpty);
+        return held;
     }
 
     private void watch() {
@@ -103,6 +121,8 @@ public final class Simulation {
         Map<String, Number> counts = new LinkedHashMap<>(deployment.figures());
         counts.put("read_ahead_bytes", racks.sumOverCaches(SimulatedCache::readBytes));
         counts.put("read_ahead_unused_bytes", racks.sumOverCaches(SimulatedCache::unusedBytes));
+        counts.put("fetch_timeouts", racks.timeouts());
+        counts.put("fetch_retries", night.retries());
         return counts;
     }
 }

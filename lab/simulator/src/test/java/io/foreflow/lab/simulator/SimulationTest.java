@@ -61,16 +61,19 @@ class SimulationTest {
     @CsvSource(delimiter = '|', textBlock = """
             STOCK | 1 | 1.008  |
             STOCK | 4 | 4.032  |
-            STOCK | 8 | 29.745 |
+            STOCK | 8 | 8.064  |
             LOCAL | 8 | 8.064  |
             STOCK | 1 | 4.008  | {at: 0s, disk: rack0/host0/disk0, capacity: 25%}
             STOCK | 1 | 3.008  | {at: 0s, link: rack0/spine0, capacity: 20%}
             STOCK | 1 | 2.008  | {at: 0s, link: rack1/spine0, background: 70%}
             STOCK | 1 | 3.008  | {at: 0.5s, for: 2s, kill: spine0}
             STOCK | 1 | 3.508  | {at: 0.5s, for: 2s, kill: rack1/host0}
+            STOCK | 1 | 6.508  | {at: 0.5s, for: 2s, kill: rack0/host0}
+            STOCK | 1 | 120.008 | {at: 0.5s, for: 119s, pause: rack0/host0}
+            STOCK | 1 | 126.508 | {at: 0.5s, for: 121s, pause: rack0/host0}
             STOCK | 1 | 1.008  | {at: 0.5s, kill: rack0/host0/agent}
-            LOCAL | 1 | 2.008  | {at: 0.5s, kill: rack0/host0/agent}
-            LOCAL | 1 | 3.008  | {at: 0.5s, for: 9s, pause: rack0/host0/agent}
+            LOCAL | 1 | 6.508  | {at: 0.5s, kill: rack0/host0/agent}
+            LOCAL | 1 | 7.508  | {at: 0.5s, for: 9s, pause: rack0/host0/agent}
             """)
     void smallCasesTakeWhatArithmeticSays(Policy policy, int reducers, double seconds, String event) {
         RunReport report = run("""
@@ -84,6 +87,39 @@ class SimulationTest {
 
         assertThat(report.makespanS()).isCloseTo(seconds, within(0.002));
         assertThat(report.succeeded()).isTrue();
+    }
+
+    /** Eight reducers on one host each fetch 150 MB from one disk, which collapses under more than four streams. */
+    @ParameterizedTest
+    @CsvSource({"spark, 1, 8.064", "spark, 8, 29.745", "adaptive-spark, 1, 8.064", "hadoop, 1, 29.745"})
+    void onlySparksReducersOfOneJobShareAConnection(String fetcher, int jobs, double seconds) {
+        RunReport report = run("""
+                cluster: {racks: 2, hosts_per_rack: 1, spines: 1, disks_per_host: 1, oversubscription: 5}
+                framework: {launch_delay: 0ms, fetcher: %s}
+                jobs:
+                  - {name: a, count: %d, maps: 1, reducers: %d, shuffle: %dMB, map_time: 0s, reduce_time: 0s,
+                     map_racks: [0], reduce_racks: [1]}
+                """.formatted(fetcher, jobs, 8 / jobs, 1200 / jobs), Policy.STOCK);
+
+        assertThat(report.makespanS()).isCloseTo(seconds, within(0.002));
+    }
+
+    /** A request gives up after four times 125 s, and a job after four such requests. */
+    @ParameterizedTest
+    @CsvSource({"490, 0, 3, 0", "510, 1, 3, 0", "1990, 3, 12, 0", "2100, 3, 12, 2"})
+    void aLongSilenceCostsRetriesThenMapsAndThenTheJob(int seconds, int mapsRerun, int retries, int jobsFailed) {
+        RunReport report = run("""
+                cluster: {racks: 2, hosts_per_rack: 1, disks_per_host: 1}
+                jobs:
+                  - {name: a, maps: 1, reducers: 1, shuffle: 150MB, map_time: 1s, map_racks: [0], reduce_racks: [1]}
+                  - {name: b, maps: 1, reducers: 1, shuffle: 1MB, after: [a]}
+                events: [{at: 0s, for: %ds, disk: rack0/host0/disk0, capacity: 0%%}]
+                """.formatted(seconds), Policy.STOCK);
+
+        assertThat(report.delivery().mapsRerun()).isEqualTo(mapsRerun);
+        assertThat(report.counts().get("fetch_retries").intValue()).isEqualTo(retries);
+        assertThat(report.jobsFailed()).isEqualTo(jobsFailed);
+        assertThat(report.succeeded()).isEqualTo(jobsFailed == 0);
     }
 
     @ParameterizedTest

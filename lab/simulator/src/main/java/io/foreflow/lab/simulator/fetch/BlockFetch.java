@@ -1,20 +1,35 @@
 package io.foreflow.lab.simulator.fetch;
 
 import io.foreflow.agent.scheduler.Fetch;
-import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
 import io.foreflow.lab.simulator.flow.Flow;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to fetch one block, from its request to its last byte. */
 public final class BlockFetch extends Fetch implements Flow.Listener {
+    /** Told in the hub, once for each block of a request. */
+    public interface Listener {
+        void delivered();
+
+        void timedOut();
+    }
+
     static final int NO_SPINE = -1;
 
     private final Rack rack;
     private final Output output;
-    private final Runnable onDelivery;
-    private final Gate gate;
+    private final int reducer;
+    final Listener listener;
     final long sizeBytes;
+
+    @Nullable
+    Connection connection;
+
+    List<BlockFetch> followers = List.of();
+    boolean isFollower;
+    boolean released;
 
     @Nullable
     Flow flow;
@@ -37,13 +52,32 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
     public boolean reportedHeldBack;
     public boolean heldBackInDoubt;
 
-    BlockFetch(Rack rack, Gate gate, Output output, int reducer, long sizeBytes, Runnable onDelivery) {
-        super(new Block(output, reducer, reducer + 1), output.job().reducerHost(reducer));
+    BlockFetch(Rack rack, Output output, int reducer, Listener listener) {
+        super(output.blockOf(reducer), output.job().reducerHost(reducer));
         this.rack = rack;
-        this.gate = gate;
         this.output = output;
-        this.onDelivery = onDelivery;
-        this.sizeBytes = sizeBytes;
+        this.reducer = reducer;
+        this.listener = listener;
+        this.sizeBytes = output.job().blockBytes(output.map(), reducer);
+    }
+
+    public int reducer() {
+        return reducer;
+    }
+
+    /** The one that its request came on. */
+    public Connection connection() {
+        return Objects.requireNonNull(connection);
+    }
+
+    @Override
+    public List<BlockFetch> followers() {
+        return followers;
+    }
+
+    /** Whether the server goes on to it unasked, after an earlier block of its request. */
+    public boolean isFollower() {
+        return isFollower;
     }
 
     public Output output() {
@@ -67,35 +101,29 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
         return spine;
     }
 
+    /** As in the agent, a cap holds only while nothing else is open on the connection, which it would slow too. */
+    void shape() {
+        if (flow != null) {
+            flow.shape(steering.priority(), connection().open.size() == 1 ? steering.rateCapBytesPerSecond() : 0);
+        }
+    }
+
     @Override
     public void finished() {
-        rack.closed(this);
-        gate.ended(this, true);
-        rack.toHub().execute(onDelivery);
-    }
-
-    void arrive() {
-        rack.arrived(this);
-        gate.requested(this);
-    }
-
-    void abort() {
-        if (flow != null) {
-            flow.abort();
-        }
-        rack.closed(this);
-        gate.ended(this, false);
+        connection().owner.end(this, true);
+        rack.toHub().execute(listener::delivered);
     }
 
     @Override
     public void heldBackChanged() {
-        gate.heldBackChanged(this);
+        connection().owner.heldBackChanged(this);
     }
 
     @Override
     public void movingChanged(boolean nowMoving) {
         rack.noteSilence(this);
         moving = nowMoving;
+        connection().owner.movingChanged(this);
     }
 
     /** The same in every run, so that the order of a hash table cannot change a result. */

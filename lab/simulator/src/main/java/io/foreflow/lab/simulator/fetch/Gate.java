@@ -1,10 +1,15 @@
 package io.foreflow.lab.simulator.fetch;
 
 import io.foreflow.common.model.Shuffle;
+import java.util.Map;
 
 /** Whatever stands before one host's shuffle server. It starts each fetch, sooner or later, with its {@link Rack}. */
 public interface Gate {
+    /** Its {@link BlockFetch#followers} have come with it, and start after it with no further word. */
     void requested(BlockFetch fetch);
+
+    /** The server has gone on to a follower. */
+    default void startedUnasked(BlockFetch fetch) {}
 
     /** The fetch was delivered, or given up, whether it had started or not. */
     default void ended(BlockFetch fetch, boolean complete) {}
@@ -20,4 +25,9 @@ public interface Gate {
 
     /** The host's agent has lost its memory. It has no fetch now, and hears of each output again. */
     default void restarted() {}
+
+    /** What it believes to be under way, by name. All are 0 once the night is over. */
+    default Map<String, Long> held() {
+        return Map.of();
+    }
 }

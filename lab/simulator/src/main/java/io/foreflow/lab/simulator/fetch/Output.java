@@ -1,7 +1,9 @@
 package io.foreflow.lab.simulator.fetch;
 
+import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
 import java.util.BitSet;
 
@@ -12,15 +14,19 @@ public final class Output implements MapOutput {
     private final int map;
     private final int host;
     private final int disk;
+    private final Fetcher fetcher;
+    private final int partitionsPerReducer;
     /** The partitions in its host's {@link SimulatedCache}. */
     final BitSet cached = new BitSet(0);
 
-    public Output(Job job, Shuffle shuffle, int map) {
+    public Output(Job job, Shuffle shuffle, int map, Fetcher fetcher) {
         this.job = job;
         this.shuffle = shuffle;
         this.map = map;
         this.host = job.mapHost(map);
         this.disk = job.mapDisk(map);
+        this.fetcher = fetcher;
+        this.partitionsPerReducer = fetcher.partitionsPerReducer(job);
     }
 
     public Job job() {
@@ -52,12 +58,52 @@ public final class Output implements MapOutput {
 
     @Override
     public int partitions() {
-        return job.reducers();
+        return job.reducers() * partitionsPerReducer;
     }
 
     @Override
     public long offsetOf(int partition) {
-        return job.offset(map, partition);
+        if (partitionsPerReducer == 1) {
+            return job.offset(map, partition);
+        }
+        int reducer = partition / partitionsPerReducer;
+        int pieces = partition % partitionsPerReducer;
+        return job.offset(map, reducer)
+                + (pieces == 0 ? 0 : job.blockBytes(map, reducer) * pieces / partitionsPerReducer);
+    }
+
+    @Override
+    public boolean isAdaptive() {
+        return fetcher == Fetcher.ADAPTIVE_SPARK;
+    }
+
+    @Override
+    public int place() {
+        return isAdaptive() ? map : NO_PLACE;
+    }
+
+    @Override
+    public boolean isFetchedByOwnHost() {
+        return fetcher == Fetcher.HADOOP;
+    }
+
+    @Override
+    public boolean hasSlowStartingReducers() {
+        return fetcher == Fetcher.HADOOP;
+    }
+
+    @Override
+    public boolean isAskedAgainIfAbandoned() {
+        return fetcher == Fetcher.HADOOP;
+    }
+
+    @Override
+    public boolean isKeptAliveByTrickle() {
+        return fetcher == Fetcher.HADOOP;
+    }
+
+    Block blockOf(int reducer) {
+        return new Block(this, reducer * partitionsPerReducer, (reducer + 1) * partitionsPerReducer);
     }
 
     /** The same in every run, so that the order of a hash table cannot change a result. */

@@ -36,6 +36,7 @@ public final class Rack {
     final SimulatedRuleTable rules;
     final long[] largeBytesByBasis = new long[Basis.values().length];
     long moves;
+    long timeouts;
     long silenceMaxNanos;
 
     Rack(int number, World world, FlowNetwork network, long seed) {
@@ -72,12 +73,20 @@ public final class Rack {
         return caches[host % caches.length];
     }
 
+    /** Passes a request to the server, which sends it once those before it on its connection have been sent. */
     public void start(BlockFetch fetch) {
+        fetch.connection().owner.release(fetch);
+    }
+
+    void send(BlockFetch fetch) {
         int host = fetch.output().host();
-        fetch.fromCache = fetch.output().cached.get(fetch.block().firstPartition());
+        fetch.fromCache = fetch.output().cached.nextClearBit(fetch.block().firstPartition())
+                >= fetch.block().endPartition();
         if (fetch.fromCache) {
             // Nobody else may be served or drop it, but it takes memory until it has gone.
-            fetch.output().cached.clear(fetch.block().firstPartition());
+            fetch.output()
+                    .cached
+                    .clear(fetch.block().firstPartition(), fetch.block().endPartition());
         }
         SimulatedDisk source = fetch.fromCache
                 ? network.memory(host)
@@ -85,16 +94,14 @@ public final class Rack {
         Flow flow = source.open(fetch.sizeBytes, fetch);
         fetch.flow = flow;
         network.connect(flow, host, fetch.destination());
-        flow.shape(fetch.steering.priority(), fetch.steering.rateCapBytesPerSecond());
+        fetch.shape();
         route(fetch);
     }
 
     public void steer(BlockFetch fetch, Steering steering) {
         boolean samePath = steering.label() == fetch.steering.label() && steering.basis() == fetch.steering.basis();
         fetch.steering = steering;
-        if (fetch.flow != null) {
-            fetch.flow.shape(steering.priority(), steering.rateCapBytesPerSecond());
-        }
+        fetch.shape();
         if (!samePath) {
             route(fetch);
         }
@@ -137,7 +144,7 @@ public final class Rack {
 
     /** A fetch's first hashed path is the same under every policy. */
     void arrived(BlockFetch fetch) {
-        long block = (long) fetch.output().map() << Integer.SIZE | fetch.block().firstPartition();
+        long block = (long) fetch.output().map() << Integer.SIZE | fetch.reducer();
         fetch.flowKey = Draws.hash(seed ^ fetch.output().shuffle().key(), block);
         fetch.silentSinceNanos = clock.nowNanos();
     }

@@ -48,6 +48,11 @@ public final class Racks {
         return each(rack -> rack.moves).sum();
     }
 
+    /** Connections that their clients closed for silence. */
+    public long timeouts() {
+        return each(rack -> rack.timeouts).sum();
+    }
+
     public double fetchWaitMaxSeconds() {
         return (double) each(rack -> rack.silenceMaxNanos).max().orElse(0) / 1e9;
     }

@@ -2,29 +2,55 @@ package io.foreflow.lab.simulator.fetch;
 
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.scenario.Fetcher;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** One host as the job framework meets it. The hub calls these, and they take effect in the host's zone, in order. */
 public final class Server {
     private final int host;
     private final Rack rack;
     private final Gate gate;
+    private final Fetcher fetcher;
+    private final Connections connections;
 
-    public Server(int host, Rack rack, Gate gate) {
+    public Server(int host, Rack rack, Gate gate, Fetcher fetcher) {
         this.host = host;
         this.rack = rack;
         this.gate = gate;
+        this.fetcher = fetcher;
+        this.connections = new Connections(rack, gate, fetcher.timeout().toNanos());
     }
 
-    /** The hub hears of the delivery. */
-    public BlockFetch fetch(Output output, int reducer, long sizeBytes, Runnable onDelivery) {
-        BlockFetch fetch = new BlockFetch(rack, gate, output, reducer, sizeBytes, onDelivery);
-        rack.fromHub().execute(fetch::arrive);
-        return fetch;
+    /** Asks for one reducer's block of each output. Returns the first, which stands for the request. */
+    public BlockFetch request(Output[] outputs, int reducer, BlockFetch.Listener listener) {
+        BlockFetch first = new BlockFetch(rack, outputs[0], reducer, listener);
+        if (outputs.length > 1) {
+            first.followers = Arrays.stream(outputs, 1, outputs.length)
+                    .map(output -> new BlockFetch(rack, output, reducer, listener))
+                    .toList();
+            first.followers.forEach(follower -> follower.isFollower = true);
+        }
+        rack.fromHub()
+                .execute(() ->
+                        connections.arrive(first, fetcher.client(first.output().job(), reducer)));
+        return first;
     }
 
-    public void abort(BlockFetch fetch) {
-        rack.fromHub().execute(fetch::abort);
+    /** Gives up whatever is left of a request. */
+    public void abort(BlockFetch first) {
+        rack.fromHub().execute(() -> connections.abort(first));
+    }
+
+    /** What is open or takes memory here, by name. Ask only while its zone stands still. */
+    public Map<String, Long> held() {
+        Map<String, Long> held = new TreeMap<>(gate.held());
+        held.put("connections", (long) connections.count());
+        held.put("bytes read ahead", rack.cache(host).usedBytes());
+        held.values().removeIf(amount -> amount == 0);
+        return held;
     }
 
     public void write(Output output) {

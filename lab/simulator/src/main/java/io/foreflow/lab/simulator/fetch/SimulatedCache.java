@@ -51,6 +51,10 @@ public final class SimulatedCache {
         reads.clear();
     }
 
+    long usedBytes() {
+        return usedBytes;
+    }
+
     public long readBytes() {
         return readBytes;
     }

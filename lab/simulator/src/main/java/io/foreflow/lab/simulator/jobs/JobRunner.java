@@ -7,10 +7,13 @@ import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.fetch.Server;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -30,9 +33,12 @@ public final class JobRunner {
 
     private final double[] startSeconds;
     private final double[] endSeconds;
+    private final BitSet failed = new BitSet();
     private int unsubmitted;
     private int unfinished;
     private long deliveredBytes;
+    private long retries;
+    private int mapsRerun;
 
     public JobRunner(Clock clock, Workload workload, List<Server> servers) {
         Cluster cluster = workload.scenario().cluster();
@@ -83,15 +89,24 @@ public final class JobRunner {
         return deliveredBytes;
     }
 
+    /** Attempts after a request's first. */
+    public long retries() {
+        return retries;
+    }
+
+    public int mapsRerun() {
+        return mapsRerun;
+    }
+
     /** Gives up every open fetch, and says how each job went. One that has not ended has failed. */
     public List<JobSpan> close() {
-        reducers().forEach(Reducer::abortFetches);
+        reducers().forEach(Reducer::abortRequests);
         return jobs.stream()
                 .map(job -> new JobSpan(
                         job.name(),
                         Math.min(startSeconds[job.index()], clock.nowSeconds()),
                         Math.min(endSeconds[job.index()], clock.nowSeconds()),
-                        Double.isInfinite(endSeconds[job.index()])))
+                        failed.get(job.index()) || Double.isInfinite(endSeconds[job.index()])))
                 .toList();
     }
 
@@ -101,18 +116,28 @@ public final class JobRunner {
         reduceSlots(host).setFrozen(frozen);
     }
 
-    /** A host's agent starts afresh, and every fetch to or from it starts over. So do its tasks, if it was the machine. */
+    /** Every connection to or from a host is reset, and its requests are retried as the framework would. */
+    public void resetConnections(int host) {
+        requestsThrough(host).forEach(BlockRequest::retryLater);
+    }
+
+    /** A host's agent starts afresh, and takes up the requests that have waited for it. A machine's tasks start over. */
     public void restart(int host, boolean machine) {
-        reducers().forEach(reducer -> reducer.disconnect(host));
+        List<BlockRequest> waiting = new ArrayList<>(requestsThrough(host));
+        waiting.removeIf(request -> !request.disconnect());
         server(host)
                 .restart(running.stream()
                         .flatMap(job -> job.outputsOn(host).stream())
                         .toList());
+        waiting.forEach(BlockRequest::send);
         if (machine) {
             mapSlots(host).running().forEach(Task::begin);
             reduceSlots(host).running().forEach(Task::begin);
         }
-        reducers().forEach(Reducer::fetchMore);
+    }
+
+    int hosts() {
+        return servers.size();
     }
 
     Server server(int host) {
@@ -131,11 +156,43 @@ public final class JobRunner {
         deliveredBytes += bytes;
     }
 
+    void countRetry() {
+        retries++;
+    }
+
+    void countMapRerun() {
+        mapsRerun++;
+    }
+
+    void jobFailed(RunningJob given) {
+        running.remove(given);
+        failWithSuccessors(given.job);
+    }
+
     void jobFinished(RunningJob finished) {
         running.remove(finished);
         endSeconds[finished.job.index()] = clock.nowSeconds();
         unfinished--;
         successors.get(finished.job.index()).forEach(this::clearObstacle);
+    }
+
+    private void failWithSuccessors(Job first) {
+        for (Queue<Job> doomed = new ArrayDeque<>(List.of(first)); !doomed.isEmpty(); ) {
+            int job = doomed.remove().index();
+            if (!failed.get(job)) {
+                failed.set(job);
+                endSeconds[job] = clock.nowSeconds();
+                startSeconds[job] = Math.min(startSeconds[job], clock.nowSeconds());
+                unfinished--;
+                doomed.addAll(successors.get(job));
+            }
+        }
+    }
+
+    private List<BlockRequest> requestsThrough(int host) {
+        return reducers()
+                .flatMap(reducer -> reducer.requestsThrough(host).stream())
+                .toList();
     }
 
     private Stream<Reducer> reducers() {

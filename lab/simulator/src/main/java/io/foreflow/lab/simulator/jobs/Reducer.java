@@ -1,23 +1,25 @@
 package io.foreflow.lab.simulator.jobs;
 
 import io.foreflow.lab.scenario.FetchPattern;
+import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
-import io.foreflow.lab.simulator.fetch.BlockFetch;
-import io.foreflow.lab.simulator.fetch.Server;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** Keeps a few fetches open, in its own seeded order, until it has every block. Then it computes. */
+/** Keeps a few requests open, in its own seeded order, until it has every block. Then it computes. */
 final class Reducer extends Task {
     private static final int[] NONE = {};
 
-    private final JobRunner night;
-    private final RunningJob running;
+    final JobRunner night;
+    final RunningJob running;
+    final int partition;
+
     private final Job job;
-    private final int partition;
     private final FetchPattern framework;
-    private final List<OpenFetch> open = new ArrayList<>();
+    private final List<BlockRequest> open = new ArrayList<>();
 
     /** Places in {@link #order} whose maps have finished and whose blocks have not been asked for. */
     private final BitSet available = new BitSet(0);
@@ -30,6 +32,7 @@ final class Reducer extends Task {
     private int unrequested;
     private long receivedBytes;
     private boolean fetching;
+    private int failures;
 
     Reducer(JobRunner night, RunningJob running, int partition) {
         super(night.clock);
@@ -40,66 +43,115 @@ final class Reducer extends Task {
         this.framework = night.framework;
     }
 
+    int host() {
+        return job.reducerHost(partition);
+    }
+
     @Override
     void begin() {
-        abortFetches();
-        night.countDelivered(-receivedBytes);
-        receivedBytes = 0;
-        fetching = false;
-        night.server(job.reducerHost(partition)).launchReducer(running.shuffle, partition);
+        stop();
+        if (framework.fetcher() != Fetcher.ADAPTIVE_SPARK) {
+            night.server(host()).launchReducer(running.shuffle, partition);
+        }
         compute(framework.launchDelay().toNanos(), this::startFetching);
     }
 
+    /** Gives up its requests and whatever it has received. */
+    @Override
+    void stop() {
+        super.stop();
+        abortRequests();
+        night.countDelivered(-receivedBytes);
+        receivedBytes = 0;
+        fetching = false;
+    }
+
+    void abortRequests() {
+        open.forEach(BlockRequest::abort);
+        open.clear();
+    }
+
     void mapFinished(int map) {
-        if (fetching) {
+        if (fetching && placeOfMap != NONE) {
             available.set(placeOfMap[map]);
             firstAvailable = Math.min(firstAvailable, placeOfMap[map]);
             fetchMore();
         }
     }
 
-    /** Gives up its open fetches that start or end at a host. {@link #fetchMore} asks for them again. */
-    void disconnect(int host) {
-        for (OpenFetch fetch : List.copyOf(open)) {
-            if (job.reducerHost(partition) == host || job.mapHost(order[fetch.place]) == host) {
-                open.remove(fetch);
-                fetch.abort();
-                available.set(fetch.place);
-                firstAvailable = Math.min(firstAvailable, fetch.place);
-                unrequested++;
-            }
-        }
+    /** Its open requests that start or end at a host. */
+    List<BlockRequest> requestsThrough(int host) {
+        return open.stream()
+                .filter(request -> host() == host || request.serverHost == host)
+                .toList();
     }
 
-    void abortFetches() {
-        open.forEach(OpenFetch::abort);
-        open.clear();
+    void received(long bytes) {
+        receivedBytes += bytes;
+        night.countDelivered(bytes);
     }
 
-    void fetchMore() {
-        while (fetching && open.size() < framework.parallelFetches()) {
-            int place = available.nextSetBit(firstAvailable);
-            if (place < 0) {
-                break;
-            }
-            available.clear(place);
-            firstAvailable = place + 1;
-            unrequested--;
-            long sizeBytes = job.blockBytes(order[place], partition);
-            if (sizeBytes > 0) {
-                open.add(new OpenFetch(place, sizeBytes));
+    void answered(BlockRequest request) {
+        open.remove(request);
+        fetchMore();
+    }
+
+    /** Every retry of a request has failed. */
+    void fail(int serverHost) {
+        stop();
+        night.reduceSlots(host()).release(this);
+        running.reducerFailed(this, serverHost, ++failures);
+    }
+
+    private void fetchMore() {
+        firstAvailable = Math.max(0, available.nextSetBit(firstAvailable));
+        for (int place = available.nextSetBit(firstAvailable);
+                place >= 0 && open.size() < framework.parallelFetches();
+                place = available.nextSetBit(place + 1)) {
+            IntList maps = framework.fetcher() == Fetcher.HADOOP ? takeHostsMaps(place) : take(place);
+            if (!maps.isEmpty()) {
+                BlockRequest request = new BlockRequest(this, maps);
+                open.add(request);
+                request.send();
             }
         }
-        if (fetching && unrequested == 0 && open.isEmpty()) {
+        if (unrequested == 0 && open.isEmpty()) {
             fetching = false;
             order = NONE;
             placeOfMap = NONE;
-            compute(job.reduceNanos(partition), () -> running.reducerFinished(this, partition));
+            compute(job.reduceNanos(partition), () -> running.reducerFinished(this));
         }
+    }
+
+    /** Returns the map at a place, unless its block is empty. */
+    private IntList take(int place) {
+        available.clear(place);
+        unrequested--;
+        return job.blockBytes(order[place], partition) > 0 ? IntList.of(order[place]) : IntList.of();
+    }
+
+    /** Hadoop asks a host for all that it has, up to a limit, and has one request open there at most. */
+    private IntList takeHostsMaps(int firstPlace) {
+        int host = job.mapHost(order[firstPlace]);
+        for (BlockRequest request : open) {
+            if (request.serverHost == host) {
+                return IntList.of();
+            }
+        }
+        IntList maps = new IntArrayList();
+        for (int place = firstPlace;
+                place >= 0 && maps.size() < framework.fetcher().mapsPerRequest();
+                place = available.nextSetBit(place + 1)) {
+            if (job.mapHost(order[place]) == host) {
+                maps.addAll(take(place));
+            }
+        }
+        return maps;
     }
 
     private void startFetching() {
         order = job.fetchOrder(partition);
+        placeOfMap = NONE;
         available.clear();
         available.set(0, order.length);
         if (!running.mapsAreFinished()) {
@@ -114,32 +166,5 @@ final class Reducer extends Task {
         unrequested = order.length;
         fetching = true;
         fetchMore();
-    }
-
-    /** Runs when its block has been delivered. */
-    private final class OpenFetch implements Runnable {
-        private final int place;
-        private final long sizeBytes;
-        private final Server server;
-        private final BlockFetch fetch;
-
-        OpenFetch(int place, long sizeBytes) {
-            this.place = place;
-            this.sizeBytes = sizeBytes;
-            this.server = night.server(job.mapHost(order[place]));
-            this.fetch = server.fetch(running.output(order[place]), partition, sizeBytes, this);
-        }
-
-        void abort() {
-            server.abort(fetch);
-        }
-
-        @Override
-        public void run() {
-            open.remove(this);
-            receivedBytes += sizeBytes;
-            night.countDelivered(sizeBytes);
-            fetchMore();
-        }
     }
 }

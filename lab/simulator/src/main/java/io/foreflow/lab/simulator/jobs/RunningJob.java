@@ -1,8 +1,10 @@
 package io.foreflow.lab.simulator.jobs;
 
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.simulator.fetch.Output;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +20,10 @@ final class RunningJob {
     private final Output[] outputs;
     private final BitSet finishedMaps = new BitSet();
     private final Set<Reducer> earlyReducers = new LinkedHashSet<>();
+    private final BitSet rerunningMaps = new BitSet();
+    /** They start again when no map is being rerun. */
+    private final List<Reducer> failedReducers = new ArrayList<>();
+
     private int mapsLeft;
     private int reducersLeft;
 
@@ -26,7 +32,7 @@ final class RunningJob {
         this.job = job;
         this.shuffle = Shuffle.of(job.name(), 0);
         this.outputs = IntStream.range(0, job.maps())
-                .mapToObj(map -> new Output(job, shuffle, map))
+                .mapToObj(map -> new Output(job, shuffle, map, night.framework.fetcher()))
                 .toArray(Output[]::new);
         this.mapsLeft = job.maps();
         this.reducersLeft = job.reducers();
@@ -62,14 +68,41 @@ final class RunningJob {
         earlyReducers.add(reducer);
     }
 
-    void reducerFinished(Reducer reducer, int partition) {
-        night.reduceSlots(job.reducerHost(partition)).release(reducer);
+    void reducerFinished(Reducer reducer) {
+        night.reduceSlots(reducer.host()).release(reducer);
         if (--reducersLeft == 0) {
-            for (Output output : outputs) {
-                night.server(output.host()).remove(output);
-            }
+            removeOutputs();
             night.jobFinished(this);
         }
+    }
+
+    /** As Spark's driver does, it takes the server's outputs for lost. Their maps write the same files again. */
+    void reducerFailed(Reducer reducer, int serverHost, int failures) {
+        if (failures >= Fetcher.REDUCER_FAILURES_MAX) {
+            fail();
+            return;
+        }
+        failedReducers.add(reducer);
+        for (Output output : outputsOn(serverHost)) {
+            if (!rerunningMaps.get(output.map())) {
+                rerunningMaps.set(output.map());
+                night.countMapRerun();
+                night.mapSlots(serverHost).submit(new MapTask(output.map()));
+            }
+        }
+    }
+
+    private void fail() {
+        for (int host = 0; host < night.hosts(); host++) {
+            night.mapSlots(host).cancel(task -> task instanceof MapTask map && map.owner() == this);
+            night.reduceSlots(host).cancel(reducer -> reducer.running == this);
+        }
+        removeOutputs();
+        night.jobFailed(this);
+    }
+
+    private void removeOutputs() {
+        finishedMaps.stream().forEach(map -> night.server(job.mapHost(map)).remove(outputs[map]));
     }
 
     private void launchReducersIfDue() {
@@ -93,13 +126,31 @@ final class RunningJob {
             compute(job.mapNanos(map), this::finish);
         }
 
+        RunningJob owner() {
+            return RunningJob.this;
+        }
+
         private void finish() {
+            if (rerunningMaps.get(map)) {
+                finishRerun();
+                return;
+            }
             finishedMaps.set(map);
             mapsLeft--;
             night.server(job.mapHost(map)).write(outputs[map]);
             night.mapSlots(job.mapHost(map)).release(this);
             earlyReducers.forEach(reducer -> reducer.mapFinished(map));
             launchReducersIfDue();
+        }
+
+        private void finishRerun() {
+            rerunningMaps.clear(map);
+            night.mapSlots(job.mapHost(map)).release(this);
+            if (rerunningMaps.isEmpty()) {
+                failedReducers.forEach(
+                        reducer -> night.reduceSlots(reducer.host()).submit(reducer));
+                failedReducers.clear();
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /** One host's slots for one kind of task, first come first served. */
 final class SimulatedSlots<T extends Task> {
@@ -23,6 +24,14 @@ final class SimulatedSlots<T extends Task> {
 
     void release(T task) {
         running.remove(task);
+        fill();
+    }
+
+    /** Stops and forgets these tasks, running or waiting. */
+    void cancel(Predicate<T> which) {
+        waiting.removeIf(which);
+        running.stream().filter(which).forEach(Task::stop);
+        running.removeIf(which);
         fill();
     }
 

@@ -28,6 +28,16 @@ abstract class Task {
         }
     }
 
+    /** Ends this attempt, wherever it has got to. */
+    void stop() {
+        timer.cancel();
+        frozenNanosLeft = NOT_COMPUTING;
+    }
+
+    final boolean isFrozen() {
+        return frozen;
+    }
+
     final boolean isComputing() {
         return timer.isSet();
     }

@@ -1,5 +1,6 @@
 package io.foreflow.lab.simulator.policy;
 
+import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.SchedulerCounts;
@@ -18,6 +19,7 @@ import io.foreflow.lab.simulator.flow.Flow;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -94,9 +96,25 @@ final class AgentGate implements Gate {
     @Override
     public void requested(BlockFetch fetch) {
         rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
-        // Each open fetch has a connection of its own, so nothing is ever ahead of it.
         scheduler().requested(fetch, clock.nowNanos());
+        fetch.followers().forEach(follower -> scheduler.requested(follower, clock.nowNanos()));
         scheduler.ready(fetch, clock.nowNanos());
+    }
+
+    @Override
+    public void startedUnasked(BlockFetch fetch) {
+        scheduler().started(fetch, clock.nowNanos());
+    }
+
+    @Override
+    public Map<String, Long> held() {
+        List<DiskStatus> disks = scheduler.disks();
+        return Map.of(
+                "bytes in the scheduler's cache", scheduler.cachedBytes(),
+                "streams at the gates",
+                        disks.stream().mapToLong(DiskStatus::streams).sum(),
+                "fetches waiting at the gates",
+                        disks.stream().mapToLong(DiskStatus::waiting).sum());
     }
 
     @Override

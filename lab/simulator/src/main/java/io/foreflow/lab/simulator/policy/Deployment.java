@@ -9,6 +9,7 @@ import io.foreflow.common.settings.Size;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.scenario.Effect;
+import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.clock.Clock;
@@ -76,9 +77,9 @@ public final class Deployment {
     }
 
     /** By host. */
-    public List<Server> servers() {
+    public List<Server> servers(Fetcher fetcher) {
         return IntStream.range(0, cluster.hosts())
-                .mapToObj(host -> new Server(host, racks.ofHost(host), gates.get(host)))
+                .mapToObj(host -> new Server(host, racks.ofHost(host), gates.get(host), fetcher))
                 .toList();
     }
 

@@ -70,11 +70,19 @@ final class Varys {
             @Override
             public void ended(BlockFetch fetch, boolean complete) {
                 if (complete) {
-                    tellHub(fetch.output(), () -> coflowOf(fetch)
-                            .load
-                            .delivered(fetch.output().map(), fetch.block().firstPartition()));
+                    tellHub(
+                            fetch.output(),
+                            () -> coflowOf(fetch).load.delivered(fetch.output().map(), fetch.reducer()));
                 }
                 queueOf(fetch).remove(fetch);
+                fetch.connection()
+                        .fetches()
+                        .forEach(other -> queueOf(other).serving.request());
+            }
+
+            @Override
+            public void startedUnasked(BlockFetch fetch) {
+                queueOf(fetch).streams.add(fetch);
             }
 
             @Override
@@ -144,14 +152,15 @@ final class Varys {
         }
 
         void serve() {
-            while (streams.size() < cluster.disk().knee() && !waiting.isEmpty()) {
-                BlockFetch next = waiting.remove(mostUrgent(waiting));
+            int first = mostUrgent();
+            for (; streams.size() < cluster.disk().knee() && first >= 0; first = mostUrgent()) {
+                BlockFetch next = waiting.remove(first);
                 streams.add(next);
                 rack.start(next);
             }
             // The stream nearest its end inherits the rank of a more urgent fetch that waits for its slot.
-            int waitingRank = waiting.isEmpty() ? Integer.MAX_VALUE : rankOf(waiting.get(mostUrgent(waiting)));
-            int heir = waiting.isEmpty() ? -1 : nearestItsEnd();
+            int waitingRank = first < 0 ? Integer.MAX_VALUE : rankOf(waiting.get(first));
+            int heir = first < 0 ? -1 : nearestItsEnd();
             for (int i = 0; i < streams.size(); i++) {
                 Flow flow = streams.get(i).flow();
                 int rank = Math.min(rankOf(streams.get(i)), i == heir ? waitingRank : Integer.MAX_VALUE);
@@ -162,10 +171,15 @@ final class Varys {
             }
         }
 
-        private int mostUrgent(List<BlockFetch> fetches) {
-            int best = 0;
-            for (int i = 1; i < fetches.size(); i++) {
-                best = rankOf(fetches.get(i)) < rankOf(fetches.get(best)) ? i : best;
+        /** The place in {@link #waiting} of the most urgent fetch whose connection is free, or -1. */
+        private int mostUrgent() {
+            int best = -1;
+            for (int i = 0; i < waiting.size(); i++) {
+                BlockFetch fetch = waiting.get(i);
+                if ((best < 0 || rankOf(fetch) < rankOf(waiting.get(best)))
+                        && !fetch.connection().isBusy()) {
+                    best = i;
+                }
             }
             return best;
         }
