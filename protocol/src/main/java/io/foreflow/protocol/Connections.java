@@ -3,6 +3,8 @@ package io.foreflow.protocol;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageReader;
+import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.FromController;
@@ -119,7 +121,7 @@ final class Connections implements ControllerLinks {
         MessageWriter writer = writers[controller];
         if (writer != null) {
             // From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening.
-            writer.channel.pipeline().firstContext().close();
+            writer.channel().pipeline().firstContext().close();
         }
     }
 

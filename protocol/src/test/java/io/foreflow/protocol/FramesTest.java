@@ -3,6 +3,8 @@ package io.foreflow.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageReader;
+import io.foreflow.common.net.MessageWriter;
 import io.foreflow.wire.ToController;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

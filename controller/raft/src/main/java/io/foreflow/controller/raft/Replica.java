@@ -17,7 +17,6 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -82,11 +81,6 @@ public final class Replica implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> confirmLeadership(long term) {
         return logic.confirmLeadership(term);
-    }
-
-    @Override
-    public OptionalInt leaderHint() {
-        return logic.leaderHint();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.foreflow.controller.raft;
 
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,9 +25,6 @@ public interface ReplicatedLog extends AutoCloseable {
      * leader had been elected when the call was made. It waits for no entry and no disk.
      */
     CompletableFuture<Void> confirmLeadership(long term);
-
-    /** The number of the replica that last led, as far as this one knows. */
-    OptionalInt leaderHint();
 
     ReplicaStatus status();
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's logic, with no socket, thread or clock of its own. Five kinds of thread drive it: the log's, through
- * {@link StateMachine}; one for each {@link IoShard}; the leader loop's, through {@link #runOffice}; the ledger's, through
+ * {@link StateMachine}; one for each {@link IoShard}; the leader loop's, through {@link #runLeader}; the ledger's, through
  * {@link #runLedger}; and the planning thread, through {@link #runPlanner}. A simulation may play them all on one.
  */
 public final class Controller implements StateMachine {
@@ -39,7 +39,7 @@ public final class Controller implements StateMachine {
      * @param planners gives a new planner for each term
      * @param transfersMax announcements are refused while this many transfers are live
      * @param shards a single thread for each shard
-     * @param wakeOffice asks, from any thread, for {@link #runOffice} to be called soon
+     * @param wakeLeader asks, from any thread, for {@link #runLeader} to be called soon
      * @param wakePlanner the same for {@link #runPlanner}
      */
     public record Parts(
@@ -47,7 +47,7 @@ public final class Controller implements StateMachine {
             Supplier<Planner> planners,
             long transfersMax,
             List<? extends Executor> shards,
-            Runnable wakeOffice,
+            Runnable wakeLeader,
             Runnable wakePlanner,
             LongSupplier clockNanos,
             History history,
@@ -57,9 +57,9 @@ public final class Controller implements StateMachine {
      * What a leader can say of its term.
      *
      * @param term 0 while this replica does not lead
-     * @param inOffice whether every older leader's lease is known to be over
+     * @param active whether every older leader's lease is known to be over
      */
-    public record Leadership(long term, boolean inOffice, int agentsLeased, int switchesLeased) {
+    public record Leadership(long term, boolean active, int agentsLeased, int switchesLeased) {
         static final Leadership NONE = new Leadership(0, false, 0, 0);
     }
 
@@ -67,7 +67,7 @@ public final class Controller implements StateMachine {
 
     private final Parts parts;
     private final Ledger ledger;
-    private final BurstBackoff ledgerDeference;
+    private final BurstBackoff ledgerBackoff;
     private final Meters meters;
     private final List<IoShard> shards;
 
@@ -85,11 +85,11 @@ public final class Controller implements StateMachine {
         this.meters = new Meters(parts.registry());
         Roster roster = Roster.of(parts.topology());
         this.shards = parts.shards().stream()
-                .map(thread -> new IoShard(thread, roster, meters, parts.wakeOffice()))
+                .map(thread -> new IoShard(thread, roster, meters, parts.wakeLeader()))
                 .toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
-        this.ledgerDeference = new BurstBackoff(sweptNanos);
+        this.ledgerBackoff = new BurstBackoff(sweptNanos);
     }
 
     /** In the order of {@link Parts#shards}. */
@@ -107,7 +107,7 @@ public final class Controller implements StateMachine {
     }
 
     /** Does all that the leader loop has to do. The caller may then wait for a wake, or for {@link #ROUND_NANOS}. */
-    public void runOffice(ReplicatedLog log) {
+    public void runLeader(ReplicatedLog log) {
         Tenure held = followLog(log);
         long nowNanos = parts.clockNanos().getAsLong();
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
@@ -126,13 +126,13 @@ public final class Controller implements StateMachine {
         }
         GuidedSessions leased = held.feed().guidedSessions;
         leadership = new Leadership(
-                held.term().number, held.leaderLoop().isInOffice(), leased.agents.get(), leased.switches.get());
+                held.term().number, held.leaderLoop().isActive(), leased.agents.get(), leased.switches.get());
     }
 
     /** Enters what has been committed, and looks up the books of those who have joined. Call it every {@link #ROUND_NANOS}. */
     public void runLedger() {
         boolean storming = ledger.postedBytes() > Admission.BUSY_BYTES;
-        if (!ledgerDeference.shouldWait(storming, parts.clockNanos().getAsLong())) {
+        if (!ledgerBackoff.shouldWait(storming, parts.clockNanos().getAsLong())) {
             ledger.catchUp();
         }
         Tenure held = tenure;
@@ -143,7 +143,7 @@ public final class Controller implements StateMachine {
         for (Session session = term.awaitingBook.poll(); session != null; session = term.awaitingBook.poll()) {
             TransferTable live = session.isAgent() ? ledger.bookOf(session.slot).transfers() : new TransferTable();
             term.inbox.add(new PeerEvent.Resumed(session, live));
-            parts.wakeOffice().run();
+            parts.wakeLeader().run();
         }
     }
 
@@ -181,14 +181,14 @@ public final class Controller implements StateMachine {
     public void startLeading(long term) {
         ledger.recordKnown(term);
         leadingTerm = term;
-        parts.wakeOffice().run();
+        parts.wakeLeader().run();
     }
 
     @Override
     public void stopLeading() {
         parts.history().record("stopped_leading", "term", leadingTerm);
         leadingTerm = 0;
-        parts.wakeOffice().run();
+        parts.wakeLeader().run();
     }
 
     private @Nullable Tenure followLog(ReplicatedLog log) {
@@ -208,7 +208,7 @@ public final class Controller implements StateMachine {
         Term term = new Term(number, admission, parts.planners().get());
         long nowNanos = parts.clockNanos().getAsLong();
         PlannerFeed feed = new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), meters, nowNanos);
-        Proposals proposals = new Proposals(log, number, meters, parts.wakeOffice());
+        Proposals proposals = new Proposals(log, number, meters, parts.wakeLeader());
         return new Tenure(term, new LeaderLoop(term, ledger, proposals, feed, meters, parts), feed);
     }
 

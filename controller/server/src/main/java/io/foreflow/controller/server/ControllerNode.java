@@ -34,7 +34,7 @@ public final class ControllerNode implements AutoCloseable {
     private final int id;
     private final ControllerServer server;
     private final ReplicatedLog log;
-    private volatile boolean rehearsed;
+    private volatile boolean warmedUp;
     private final Watch watch;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
@@ -66,13 +66,13 @@ public final class ControllerNode implements AutoCloseable {
                 .listen(config.status(), network, Optional.empty());
         // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
         WarmUp.run(topology, config.planner());
-        rehearsed = true;
+        warmedUp = true;
         LoggerFactory.getLogger(ControllerNode.class)
                 .info("controller{} takes agents and switches on {}", id, config.listen());
     }
 
     public ControllerStatus status() {
-        return ControllerStatus.of(id, server.controller(), log, rehearsed);
+        return ControllerStatus.of(id, server.controller(), log, warmedUp);
     }
 
     /** Completes with whatever has stopped this replica for good, such as a full disk. */
@@ -89,8 +89,11 @@ public final class ControllerNode implements AutoCloseable {
     }
 
     private void registerGauges() {
-        gauge("leader", "1 while this replica leads and is in office", now -> now.leads() ? 1 : 0);
-        gauge("ready", "1 while it leads or follows a leader", now -> now.ready() ? 1 : 0);
+        gauge("leader", "1 while this replica is the active leader", now -> now.leads() ? 1 : 0);
+        gauge(
+                "ready",
+                "1 while it is the active leader, or has caught up with a leader that it hears",
+                now -> now.ready() ? 1 : 0);
         gauge("term", "The newest term that it knows", ControllerStatus::term);
         gauge("agents.leased", "Agents that hold its lease", ControllerStatus::agentsLeased);
         gauge("switches.leased", "Switches that hold its lease", ControllerStatus::switchesLeased);

@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 
 /** Gives a {@link Controller} its threads and its port. */
 public final class ControllerServer implements AutoCloseable {
-    private static final int HOSTS_PER_LANE = 200;
-    private static final int LANES_MAX = 12;
+    private static final int HOSTS_PER_SHARD = 200;
+    private static final int SHARDS_MAX = 12;
     private static final int ERRANDS_MAX = 64;
 
     private final List<EventExecutor> threads = new ArrayList<>();
@@ -35,8 +35,8 @@ public final class ControllerServer implements AutoCloseable {
     public ControllerServer(
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
         int cores = Runtime.getRuntime().availableProcessors();
-        int shards = Math.min(topology.hosts().size() / HOSTS_PER_LANE, Math.min(cores / 2, LANES_MAX));
-        this.loops = shards > 1 ? Network.crowdedLoops("lane", shards) : Network.eventLoops("lane", 1);
+        int shards = Math.min(topology.hosts().size() / HOSTS_PER_SHARD, Math.min(cores / 2, SHARDS_MAX));
+        this.loops = shards > 1 ? Network.crowdedLoops("shard", shards) : Network.eventLoops("shard", 1);
         loops.forEach(threads::add);
         this.controller = new Controller(new Controller.Parts(
                 topology,
@@ -56,7 +56,7 @@ public final class ControllerServer implements AutoCloseable {
 
     /** Starts the leader loop, the ledger and the planning thread, over the log whose state machine is {@link #controller}. */
     public void start(ReplicatedLog log, Consumer<Throwable> onFailure) {
-        leaderLoop.start("office", thenRest(() -> controller.runOffice(log)), onFailure);
+        leaderLoop.start("leader", thenRest(() -> controller.runLeader(log)), onFailure);
         ledger.start("ledger", thenRest(controller::runLedger), onFailure);
         planning.start("planning", this::plan, onFailure);
     }

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * What a controller's {@code /api/status} says.
  *
  * @param role {@code leader}, {@code follower}, {@code candidate}, {@code recovering} or {@code failed}
- * @param leader the replica that last led, as far as this one knows
- * @param ready whether it has rehearsed, and leads and is in office, or follows a leader
+ * @param leader the replica that leads, if it is this one or has been heard within an election timeout
+ * @param ready whether it has warmed up, and is the active leader or has caught up with a leader that it hears
  * @param awaited the replicas that a recovering one waits for
+ * @param unreachable on a leader, the replicas that have not answered it lately
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ControllerStatus(
@@ -34,21 +35,20 @@ public record ControllerStatus(
         long snapshotIndex,
         long storedBytes,
         long heapAfterGcBytes,
-        List<Integer> awaited) {
+        List<Integer> awaited,
+        List<Integer> unreachable) {
 
-    static ControllerStatus of(int id, Controller controller, ReplicatedLog log, boolean rehearsed) {
+    static ControllerStatus of(int id, Controller controller, ReplicatedLog log, boolean warmedUp) {
         ReplicaStatus replica = log.status();
         Controller.Leadership leadership = controller.leadership();
-        Integer leader = log.leaderHint().stream().boxed().findFirst().orElse(null);
-        boolean serving = replica.role() == ReplicaStatus.Role.FOLLOWER
-                ? leader != null
-                : replica.role() == ReplicaStatus.Role.LEADER && leadership.inOffice();
+        Integer leader = replica.leader().stream().boxed().findFirst().orElse(null);
+        boolean serving = replica.caughtUp() && (replica.role() != ReplicaStatus.Role.LEADER || leadership.active());
         return new ControllerStatus(
                 id,
                 replica.role().name().toLowerCase(Locale.ROOT),
                 replica.term(),
                 leader,
-                rehearsed && serving,
+                warmedUp && serving,
                 leadership.agentsLeased(),
                 leadership.switchesLeased(),
                 controller.ledger().size(),
@@ -57,7 +57,8 @@ public record ControllerStatus(
                 replica.snapshotIndex(),
                 replica.storedBytes(),
                 measureHeap(),
-                replica.awaited());
+                replica.awaited(),
+                replica.unreachable());
     }
 
     public boolean leads() {

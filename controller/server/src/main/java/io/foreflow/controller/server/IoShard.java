@@ -29,18 +29,18 @@ public final class IoShard {
     final Meters meters;
 
     private final Executor thread;
-    private final Runnable wakeOffice;
+    private final Runnable wakeLeader;
     private final Set<Peer> peers = new LinkedHashSet<>();
     private final Queue<Ask> asks = new ArrayDeque<>();
     private final List<Peer> unflushed = new ArrayList<>();
     private @Nullable Term term;
     private int sparePackets = SPARE_PACKETS_MIN;
 
-    IoShard(Executor thread, Roster roster, Meters meters, Runnable wakeOffice) {
+    IoShard(Executor thread, Roster roster, Meters meters, Runnable wakeLeader) {
         this.thread = thread;
         this.roster = roster;
         this.meters = meters;
-        this.wakeOffice = wakeOffice;
+        this.wakeLeader = wakeLeader;
     }
 
     /** On this shard's thread. */
@@ -93,7 +93,7 @@ public final class IoShard {
 
     void submit(PeerEvent request) {
         request.session().term.inbox.add(request);
-        wakeOffice.run();
+        wakeLeader.run();
     }
 
     void remove(Peer peer) {

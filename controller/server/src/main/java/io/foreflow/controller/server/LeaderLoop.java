@@ -46,7 +46,7 @@ final class LeaderLoop {
     private final Queue<Owed> owed = new ArrayDeque<>();
     private final Queue<Session> joiners = new ArrayDeque<>();
     private final Queue<PeerEvent> forPlanner = new ArrayDeque<>();
-    private boolean inOffice;
+    private boolean active;
 
     LeaderLoop(Term term, Ledger ledger, Proposals proposals, PlannerFeed feed, Meters meters, Controller.Parts parts) {
         Roster roster = Roster.of(parts.topology());
@@ -73,12 +73,12 @@ final class LeaderLoop {
         silence.check(nowNanos, host -> sessionTable.at(host) != null, host -> giveUpOn(host, nowNanos));
         proposals.proposeIfIdle(nowNanos);
         outbox.flush();
-        if (!inOffice && (sessionTable.areAllFenced() || nowNanos - electedNanos >= HANDOVER_NANOS)) {
-            inOffice = true;
+        if (!active && (sessionTable.areAllFenced() || nowNanos - electedNanos >= HANDOVER_NANOS)) {
+            active = true;
             history.record("took_office", "term", term.number, "all_fenced", sessionTable.areAllFenced());
         }
         // No lease begins without a book, so this is what keeps two leaders apart.
-        while (inOffice && !joiners.isEmpty()) {
+        while (active && !joiners.isEmpty()) {
             term.awaitingBook.add(joiners.remove());
         }
         // After the outbox, because guidance must follow Resume.
@@ -89,11 +89,11 @@ final class LeaderLoop {
         }
     }
 
-    boolean isInOffice() {
-        return inOffice;
+    boolean isActive() {
+        return active;
     }
 
-    /** Whether leases may be renewed. Only this thread renews them, so a stuck office, disk or planner renews none. */
+    /** Whether leases may be renewed. Only this thread renews them, so a stuck leader loop, disk or planner renews none. */
     boolean maySteer(long nowNanos) {
         return delayNanos(nowNanos) < Protocol.LEASE_NANOS && nowNanos - feed.ranNanos() < PLANNER_STUCK_NANOS;
     }
@@ -110,8 +110,8 @@ final class LeaderLoop {
         } else if (request instanceof PeerEvent.Resumed resumed) {
             resume(resumed);
         } else if (!(request instanceof PeerEvent.Admitted admitted)) {
-            unseat(session);
-        } else if (!sessionTable.isSeated(session)) {
+            end(session);
+        } else if (!sessionTable.isCurrent(session)) {
             if (admitted instanceof PeerEvent.Reported) {
                 term.admission.answered(admitted.bytes());
             }
@@ -137,9 +137,9 @@ final class LeaderLoop {
         Session earlier = sessionTable.at(session.slot);
         if (earlier != null) {
             outbox.close(earlier);
-            unseat(earlier);
+            end(earlier);
         }
-        sessionTable.seat(session, joined.join());
+        sessionTable.enter(session, joined.join());
         if (session.isAgent()) {
             silence.heard(session.slot);
             proposals.add(changeOf(session).setJoined(true), committed -> joiners.add(session), nowNanos);
@@ -150,7 +150,7 @@ final class LeaderLoop {
 
     /** The agent may announce again at once. The planner places its live transfers anew when it gets to them. */
     private void resume(PeerEvent.Resumed resumed) {
-        if (sessionTable.isSeated(resumed.session())) {
+        if (sessionTable.isCurrent(resumed.session())) {
             Resume.Builder resume = Resume.newBuilder()
                     .setNextSequence(resumed.live().nextSequence())
                     .setRenewalMillis(renewalMillis);
@@ -159,10 +159,10 @@ final class LeaderLoop {
         }
     }
 
-    private void unseat(Session session) {
-        if (sessionTable.isSeated(session)) {
+    private void end(Session session) {
+        if (sessionTable.isCurrent(session)) {
             sessionTable.vacate(session.slot);
-            session.unseated = true;
+            session.ended = true;
             forPlanner.add(new PeerEvent.Left(session));
         }
     }

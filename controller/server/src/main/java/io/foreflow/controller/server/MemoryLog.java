@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
-/** A log of one replica that stores nothing and always leads, for a rehearsal. */
+/** A log of one replica that stores nothing and always leads, for a warm-up. */
 final class MemoryLog implements ReplicatedLog {
     /** About what a disk takes, so that changes pile up into large entries as they do in earnest. */
     private static final long COMMIT_NANOS = 2_000_000;
@@ -38,13 +38,9 @@ final class MemoryLog implements ReplicatedLog {
     }
 
     @Override
-    public OptionalInt leaderHint() {
-        return OptionalInt.of(0);
-    }
-
-    @Override
     public ReplicaStatus status() {
-        return new ReplicaStatus(ReplicaStatus.Role.LEADER, 0, 0, 0, 0, 0, List.of());
+        return new ReplicaStatus(
+                ReplicaStatus.Role.LEADER, 0, 0, 0, 0, 0, List.of(), OptionalInt.of(0), true, List.of());
     }
 
     @Override

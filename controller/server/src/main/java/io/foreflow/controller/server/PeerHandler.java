@@ -2,9 +2,9 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageReader;
+import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
-import io.foreflow.protocol.MessageReader;
-import io.foreflow.protocol.MessageWriter;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;

@@ -126,7 +126,7 @@ final class PlannerFeed {
     }
 
     private int resume(Session session, TransferTable live, long nowNanos) {
-        if (session.unseated) {
+        if (session.ended) {
             return 0;
         }
         meters.sessionsResumed.increment();

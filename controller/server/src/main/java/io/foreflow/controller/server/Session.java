@@ -11,7 +11,7 @@ final class Session {
     final Peer peer;
 
     /** Set by the leader loop, for the planning thread. */
-    volatile boolean unseated;
+    volatile boolean ended;
 
     long sent;
     long received;

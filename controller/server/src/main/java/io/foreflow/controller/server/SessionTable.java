@@ -24,7 +24,7 @@ final class SessionTable {
         return join.getTerm() == session.term.number && join.getSequence() > joinedSequences[session.slot];
     }
 
-    void seat(Session session, Join join) {
+    void enter(Session session, Join join) {
         fenced += joinedSequences[session.slot] == 0 ? 1 : 0;
         sessions[session.slot] = session;
         incarnations[session.slot] = join.getIncarnation();
@@ -40,7 +40,7 @@ final class SessionTable {
         return sessions[slot];
     }
 
-    boolean isSeated(Session session) {
+    boolean isCurrent(Session session) {
         return sessions[session.slot] == session;
     }
 

@@ -9,10 +9,10 @@ import java.util.Map;
 
 /** One thread's messages to receivers, handed to each shard in one piece, because waking a thread is dear. */
 final class ShardOutbox {
-    private final Map<IoShard, List<IoShard.Outgoing>> byLane = new LinkedHashMap<>();
+    private final Map<IoShard, List<IoShard.Outgoing>> byShard = new LinkedHashMap<>();
 
     void send(Session session, FromController.Builder message) {
-        byLane.computeIfAbsent(session.peer.shard, shard -> new ArrayList<>())
+        byShard.computeIfAbsent(session.peer.shard, shard -> new ArrayList<>())
                 .add(new IoShard.Outgoing(session, message));
     }
 
@@ -21,7 +21,7 @@ final class ShardOutbox {
     }
 
     void flush() {
-        byLane.forEach(IoShard::deliver);
-        byLane.clear();
+        byShard.forEach(IoShard::deliver);
+        byShard.clear();
     }
 }

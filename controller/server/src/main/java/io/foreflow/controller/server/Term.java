@@ -15,7 +15,7 @@ final class Term {
 
     /** From the leader loop to the ledger's thread: sessions whose join is committed, and whose lease may begin. */
     final Queue<Session> awaitingBook = new ConcurrentLinkedQueue<>();
-    /** The planning thread owns it, and replaces it if it fails. Lanes call only {@link Planner#choose}. */
+    /** The planning thread owns it, and replaces it if it fails. Shards call only {@link Planner#choose}. */
     volatile Planner planner;
 
     private final AtomicLong sequence = new AtomicLong();

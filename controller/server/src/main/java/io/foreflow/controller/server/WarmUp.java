@@ -25,15 +25,15 @@ import org.slf4j.LoggerFactory;
  * needs it. Followers need this most: they run none of that code until the moment that they take over.
  */
 final class WarmUp {
-    /** A smaller cluster has no storms. It rehearses only enough that a failover loads no classes. */
+    /** A smaller cluster has no storms. It warms up only enough that a failover loads no classes. */
     private static final int LARGE_HOSTS = 200;
 
     private static final int AGENTS_MAX = 400;
 
-    /** More than one, because closing a stage throws compiled code away the first time that it happens. */
-    private static final int ACTS = 3;
+    /** More than one, because closing a controller throws compiled code away the first time that it happens. */
+    private static final int PASSES = 3;
 
-    private static final int STORMS_PER_ACT = 24;
+    private static final int STORMS_PER_PASS = 24;
     private static final int STORMS_MIN = 4;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -42,11 +42,11 @@ final class WarmUp {
     private final List<Address> controllers;
     private final MeterRegistry noMeters = WarmUpController.noMeters();
     private final Semaphore acknowledged = new Semaphore(0);
-    private final List<Runnable> cues = new ArrayList<>();
+    private final List<Runnable> reporters = new ArrayList<>();
 
-    private WarmUp(Topology topology, Address stage, long deadlineNanos) {
+    private WarmUp(Topology topology, Address controller, long deadlineNanos) {
         this.topology = topology;
-        this.controllers = List.of(stage);
+        this.controllers = List.of(controller);
         this.deadlineNanos = deadlineNanos;
     }
 
@@ -54,51 +54,51 @@ final class WarmUp {
     static void run(Topology topology, PlannerSettings settings) throws InterruptedException {
         boolean large = topology.hosts().size() >= LARGE_HOSTS;
         long startedNanos = System.nanoTime();
-        for (int act = 0; act < (large ? ACTS : 1) && System.nanoTime() - startedNanos < PATIENCE_NANOS; act++) {
-            EventLoopGroup loops = Network.eventLoops("rehearsal", 2);
-            try (WarmUpController stage = new WarmUpController(topology, settings)) {
-                new WarmUp(topology, stage.address(), startedNanos + PATIENCE_NANOS)
-                        .act(stage, loops, large ? STORMS_PER_ACT : STORMS_MIN);
+        for (int pass = 0; pass < (large ? PASSES : 1) && System.nanoTime() - startedNanos < PATIENCE_NANOS; pass++) {
+            EventLoopGroup loops = Network.eventLoops("warm-up", 2);
+            try (WarmUpController controller = new WarmUpController(topology, settings)) {
+                new WarmUp(topology, controller.address(), startedNanos + PATIENCE_NANOS)
+                        .runStorms(controller, loops, large ? STORMS_PER_PASS : STORMS_MIN);
             } finally {
                 Network.stop(loops);
             }
         }
         LoggerFactory.getLogger(WarmUp.class)
-                .info("Rehearsed for {} ms", (System.nanoTime() - startedNanos) / 1_000_000);
+                .info("Warmed up for {} ms", (System.nanoTime() - startedNanos) / 1_000_000);
     }
 
-    private void act(WarmUpController stage, EventLoopGroup loops, int storms) throws InterruptedException {
+    private void runStorms(WarmUpController controller, EventLoopGroup loops, int storms) throws InterruptedException {
         int hosts = topology.hosts().size();
         int agents = Math.min(hosts, AGENTS_MAX);
         for (int i = 0; i < agents; i++) {
-            castAgent(i * hosts / agents, loops.next());
+            addAgent(i * hosts / agents, loops.next());
         }
-        castLeaf(loops.next());
+        addLeaf(loops.next());
         for (int storm = 0; storm < storms; storm++) {
             if (storm == storms / 4) {
-                stage.failOver();
+                controller.failOver();
             }
-            cues.forEach(Runnable::run);
+            reporters.forEach(Runnable::run);
             if (!acknowledged.tryAcquire(agents, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
                 return;
             }
         }
     }
 
-    private void castAgent(int host, EventLoop loop) {
+    private void addAgent(int host, EventLoop loop) {
         AgentClient client = new AgentClient(loop, Network.PLAIN, controllers, host, History.NONE, noMeters);
         WarmUpAgent warmUpAgent = new WarmUpAgent(host, topology.hosts().size(), client);
         client.start(warmUpAgent, end -> acknowledged.release());
-        cues.add(() -> loop.execute(warmUpAgent::report));
+        reporters.add(() -> loop.execute(warmUpAgent::report));
     }
 
-    private void castLeaf(EventLoop loop) {
+    private void addLeaf(EventLoop loop) {
         NodeId leaf = new NodeId(NodeId.Role.LEAF, 0);
         SwitchClient client =
                 new SwitchClient(loop, Network.PLAIN, controllers, leaf, History.NONE, noMeters, rules -> {});
         List<PortCounters> ports = Collections.nCopies(
                 topology.spines(), PortCounters.newBuilder().setUp(true).build());
-        cues.add(() -> loop.execute(() -> client.report(Counters.newBuilder()
+        reporters.add(() -> loop.execute(() -> client.report(Counters.newBuilder()
                 .setSampledNanos(System.nanoTime())
                 .addAllPorts(ports)
                 .build())));

@@ -23,7 +23,7 @@ final class WarmUpAgent implements Guidance {
     private static final int SHUFFLES_AT_ONCE = 12;
     private static final int PARTITIONS = 20;
     private static final List<Shuffle> SHUFFLES =
-            IntStream.range(0, 256).mapToObj(i -> Shuffle.of("rehearsal", i)).toList();
+            IntStream.range(0, 256).mapToObj(i -> Shuffle.of("warm-up", i)).toList();
 
     private final int host;
     private final int hosts;

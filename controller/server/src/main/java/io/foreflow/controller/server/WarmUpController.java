@@ -16,7 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.LoggerFactory;
 
-/** A throwaway controller to rehearse against: alone, on loopback, and storing nothing. */
+/** A throwaway controller to warm up against: alone, on loopback, and storing nothing. */
 public final class WarmUpController implements AutoCloseable {
     private final ExecutorService applying = Executors.newSingleThreadExecutor();
     private final ControllerServer server;
@@ -35,7 +35,7 @@ public final class WarmUpController implements AutoCloseable {
         address = Address.loopback(bound.getPort());
         server.start(
                 new MemoryLog(server.controller(), applying),
-                cause -> LoggerFactory.getLogger(WarmUpController.class).warn("The rehearsal failed", cause));
+                cause -> LoggerFactory.getLogger(WarmUpController.class).warn("The warm-up failed", cause));
         server.controller().startLeading(1);
     }
 

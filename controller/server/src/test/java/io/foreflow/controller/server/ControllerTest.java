@@ -15,7 +15,7 @@ class ControllerTest {
     private final Rig.Agent agent = rig.start(0);
 
     @BeforeEach
-    void takeOffice() {
+    void becomeActive() {
         rig.pass(160);
         assertThat(agent.leased)
                 .as("leased before an older leader's lease could be over")
@@ -52,7 +52,7 @@ class ControllerTest {
     void aQuorumAskedBeforeANonceArrivedRenewsNothing() {
         rig.confirming = false;
         rig.pass(10);
-        rig.officeRunning = false;
+        rig.leaderRunning = false;
         rig.pass(90);
         Rig.drain(rig.confirmations, true);
         rig.pass(70);
@@ -104,8 +104,8 @@ class ControllerTest {
     }
 
     @Test
-    void aStuckOfficeRenewsNothing() {
-        rig.officeRunning = false;
+    void aStuckLeaderLoopRenewsNothing() {
+        rig.leaderRunning = false;
         rig.pass(160);
 
         assertThat(agent.leased).isFalse();

@@ -18,7 +18,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +82,7 @@ final class Rig implements ReplicatedLog {
     final Queue<Runnable> confirmations = new ArrayDeque<>();
     boolean committing = true;
     boolean confirming = true;
-    boolean officeRunning = true;
+    boolean leaderRunning = true;
     boolean planning = true;
     long nowNanos;
 
@@ -116,8 +115,8 @@ final class Rig implements ReplicatedLog {
             nowNanos += MILLISECONDS.toNanos(1);
             agents.stream().filter(agent -> agent.running).forEach(agent -> agent.receiver.tick(nowNanos));
             drain(events, true);
-            if (officeRunning) {
-                controller.runOffice(this);
+            if (leaderRunning) {
+                controller.runLeader(this);
             }
             controller.runLedger();
             if (planning) {
@@ -137,11 +136,6 @@ final class Rig implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> confirmLeadership(long term) {
         return CompletableFuture.runAsync(() -> {}, confirmations::add);
-    }
-
-    @Override
-    public OptionalInt leaderHint() {
-        throw new UnsupportedOperationException();
     }
 
     @Override

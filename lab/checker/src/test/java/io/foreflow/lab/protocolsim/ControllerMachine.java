@@ -20,7 +20,7 @@ import java.util.Random;
 /** The production controller and replica, on simulated threads and a simulated disk. */
 final class ControllerMachine extends Node {
     /** The product's timeout, with a snapshot every few entries. */
-    private static final RaftTiming TUNING = new RaftTiming(Duration.ofMillis(300), 1000, 12, 200);
+    private static final RaftTiming TIMING = new RaftTiming(Duration.ofMillis(300), 1000, 12, 200);
 
     /** Where it believes each replica to be. */
     final List<ControllerMachine> peers = new ArrayList<>();
@@ -29,10 +29,10 @@ final class ControllerMachine extends Node {
     MemoryDisk disk;
     Controller controller;
     ReplicaLogic replica;
-    List<Life.Strand> lanes;
+    List<Life.Strand> shardThreads;
 
     private Life.Strand network;
-    private Life.Strand office;
+    private Life.Strand leaderLoop;
     private Life.Strand planning;
     private ReplicatedLog log;
     private MeterRegistry meters;
@@ -49,16 +49,16 @@ final class ControllerMachine extends Node {
     @Override
     void boot() {
         network = life.newStrand();
-        office = life.newStrand();
+        leaderLoop = life.newStrand();
         planning = life.newStrand();
-        lanes = List.of(life.newStrand(), life.newStrand());
+        shardThreads = List.of(life.newStrand(), life.newStrand());
         meters = new SimpleMeterRegistry();
         controller = new Controller(new Controller.Parts(
                 World.TOPOLOGY,
                 () -> new ClusterPlanner(PlannerSettings.DEFAULT, World.TOPOLOGY),
                 world.transfersMax,
-                lanes,
-                () -> office.execute(() -> controller.runOffice(log)),
+                shardThreads,
+                () -> leaderLoop.execute(() -> controller.runLeader(log)),
                 () -> planning.execute(this::plan),
                 time::now,
                 history,
@@ -66,7 +66,7 @@ final class ControllerMachine extends Node {
         replica = new ReplicaLogic(
                 id.index(),
                 peers.size(),
-                TUNING,
+                TIMING,
                 disk.recover(),
                 new Witness(controller, world.promises),
                 new ReplicaLogic.Environment(
@@ -78,7 +78,7 @@ final class ControllerMachine extends Node {
                         this::failed));
         log = world.sabotage.onLog(replica);
         replica.start();
-        office.every(Controller.ROUND_NANOS, () -> controller.runOffice(log));
+        leaderLoop.every(Controller.ROUND_NANOS, () -> controller.runLeader(log));
         planning.every(Controller.ROUND_NANOS, this::plan);
         life.newStrand().every(Controller.ROUND_NANOS, controller::runLedger);
     }

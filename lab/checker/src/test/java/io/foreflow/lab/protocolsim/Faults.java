@@ -67,7 +67,8 @@ final class Faults {
         }
         world.tally.faults++;
         ControllerMachine backedUp = any(world.controllers);
-        backups.computeIfAbsent(backedUp.id.index(), seat -> new ArrayList<>()).add(backedUp.disk.copy());
+        backups.computeIfAbsent(backedUp.id.index(), number -> new ArrayList<>())
+                .add(backedUp.disk.copy());
         Kind kind = any(kinds);
         long spanNanos = time.between(20 * MS, SPAN_MAX_NANOS);
         ControllerMachine controller = time.chance(0.5) ? world.leader().orElse(backedUp) : any(world.controllers);
@@ -125,51 +126,51 @@ final class Faults {
 
     /** The promise holds while no more than a minority has lost its disks since all had last caught up. */
     private void loseDisk(Kind kind, ControllerMachine controller, long spanNanos) {
-        int seat = controller.id.index();
+        int number = controller.id.index();
         if (forgetful.entrySet().stream().allMatch(lost -> hasPassed(lost.getKey(), lost.getValue()))) {
             forgetful.clear();
         }
-        if (forgetful.size() + (forgetful.containsKey(seat) ? 0 : 1) > world.controllers.size() / 2) {
+        if (forgetful.size() + (forgetful.containsKey(number) ? 0 : 1) > world.controllers.size() / 2) {
             return;
         }
         if (kind == Kind.REPLACE) {
             replace(controller, spanNanos);
             return;
         }
-        if (!UNTIL_JOINED.equals(forgetful.get(seat))) {
-            markForgetful(seat);
+        if (!UNTIL_JOINED.equals(forgetful.get(number))) {
+            markForgetful(number);
         }
         restart(controller, spanNanos);
-        List<MemoryDisk> old = backups.getOrDefault(seat, List.of());
+        List<MemoryDisk> old = backups.getOrDefault(number, List.of());
         controller.disk = kind == Kind.WIPE || old.isEmpty() ? new MemoryDisk(time) : any(old).copy();
     }
 
-    private void markForgetful(int seat) {
+    private void markForgetful(int number) {
         long lastIndex = world.controllers.stream()
                 .mapToLong(each -> Math.max(
                         each.replica.status().lastIndex(),
                         each.disk.recover().last().getIndex()))
                 .max()
                 .orElseThrow();
-        forgetful.put(seat, Positions.of((int) world.promises.latestTerm(), lastIndex));
+        forgetful.put(number, Positions.of((int) world.promises.latestTerm(), lastIndex));
     }
 
-    private boolean hasPassed(int seat, Position mark) {
-        Position last = world.controllers.get(seat).disk.recover().last();
+    private boolean hasPassed(int number, Position mark) {
+        Position last = world.controllers.get(number).disk.recover().last();
         return !mark.equals(UNTIL_JOINED) && last.getTerm() >= mark.getTerm() && last.getIndex() > mark.getIndex();
     }
 
     /** The old machine runs on for a while, and the others learn the new address one by one. */
     private void replace(ControllerMachine old, long spanNanos) {
-        int seat = old.id.index();
-        ControllerMachine newcomer = new ControllerMachine(world, seat);
-        backups.remove(seat);
-        forgetful.put(seat, UNTIL_JOINED);
-        world.controllers.set(seat, newcomer);
+        int number = old.id.index();
+        ControllerMachine newcomer = new ControllerMachine(world, number);
+        backups.remove(number);
+        forgetful.put(number, UNTIL_JOINED);
+        world.controllers.set(number, newcomer);
         newcomer.peers.addAll(world.controllers);
         newcomer.start();
         for (ControllerMachine peer : world.controllers) {
-            time.after(time.random.nextLong(spanNanos), () -> peer.peers.set(seat, world.controllers.get(seat)));
+            time.after(time.random.nextLong(spanNanos), () -> peer.peers.set(number, world.controllers.get(number)));
         }
         time.after(SPAN_MAX_NANOS, () -> old.kill(false));
     }

@@ -12,7 +12,7 @@ final class Line implements PeerChannel {
     private final ReceiverNode client;
     private final ControllerMachine server;
     private final Life serverLife;
-    private final Life.Strand lane;
+    private final Life.Strand shardThread;
     private Peer peer;
     private boolean closedAtServer;
 
@@ -20,10 +20,10 @@ final class Line implements PeerChannel {
         this.client = client;
         this.server = server;
         serverLife = server.life;
-        int number = client.time.random.nextInt(server.lanes.size());
-        lane = server.lanes.get(number);
+        int number = client.time.random.nextInt(server.shardThreads.size());
+        shardThread = server.shardThreads.get(number);
         server.lines.add(this);
-        lane.execute(() -> peer = server.controller.shards().get(number).accept(this, server.time.now()));
+        shardThread.execute(() -> peer = server.controller.shards().get(number).accept(this, server.time.now()));
     }
 
     void toController(ToController message) {
@@ -66,7 +66,7 @@ final class Line implements PeerChannel {
         if (!closedAtServer) {
             closedAtServer = true;
             server.lines.remove(this);
-            lane.execute(() -> peer.disconnected());
+            shardThread.execute(() -> peer.disconnected());
             reset();
         }
     }
@@ -74,7 +74,7 @@ final class Line implements PeerChannel {
     private void atServer(Runnable action) {
         client.world.weather.send(client, server, () -> {
             if (serverLife.isAlive()) {
-                lane.execute(() -> {
+                shardThread.execute(() -> {
                     if (!closedAtServer) {
                         action.run();
                     }

@@ -34,7 +34,7 @@ final class Promises {
     private final NavigableMap<Long, Knowledge> leaders = new TreeMap<>();
     private final Map<String, Epoch> heldEpochs = new HashMap<>();
     private final Map<Integer, Long> digests = new HashMap<>();
-    private long termInOffice;
+    private long activeTerm;
 
     Promises(Timeline time, Tally tally, Consumer<Violation> onViolation) {
         this.time = time;
@@ -79,7 +79,7 @@ final class Promises {
             case "ended" -> transfers(event).forEach(acknowledgedInTerm::remove);
             case "leader_knows" -> elected(event);
             case "cancelled" -> cancelled((Map<?, ?>) event.get("book"), event.get("cause"));
-            case "took_office" -> termInOffice = Math.max(termInOffice, event.number("term"));
+            case "took_office" -> activeTerm = Math.max(activeTerm, event.number("term"));
             case "epoch_accepted" -> accepted(event);
             case "epoch_refused" -> tally.epochsRefused++;
             default -> {}
@@ -137,8 +137,8 @@ final class Promises {
         if (held != null && epoch.isOlderThan(held)) {
             broken(Promise.EPOCHS, event.node() + " accepts " + epoch + " after " + held);
         }
-        if (epoch.term() < termInOffice) {
-            broken(Promise.EPOCHS, event.node() + " accepts " + epoch + " with term " + termInOffice + " in office");
+        if (epoch.term() < activeTerm) {
+            broken(Promise.EPOCHS, event.node() + " accepts " + epoch + " with term " + activeTerm + " active");
         }
     }
 

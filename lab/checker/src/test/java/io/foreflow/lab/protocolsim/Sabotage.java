@@ -9,7 +9,6 @@ import io.foreflow.wire.replica.PeerMessage;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -76,11 +75,6 @@ enum Sabotage {
             @Override
             public CompletableFuture<Void> confirmLeadership(long term) {
                 return unless(NO_FENCE, log.confirmLeadership(term));
-            }
-
-            @Override
-            public OptionalInt leaderHint() {
-                return log.leaderHint();
             }
 
             @Override

@@ -50,7 +50,7 @@ final class World {
         jobs = new Jobs(this);
         // Some controllers are small enough to be overloaded.
         transfersMax = time.chance(0.2) ? 10 : Long.MAX_VALUE;
-        IntStream.range(0, replicas).forEach(seat -> controllers.add(new ControllerMachine(this, seat)));
+        IntStream.range(0, replicas).forEach(number -> controllers.add(new ControllerMachine(this, number)));
         controllers.forEach(controller -> controller.peers.addAll(controllers));
         agents = IntStream.range(0, TOPOLOGY.hosts().size())
                 .mapToObj(host -> new AgentMachine(this, host))

@@ -20,7 +20,7 @@ final class Heartbeats {
 
     private record Confirmation(long ping, CompletableFuture<Void> done) {}
 
-    private final ReplicaIncarnations seats;
+    private final ReplicaIncarnations incarnations;
     private final long[] lastPongs;
     private final Queue<Confirmation> unconfirmed = new ArrayDeque<>();
     private int term = NOT_TAKING_PART;
@@ -29,9 +29,9 @@ final class Heartbeats {
     private long confirmedPing;
     private int silentTicks;
 
-    Heartbeats(ReplicaIncarnations seats) {
-        this.seats = seats;
-        lastPongs = new long[seats.count()];
+    Heartbeats(ReplicaIncarnations incarnations) {
+        this.incarnations = incarnations;
+        lastPongs = new long[incarnations.count()];
     }
 
     /** Must be told of a term before any vote in it leaves this replica. */
@@ -65,10 +65,11 @@ final class Heartbeats {
             confirmation = new Confirmation(++lastPing, new CompletableFuture<>());
             unconfirmed.add(confirmation);
         }
-        seats.others()
-                .forEach(peer -> seats.send(
+        incarnations
+                .others()
+                .forEach(peer -> incarnations.send(
                         peer, PeerMessage.newBuilder().setTerm((int) ledTerm).setPing(confirmation.ping())));
-        onPong(seats.self(), (int) ledTerm, confirmation.ping());
+        onPong(incarnations.self(), (int) ledTerm, confirmation.ping());
         return confirmation.done();
     }
 
@@ -81,7 +82,7 @@ final class Heartbeats {
                 silentTicks = 0;
             }
         }
-        seats.send(leader, PeerMessage.newBuilder().setTerm(itsTerm).setPong(ping));
+        incarnations.send(leader, PeerMessage.newBuilder().setTerm(itsTerm).setPong(ping));
     }
 
     void onPong(int replica, int pingedTerm, long ping) {
@@ -93,7 +94,7 @@ final class Heartbeats {
             lastPongs[replica] = Math.max(lastPongs[replica], ping);
             long[] sorted = lastPongs.clone();
             Arrays.sort(sorted);
-            long byMajority = sorted[sorted.length - seats.majority()];
+            long byMajority = sorted[sorted.length - incarnations.majority()];
             if (byMajority > confirmedPing) {
                 confirmedPing = byMajority;
                 silentTicks = 0;
@@ -107,6 +108,10 @@ final class Heartbeats {
 
     synchronized void leaderWasHeard() {
         silentTicks = 0;
+    }
+
+    synchronized boolean isLeaderSilent() {
+        return silentTicks >= RaftTiming.TICKS_PER_TIMEOUT;
     }
 
     /** Counts a tick, and returns whether a follower has lost its leader, or a leader its quorum. */

@@ -50,11 +50,11 @@ import org.jspecify.annotations.Nullable;
 final class Raft {
     private static final int TIMEOUT_SECONDS = 2;
 
-    private final ReplicaIncarnations seats;
+    private final ReplicaIncarnations incarnations;
     private final VoteFloor floor;
-    private final Heartbeats pulse;
+    private final Heartbeats heartbeats;
     private final Applier applier;
-    private final RaftTiming tuning;
+    private final RaftTiming timing;
     private final Storage storage;
     private final GuardedLoop loop;
     private final WriteBehind store;
@@ -70,22 +70,22 @@ final class Raft {
     private @Nullable Throwable swallowed;
 
     Raft(ReplicaLogic.Parts parts, StoredState stored) {
-        seats = parts.seats();
+        incarnations = parts.incarnations();
         floor = parts.floor();
-        pulse = parts.pulse();
+        heartbeats = parts.heartbeats();
         applier = parts.applier();
-        tuning = parts.tuning();
+        timing = parts.timing();
         storage = parts.storage();
         loop = parts.loop();
-        store = new WriteBehind(storage, loop, pulse, floor);
-        messages = new RaftMessages(seats.count(), tuning.appendMaxBytes());
-        snapshots = new Snapshots(stored.snapshot(), tuning, applier, storage, store, messages, loop);
-        fetch = new SnapshotFetch(seats, storage, loop, this::install);
+        store = new WriteBehind(storage, loop, heartbeats, floor);
+        messages = new RaftMessages(incarnations.count(), timing.appendMaxBytes());
+        snapshots = new Snapshots(stored.snapshot(), timing, applier, storage, store, messages, loop);
+        fetch = new SnapshotFetch(incarnations, storage, loop, this::install);
 
         // A forgotten vote in the floor's term may still count, so this replica treats its vote as spent.
         Ballot ballot = Ballot.newBuilder()
                 .setTerm(floor.term())
-                .setVotedFor(seats.self())
+                .setVotedFor(incarnations.self())
                 .setAcceptsLoss(stored.acceptsLoss())
                 .build();
         store.persist(ballot);
@@ -97,8 +97,8 @@ final class Raft {
         Clock clock = ((InstantSource) () -> now).withZone(ZoneOffset.UTC);
         node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(RaftMessages.GROUP)
-                .setRestoredState(messages.restored(seats.self(), ballot, stored))
-                .setConfig(config(tuning, stored.entries().size()))
+                .setRestoredState(messages.restored(incarnations.self(), ballot, stored))
+                .setConfig(config(timing, stored.entries().size()))
                 .setExecutor(new Tasks())
                 .setTransport(new Outbox())
                 .setStateMachine(new Commits())
@@ -109,13 +109,13 @@ final class Raft {
         state = node.state();
     }
 
-    private static RaftConfig config(RaftTiming tuning, int storedEntries) {
+    private static RaftConfig config(RaftTiming timing, int storedEntries) {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
                 .setLeaderHeartbeatTimeoutSecs(TIMEOUT_SECONDS)
-                .setLeaderElectionTimeoutMillis(tuning.electionTimeout().toMillis() / 4)
-                .setCommitCountToTakeSnapshot(tuning.forcedSnapshotEveryEntries())
-                .setMaxPendingLogEntryCount(2 * tuning.snapshotAfterEntries() + storedEntries)
+                .setLeaderElectionTimeoutMillis(timing.electionTimeout().toMillis() / 4)
+                .setCommitCountToTakeSnapshot(timing.forcedSnapshotEveryEntries())
+                .setMaxPendingLogEntryCount(2 * timing.snapshotAfterEntries() + storedEntries)
                 .setTransferSnapshotsFromFollowersEnabled(false)
                 .build();
     }
@@ -188,10 +188,10 @@ final class Raft {
         store.tick();
         snapshots.tick();
         ticksUntilMayStand = Math.max(0, ticksUntilMayStand - 1);
-        if (pulse.tickFindsSilence()) {
+        if (heartbeats.tickFindsSilence()) {
             timeOut();
         }
-        pulse.confirm(term());
+        heartbeats.confirm(term());
     }
 
     void timeOut() {
@@ -203,7 +203,7 @@ final class Raft {
         if (swallowed != null) {
             throw new IllegalStateException("a committed entry could not be handed to the state machine", swallowed);
         }
-        pulse.enter(term(), role() == Role.LEADER);
+        heartbeats.enter(term(), role() == Role.LEADER);
         floor.logEndsAt(last());
         snapshots.takeIfDue(state);
     }
@@ -211,7 +211,7 @@ final class Raft {
     void receive(int from, PeerMessage message) {
         int term = message.getTerm();
         if ((message.hasAppend() || message.hasSnapshotOffer()) && term >= term()) {
-            pulse.leaderWasHeard();
+            heartbeats.leaderWasHeard();
         }
         switch (message.getBodyCase()) {
             case APPEND -> node.handle(messages.decode(from, term, message.getAppend()));
@@ -241,7 +241,7 @@ final class Raft {
                 loop.when(
                         storage.readPiece(message.getPieceRequest()),
                         piece -> piece.ifPresent(found ->
-                                seats.send(from, PeerMessage.newBuilder().setPiece(found))));
+                                incarnations.send(from, PeerMessage.newBuilder().setPiece(found))));
             default -> {
                 // From a later version.
             }
@@ -307,7 +307,7 @@ final class Raft {
         public void send(RaftEndpoint target, RaftMessage message) {
             int to = ReplicaEndpoint.numberOf(target);
             if (message instanceof AppendEntriesRequest) {
-                seats.send(to, messages.encode(message));
+                incarnations.send(to, messages.encode(message));
             } else if (message instanceof InstallSnapshotRequest request) {
                 offerSnapshot(to, request);
             } else if (message instanceof InstallSnapshotResponse) {
@@ -327,7 +327,7 @@ final class Raft {
 
         private void offerSnapshot(int to, InstallSnapshotRequest request) {
             if (snapshotIndex() >= request.getSnapshotIndex()) {
-                seats.send(
+                incarnations.send(
                         to,
                         PeerMessage.newBuilder()
                                 .setTerm(request.getTerm())
@@ -340,7 +340,7 @@ final class Raft {
         private void refuse(int to, AppendEntriesFailureResponse response) {
             long nextIndex = last().getIndex() + 1;
             long refusedIndex = response.getExpectedNextIndex();
-            seats.send(
+            incarnations.send(
                     to,
                     PeerMessage.newBuilder()
                             .setTerm(response.getTerm())
@@ -360,7 +360,7 @@ final class Raft {
                 // MicroRaft would stand against the candidate at its next heartbeat.
                 ticksUntilMayStand = RaftTiming.TICKS_PER_TIMEOUT + 2 * store.syncTicks();
             }
-            store.afterSync(() -> seats.send(to, message));
+            store.afterSync(() -> incarnations.send(to, message));
         }
     }
 
@@ -381,14 +381,14 @@ final class Raft {
                 // Nobody reads its reports.
                 return;
             } else if (unit == TimeUnit.SECONDS) {
-                loop.schedule(task, delay * tuning.tickNanos());
+                loop.schedule(task, delay * timing.tickNanos());
             } else if (task instanceof LeaderBackoffResetTask) {
                 // An unanswered append is sent again after four to eight of these.
-                loop.schedule(task, 2 * tuning.tickNanos());
+                loop.schedule(task, 2 * timing.tickNanos());
             } else if (task instanceof LeaderElectionTimeoutTask) {
                 // The request leaves after a sync, and each vote waits for another: slow disks must still elect.
                 store.afterSync(
-                        () -> loop.schedule(task, unit.toNanos(delay) + 2L * store.syncTicks() * tuning.tickNanos()));
+                        () -> loop.schedule(task, unit.toNanos(delay) + 2L * store.syncTicks() * timing.tickNanos()));
             } else {
                 loop.schedule(task, unit.toNanos(delay));
             }

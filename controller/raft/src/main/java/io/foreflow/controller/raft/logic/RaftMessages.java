@@ -37,12 +37,12 @@ final class RaftMessages {
     private final int appendMaxBytes;
 
     RaftMessages(int replicaCount, int appendMaxBytes) {
-        List<RaftEndpoint> seats = IntStream.range(0, replicaCount)
+        List<RaftEndpoint> endpoints = IntStream.range(0, replicaCount)
                 .<RaftEndpoint>mapToObj(ReplicaEndpoint::new)
                 .toList();
         members = MODEL.createRaftGroupMembersViewBuilder()
-                .setMembers(seats)
-                .setVotingMembers(seats)
+                .setMembers(endpoints)
+                .setVotingMembers(endpoints)
                 .build();
         this.appendMaxBytes = appendMaxBytes;
     }

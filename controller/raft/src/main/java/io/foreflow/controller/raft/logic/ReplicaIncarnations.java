@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Which process speaks for each replica number. The holder of a seat is whoever answers a fresh probe sent to the seat's
+ * Which process speaks for each replica number. Its holder is whoever answers a fresh probe sent to that number's
  * address. Nobody else is heard: not a dead process whose messages are late, and not a machine that was replaced and
  * still runs. Owned by the loop, except where noted.
  */
@@ -66,7 +66,7 @@ final class ReplicaIncarnations {
         return holders.get(replica);
     }
 
-    /** Someone else has spoken for the seat, so it needs a probe. */
+    /** Someone else has spoken for the replica, so it needs a probe. */
     void doubt(int replica) {
         inDoubt[replica] = true;
     }
@@ -79,12 +79,12 @@ final class ReplicaIncarnations {
         return nextNonce++;
     }
 
-    /** The first probe sent since a seat was last seen to change hands, or a provisional holder to become the only one. */
+    /** The first probe sent since a replica was last seen to restart, or a provisional holder to become the only one. */
     long settledFromNonce() {
         return settledFromNonce;
     }
 
-    /** Seats whoever answered, and returns true, unless the probe may have reached an earlier holder. */
+    /** Takes whoever answered for the holder, and returns true, unless the probe may have reached an earlier holder. */
     boolean answered(int replica, long answerer, Answer answer) {
         long nonce = answer.getNonce();
         if (nonce < oldestFreshNonce[replica] || nonce >= nextNonce) {

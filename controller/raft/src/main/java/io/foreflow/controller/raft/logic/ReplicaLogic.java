@@ -46,11 +46,11 @@ public final class ReplicaLogic implements ReplicatedLog {
             Consumer<Throwable> onFailure) {}
 
     record Parts(
-            ReplicaIncarnations seats,
+            ReplicaIncarnations incarnations,
             VoteFloor floor,
-            Heartbeats pulse,
+            Heartbeats heartbeats,
             Applier applier,
-            RaftTiming tuning,
+            RaftTiming timing,
             Storage storage,
             GuardedLoop loop,
             RandomGenerator random) {}
@@ -63,8 +63,9 @@ public final class ReplicaLogic implements ReplicatedLog {
     private static final int TICKS_BETWEEN_COMPLAINTS = 30 * RaftTiming.TICKS_PER_TIMEOUT;
 
     private final Parts parts;
-    private final ReplicaIncarnations seats;
+    private final ReplicaIncarnations incarnations;
     private final VoteFloor floor;
+    private final Contact contact;
     private final GuardedLoop loop;
     private final Consumer<Throwable> onFailure;
     private final Map<Integer, Voucher> vouchers = new HashMap<>();
@@ -75,24 +76,33 @@ public final class ReplicaLogic implements ReplicatedLog {
     private @Nullable Raft raft;
     private int ledTerm;
     private long ticks;
-    private volatile OptionalInt leaderHint = OptionalInt.empty();
+
     private volatile ReplicaStatus status;
 
     public ReplicaLogic(
             int self,
             int replicaCount,
-            RaftTiming tuning,
+            RaftTiming timing,
             StoredState stored,
             StateMachine machine,
             Environment world) {
         this.stored = stored;
         onFailure = world.onFailure();
         loop = new GuardedLoop(world.loop(), this::settle, this::fail);
-        seats = new ReplicaIncarnations(self, replicaCount, world.peers(), world.random());
+        incarnations = new ReplicaIncarnations(self, replicaCount, world.peers(), world.random());
         floor = new VoteFloor(self, replicaCount, stored);
         Applier applier = new Applier(machine, world.applyThread(), world.storage(), loop);
-        parts = new Parts(seats, floor, new Heartbeats(seats), applier, tuning, world.storage(), loop, world.random());
-        status = new ReplicaStatus(Role.RECOVERING, stored.term(), 0, 0, 0, 0, floor.awaited());
+        parts = new Parts(
+                incarnations,
+                floor,
+                new Heartbeats(incarnations),
+                applier,
+                timing,
+                world.storage(),
+                loop,
+                world.random());
+        contact = new Contact(incarnations);
+        status = describe(Role.RECOVERING);
     }
 
     public void start() {
@@ -101,11 +111,12 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     /** Takes a message from another replica. */
     public void receive(int from, PeerMessage message) {
-        boolean fromHolder = seats.holder(from) == message.getIncarnation();
+        boolean fromHolder = incarnations.holder(from) == message.getIncarnation();
+        contact.heard(from);
         if (fromHolder && message.hasPing()) {
-            parts.pulse().onPing(from, message.getTerm(), message.getPing());
+            parts.heartbeats().onPing(from, message.getTerm(), message.getPing());
         } else if (fromHolder && message.hasPong()) {
-            parts.pulse().onPong(from, message.getTerm(), message.getPong());
+            parts.heartbeats().onPong(from, message.getTerm(), message.getPong());
         } else {
             loop.execute(() -> handle(from, message));
         }
@@ -145,12 +156,7 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     @Override
     public CompletableFuture<Void> confirmLeadership(long term) {
-        return parts.pulse().confirm(term);
-    }
-
-    @Override
-    public OptionalInt leaderHint() {
-        return leaderHint;
+        return parts.heartbeats().confirm(term);
     }
 
     @Override
@@ -179,34 +185,40 @@ public final class ReplicaLogic implements ReplicatedLog {
             onAnswer(from, message);
             return;
         }
-        boolean fromHolder = seats.holder(from) == message.getIncarnation();
+        boolean fromHolder = incarnations.holder(from) == message.getIncarnation();
         if (!fromHolder) {
-            seats.doubt(from);
+            incarnations.doubt(from);
         }
         if (message.hasProbe()) {
             Answer.Builder answer = ownAnswer().setNonce(message.getProbe().getNonce());
             if (fromHolder && message.getProbe().getWantsVoucher()) {
                 voucherFor(from).ifPresent(answer::setVoucher);
             }
-            seats.send(
-                    from, PeerMessage.newBuilder().setTerm(term()).setAnswer(answer.setRecognised(seats.holder(from))));
+            incarnations.send(
+                    from,
+                    PeerMessage.newBuilder()
+                            .setTerm(term())
+                            .setAnswer(answer.setRecognised(incarnations.holder(from))));
         } else if (fromHolder && raft != null) {
             raft.receive(from, message);
+            if (message.hasAppend() && message.getTerm() == raft.term()) {
+                contact.leaderHasCommitted(message.getAppend().getCommitIndex());
+            }
         }
     }
 
     private void onAnswer(int from, PeerMessage message) {
         Answer answer = message.getAnswer();
-        long settledBefore = seats.settledFromNonce();
-        if (!seats.answered(from, message.getIncarnation(), answer)) {
+        long settledBefore = incarnations.settledFromNonce();
+        if (!incarnations.answered(from, message.getIncarnation(), answer)) {
             return;
         }
-        if (seats.settledFromNonce() != settledBefore) {
+        if (incarnations.settledFromNonce() != settledBefore) {
             floor.startRoundOver();
         }
-        if (answer.getRecognised() == seats.incarnation()) {
+        if (answer.getRecognised() == incarnations.incarnation()) {
             floor.recognisedBy(from, message.getTerm(), answer);
-            if (answer.getNonce() >= seats.settledFromNonce()) {
+            if (answer.getNonce() >= incarnations.settledFromNonce()) {
                 floor.countInRound(from, answer, ownAnswer().build());
             }
         }
@@ -232,11 +244,11 @@ public final class ReplicaLogic implements ReplicatedLog {
         }
         Voucher voucher = vouchers.get(replica);
         if (voucher == null
-                || voucher.incarnation() != seats.holder(replica)
+                || voucher.incarnation() != incarnations.holder(replica)
                 || voucher.position().getTerm() != raft.term()) {
             raft.propose(ByteString.EMPTY, committed -> {});
             if (raft.isEstablished()) {
-                vouchers.put(replica, new Voucher(seats.holder(replica), raft.last()));
+                vouchers.put(replica, new Voucher(incarnations.holder(replica), raft.last()));
             }
             return Optional.empty();
         }
@@ -244,21 +256,23 @@ public final class ReplicaLogic implements ReplicatedLog {
     }
 
     private void tick() {
-        loop.schedule(this::tick, parts.tuning().tickNanos());
-        seats.others()
-                .filter(peer -> floor.wantsAnswers() || seats.isInDoubt(peer))
-                .forEach(peer -> seats.send(
+        loop.schedule(this::tick, parts.timing().tickNanos());
+        incarnations
+                .others()
+                .filter(peer -> floor.wantsAnswers() || incarnations.isInDoubt(peer))
+                .forEach(peer -> incarnations.send(
                         peer,
                         PeerMessage.newBuilder()
                                 .setProbe(Probe.newBuilder()
-                                        .setNonce(seats.newNonce())
+                                        .setNonce(incarnations.newNonce())
                                         .setWantsVoucher(floor.wantsVoucher()))));
         if (raft != null) {
             raft.tick();
         } else if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0) {
             complain();
         }
-        publish(raft == null ? Role.RECOVERING : raft.role());
+        contact.tick(parts.applier().appliedIndex());
+        status = describe(raft == null ? Role.RECOVERING : raft.role());
     }
 
     private void complain() {
@@ -276,23 +290,21 @@ public final class ReplicaLogic implements ReplicatedLog {
             raft = new Raft(parts, stored);
             stored = new StoredState(stored.ballot(), stored.snapshot(), List.of());
             raft.start();
-            LOG.info("Replica {} takes part from term {}", seats.self(), floor.term());
+            LOG.info("Replica {} takes part from term {}", incarnations.self(), floor.term());
         }
         Raft running = raft;
         if (running == null) {
             return;
         }
         running.settle();
-        if (running.leader().isPresent()) {
-            leaderHint = running.leader();
-        }
+
         int term = running.isEstablished() ? running.term() : 0;
         if (term != ledTerm) {
             stepDown();
             if (term != 0) {
                 ledTerm = term;
-                LOG.info("Replica {} leads term {}", seats.self(), term);
-                publish(Role.LEADER);
+                LOG.info("Replica {} leads term {}", incarnations.self(), term);
+                status = describe(Role.LEADER);
                 parts.applier().startLeading(term);
             }
         }
@@ -300,9 +312,9 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     private void stepDown() {
         if (ledTerm != 0) {
-            LOG.info("Replica {} no longer leads term {}", seats.self(), ledTerm);
+            LOG.info("Replica {} no longer leads term {}", incarnations.self(), ledTerm);
             ledTerm = 0;
-            leaderHint = raft == null ? OptionalInt.empty() : raft.leader();
+
             parts.applier().stopLeading();
         }
     }
@@ -318,10 +330,10 @@ public final class ReplicaLogic implements ReplicatedLog {
             loop.stop();
             abandoned = List.copyOf(outstanding);
         }
-        parts.pulse().stop();
+        parts.heartbeats().stop();
         abandoned.forEach(proposal -> finish(proposal, false));
         stepDown();
-        publish(Role.FAILED);
+        status = describe(Role.FAILED);
     }
 
     private int term() {
@@ -332,14 +344,20 @@ public final class ReplicaLogic implements ReplicatedLog {
         return raft != null ? raft.last() : stored.last();
     }
 
-    private void publish(Role role) {
-        status = new ReplicaStatus(
+    private ReplicaStatus describe(Role role) {
+        boolean leads = role == Role.LEADER;
+        boolean follows = role == Role.FOLLOWER && !parts.heartbeats().isLeaderSilent();
+        OptionalInt leader = raft != null && (leads || follows) ? raft.leader() : OptionalInt.empty();
+        return new ReplicaStatus(
                 role,
                 term(),
                 last().getIndex(),
                 parts.applier().appliedIndex(),
                 raft != null ? raft.snapshotIndex() : stored.snapshot().getIndex(),
                 parts.storage().storedBytes(),
-                floor.awaited());
+                floor.awaited(),
+                leader,
+                leader.isPresent() && (leads || contact.hasCaughtUp()),
+                leads ? contact.unreachable() : List.of());
     }
 }

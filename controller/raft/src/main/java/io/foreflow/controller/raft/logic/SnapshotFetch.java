@@ -16,7 +16,7 @@ final class SnapshotFetch {
         }
     }
 
-    private final ReplicaIncarnations seats;
+    private final ReplicaIncarnations incarnations;
     private final Storage storage;
     private final GuardedLoop loop;
     private final Consumer<Offer> onFetched;
@@ -24,8 +24,8 @@ final class SnapshotFetch {
     private long offset;
     private boolean writing;
 
-    SnapshotFetch(ReplicaIncarnations seats, Storage storage, GuardedLoop loop, Consumer<Offer> onFetched) {
-        this.seats = seats;
+    SnapshotFetch(ReplicaIncarnations incarnations, Storage storage, GuardedLoop loop, Consumer<Offer> onFetched) {
+        this.incarnations = incarnations;
         this.storage = storage;
         this.loop = loop;
         this.onFetched = onFetched;
@@ -68,7 +68,7 @@ final class SnapshotFetch {
     }
 
     private void request(Offer from) {
-        seats.send(
+        incarnations.send(
                 from.leader(),
                 PeerMessage.newBuilder()
                         .setPieceRequest(

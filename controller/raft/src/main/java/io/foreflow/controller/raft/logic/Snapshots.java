@@ -10,7 +10,7 @@ import io.microraft.impl.state.RaftState;
  * memory; so to it a snapshot is only a position, and the real one is written in the background. Owned by the loop.
  */
 final class Snapshots {
-    private final RaftTiming tuning;
+    private final RaftTiming timing;
     private final Applier applier;
     private final Storage storage;
     private final WriteBehind store;
@@ -26,14 +26,14 @@ final class Snapshots {
 
     Snapshots(
             Position saved,
-            RaftTiming tuning,
+            RaftTiming timing,
             Applier applier,
             Storage storage,
             WriteBehind store,
             RaftMessages messages,
             GuardedLoop loop) {
         this.saved = saved;
-        this.tuning = tuning;
+        this.timing = timing;
         this.applier = applier;
         this.storage = storage;
         this.store = store;
@@ -49,7 +49,7 @@ final class Snapshots {
     void applied(RaftLog log, long index, ByteString data) {
         bytesSince += data.size();
         recentBytes += data.size();
-        if (index % tuning.forcedSnapshotEveryEntries() == 0) {
+        if (index % timing.forcedSnapshotEveryEntries() == 0) {
             // MicroRaft is about to take one unless it finds one, and would try to keep entries that are trimmed
             // already.
             markAt(log, Raft.positionAt(log, index));
@@ -64,11 +64,11 @@ final class Snapshots {
         RaftLog log = state.log();
         long index = state.lastApplied();
         // Waiting for as much log as the last snapshot took keeps the cost of snapshots in proportion.
-        long dueBytes = Math.max(tuning.snapshotAfterBytes(), savedBytes);
+        long dueBytes = Math.max(timing.snapshotAfterBytes(), savedBytes);
         // The log grows in bursts, which are the worst time for one.
-        boolean bursting = recentBytes > tuning.snapshotAfterBytes() / 256;
+        boolean bursting = recentBytes > timing.snapshotAfterBytes() / 256;
         boolean due = bytesSince >= (bursting ? dueBytes * 5 / 4 : dueBytes)
-                || index - saved.getIndex() >= tuning.snapshotAfterEntries()
+                || index - saved.getIndex() >= timing.snapshotAfterEntries()
                 // Entries have been dropped, and a follower may need what takes their place.
                 || log.snapshotIndex() > saved.getIndex();
         if (busy > 0 || !due) {
@@ -109,8 +109,8 @@ final class Snapshots {
         long index = snapshotIndex;
         long keptBytes = 0;
         while (log.containsLogEntry(index)
-                && keptBytes < tuning.snapshotAfterBytes() / 4
-                && snapshotIndex - index < tuning.snapshotAfterEntries() / 4) {
+                && keptBytes < timing.snapshotAfterBytes() / 4
+                && snapshotIndex - index < timing.snapshotAfterEntries() / 4) {
             keptBytes += ((ByteString) log.getLogEntry(index--).getOperation()).size();
         }
         return index;

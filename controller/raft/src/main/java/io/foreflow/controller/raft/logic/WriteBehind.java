@@ -22,7 +22,7 @@ final class WriteBehind implements RaftStore {
 
     private final Storage storage;
     private final GuardedLoop loop;
-    private final Heartbeats pulse;
+    private final Heartbeats heartbeats;
     private final VoteFloor floor;
     private List<LogRecord> unwritten = new ArrayList<>();
     private List<Runnable> awaitingNextSync = new ArrayList<>();
@@ -31,10 +31,10 @@ final class WriteBehind implements RaftStore {
     private int syncTicks;
     private boolean acceptsLoss;
 
-    WriteBehind(Storage storage, GuardedLoop loop, Heartbeats pulse, VoteFloor floor) {
+    WriteBehind(Storage storage, GuardedLoop loop, Heartbeats heartbeats, VoteFloor floor) {
         this.storage = storage;
         this.loop = loop;
-        this.pulse = pulse;
+        this.heartbeats = heartbeats;
         this.floor = floor;
     }
 
@@ -66,7 +66,7 @@ final class WriteBehind implements RaftStore {
     }
 
     void persist(Ballot ballot) {
-        pulse.enter(ballot.getTerm(), false);
+        heartbeats.enter(ballot.getTerm(), false);
         acceptsLoss = ballot.getAcceptsLoss();
         unwritten.add(LogRecord.newBuilder()
                 .setBallot(ballot.toBuilder().setCatchUpTo(floor.catchUpTo()))

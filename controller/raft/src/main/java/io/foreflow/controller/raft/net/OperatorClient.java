@@ -1,14 +1,13 @@
 package io.foreflow.controller.raft.net;
 
+import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.replica.Hello;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +56,7 @@ public final class OperatorClient implements AutoCloseable {
         }
     }
 
-    private static final class Call extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final class Call extends SimpleChannelInboundHandler<Hello> {
         private final Hello request;
         private final CompletableFuture<Optional<Hello>> answer;
 
@@ -68,12 +67,11 @@ public final class OperatorClient implements AutoCloseable {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            context.writeAndFlush(request);
+            MessageWriter.send(context.channel(), request);
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-            Hello hello = Hello.parseFrom(frame.nioBuffer());
+        protected void channelRead0(ChannelHandlerContext context, Hello hello) {
             Frames.requireReplica(context.channel(), hello, hello.getReplicaCount());
             answer.complete(Optional.of(hello));
         }

@@ -1,11 +1,11 @@
 package io.foreflow.controller.raft.net;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.replica.Hello;
 import io.foreflow.wire.replica.PeerMessage;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -55,7 +55,7 @@ final class PeerLink {
     void send(PeerMessage message) {
         Channel ready = verified;
         if (ready != null && ready.isWritable()) {
-            ready.writeAndFlush(message);
+            MessageWriter.send(ready, message);
         }
     }
 
@@ -106,15 +106,14 @@ final class PeerLink {
                 connecting, new IdleStateHandler(SILENCE_MAX_MILLIS, 0, 0, TimeUnit.MILLISECONDS), new Greeter());
     }
 
-    private final class Greeter extends SimpleChannelInboundHandler<ByteBuf> {
+    private final class Greeter extends SimpleChannelInboundHandler<Hello> {
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            context.writeAndFlush(own);
+            MessageWriter.send(context.channel(), own);
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-            Hello hello = Hello.parseFrom(frame.nioBuffer());
+        protected void channelRead0(ChannelHandlerContext context, Hello hello) {
             Frames.requireReplica(context.channel(), hello, own.getReplicaCount());
             Frames.require(hello.getReplica() == replica, "it is replica " + hello.getReplica() + ", not " + replica);
             verified = context.channel();

@@ -13,7 +13,7 @@ import java.util.Objects;
 
 /** Two connections to each other replica, each on its own thread, so that a ping never queues behind entries. */
 public final class PeerLinks implements Peers, AutoCloseable {
-    private record Pair(PeerLink pulse, PeerLink bulk) {}
+    private record Pair(PeerLink heartbeats, PeerLink bulk) {}
 
     private final EventLoopGroup loops;
     private final Map<Integer, Pair> links = new HashMap<>();
@@ -36,7 +36,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
 
     public void start() {
         for (Pair pair : links.values()) {
-            pair.pulse().start();
+            pair.heartbeats().start();
             pair.bulk().start();
         }
     }
@@ -44,19 +44,19 @@ public final class PeerLinks implements Peers, AutoCloseable {
     @Override
     public void send(int replica, PeerMessage message) {
         Pair pair = Objects.requireNonNull(links.get(replica));
-        (message.hasPing() || message.hasPong() ? pair.pulse() : pair.bulk()).send(message);
+        (message.hasPing() || message.hasPong() ? pair.heartbeats() : pair.bulk()).send(message);
     }
 
     public void move(int replica, Address address) {
         Pair pair = Objects.requireNonNull(links.get(replica));
-        pair.pulse().moveTo(address);
+        pair.heartbeats().moveTo(address);
         pair.bulk().moveTo(address);
     }
 
     @Override
     public void close() {
         for (Pair pair : links.values()) {
-            pair.pulse().close();
+            pair.heartbeats().close();
             pair.bulk().close();
         }
         Network.stop(loops);

@@ -1,11 +1,13 @@
 package io.foreflow.controller.raft.net;
 
+import com.google.protobuf.MessageLite;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.MessageReader;
+import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.replica.Hello;
 import io.foreflow.wire.replica.PeerMessage;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -61,31 +63,32 @@ public final class PeerServer implements AutoCloseable {
         Network.stop(loops);
     }
 
-    private final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
+    private final class Caller extends SimpleChannelInboundHandler<MessageLite> {
         private static final int NOBODY = -1;
 
         private int replica = NOBODY;
         private int ungreetedKeepalives;
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
+        protected void channelRead0(ChannelHandlerContext context, MessageLite message) throws IOException {
             if (!context.channel().isOpen()) {
                 return;
             }
             if (replica != NOBODY) {
-                listener.received(replica, PeerMessage.parseFrom(frame.nioBuffer()));
+                listener.received(replica, (PeerMessage) message);
                 return;
             }
-            Hello hello = Hello.parseFrom(frame.nioBuffer());
+            Hello hello = (Hello) message;
             if (!hello.hasReplica()) {
                 serveOperator(context, hello);
                 return;
             }
             // Sent before the checks, so that a caller with the wrong configuration can see what is wrong.
-            context.writeAndFlush(own);
+            MessageWriter.send(context.channel(), own);
             Frames.requireReplica(context.channel(), hello, own.getReplicaCount());
             Frames.require(hello.getReplica() != own.getReplica(), "it has this replica's number");
             replica = hello.getReplica();
+            context.pipeline().get(MessageReader.class).expect(PeerMessage.parser());
         }
 
         private void serveOperator(ChannelHandlerContext context, Hello hello) throws IOException {
@@ -96,7 +99,8 @@ public final class PeerServer implements AutoCloseable {
                         hello.getMove().getReplica(),
                         Address.parse(hello.getMove().getAddress()));
             }
-            context.writeAndFlush(
+            MessageWriter.send(
+                            context.channel(),
                             own.toBuilder().setStanding(listener.standing()).build())
                     .addListener(ChannelFutureListener.CLOSE);
         }
@@ -107,7 +111,7 @@ public final class PeerServer implements AutoCloseable {
                 return;
             }
             if (replica != NOBODY && context.channel().isWritable()) {
-                context.writeAndFlush(own);
+                MessageWriter.send(context.channel(), own);
             } else if (replica != NOBODY || ++ungreetedKeepalives > UNGREETED_KEEPALIVES_MAX) {
                 context.close();
             }

@@ -104,7 +104,7 @@ class ProbingTest implements Loop {
     }
 
     @Test
-    void aDeadProcessesLateAnswerDoesNotUnseatItsSuccessor() {
+    void aDeadProcessesLateAnswerDoesNotDisplaceItsSuccessor() {
         PeerMessage early = probes.get(1);
         answer(1, 200, early);
         nextTick.run();

@@ -124,7 +124,7 @@ final class Cluster {
         follow(p, term(p) + 1);
         setRole(p, CANDIDATE);
         setVoted(p, true);
-        setCounted(p, seat(p), 1);
+        setCounted(p, number(p), 1);
     }
 
     void elect(int p) {
@@ -271,12 +271,12 @@ final class Cluster {
         return replicas + cells[EXTRA];
     }
 
-    int seat(int p) {
-        int seat = p < replicas ? p : 0;
-        while (p == replicas && get(seat, REPLACED) == 0) {
-            seat++;
+    int number(int p) {
+        int number = p < replicas ? p : 0;
+        while (p == replicas && get(number, REPLACED) == 0) {
+            number++;
         }
-        return seat;
+        return number;
     }
 
     int written() {
@@ -365,19 +365,19 @@ final class Cluster {
         return get(p, REPLACED) == 1 && IntStream.range(0, replicas).anyMatch(peer -> peer != p && !hasFenced(peer));
     }
 
-    /** For a candidate, 1 if it has the seat's vote. For a leader, the last entry of its term that the seat has. */
-    int counted(int p, int seat) {
-        return get(p, FIELDS + seat);
+    /** For a candidate, 1 if it has the replica's vote. For a leader, the last entry of its term that the replica has. */
+    int counted(int p, int number) {
+        return get(p, FIELDS + number);
     }
 
-    void setCounted(int p, int seat, int value) {
-        set(p, FIELDS + seat, value);
+    void setCounted(int p, int number, int value) {
+        set(p, FIELDS + number, value);
     }
 
     int countAtLeast(int p, int value) {
         int count = 0;
-        for (int seat = 0; seat < replicas; seat++) {
-            count += counted(p, seat) >= value ? 1 : 0;
+        for (int number = 0; number < replicas; number++) {
+            count += counted(p, number) >= value ? 1 : 0;
         }
         return count;
     }

@@ -81,7 +81,7 @@ record GuardModel(
                 step.accept("vote", next -> {
                     next.follow(voter, now.term(p));
                     next.setVoted(voter, true);
-                    next.setCounted(p, now.seat(voter), 1);
+                    next.setCounted(p, now.number(voter), 1);
                 });
             }
         }
@@ -100,7 +100,7 @@ record GuardModel(
                     next.follow(p, term);
                     next.extendTo(p, entry);
                     if (leader >= 0 && talk(now, leader, p) && now.entryTerm(entry) == term) {
-                        next.setCounted(leader, now.seat(p), Math.max(entry, now.counted(leader, now.seat(p))));
+                        next.setCounted(leader, now.number(p), Math.max(entry, now.counted(leader, now.number(p))));
                     }
                 });
             }
@@ -112,7 +112,7 @@ record GuardModel(
             step.accept("write", next -> next.write(p));
         }
         if (now.entryTerm(now.last(p)) == now.term(p)) {
-            step.accept("sync", next -> next.setCounted(p, now.seat(p), now.last(p)));
+            step.accept("sync", next -> next.setCounted(p, now.number(p), now.last(p)));
         }
         for (int e = now.last(p); now.entryTerm(e) == now.term(p); e = now.parent(e)) {
             int entry = e;
@@ -218,7 +218,7 @@ record GuardModel(
 
     /** Whether two processes hear each other. */
     private boolean talk(Cluster now, int p, int q) {
-        if (now.seat(p) == now.seat(q)) {
+        if (now.number(p) == now.number(q)) {
             return false;
         }
         return guard == Guard.NO_FENCE || (p < replicas && q < replicas) || !now.hasFenced(Math.min(p, q));

@@ -26,11 +26,11 @@ import picocli.CommandLine.Option;
 
 @Command(name = "load", description = "Play some racks' agents and switches, for 'bench storm'.")
 public final class LoadCommand implements Callable<Integer> {
-    private static final int REHEARSED_STORMS = 12;
-    private static final int REHEARSED_FETCHES_PER_HOST = 160;
-    private static final long REHEARSED_SPREAD_NANOS = 50_000_000;
-    private static final long REHEARSAL_POLL_MILLIS = 20;
-    private static final Duration REHEARSAL_PATIENCE = Duration.ofSeconds(15);
+    private static final int WARM_UP_STORMS = 12;
+    private static final int WARM_UP_FETCHES_PER_HOST = 160;
+    private static final long WARM_UP_SPREAD_NANOS = 50_000_000;
+    private static final long WARM_UP_POLL_MILLIS = 20;
+    private static final Duration WARM_UP_PATIENCE = Duration.ofSeconds(15);
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "From 'bench layout'.")
     private Path file;
@@ -50,7 +50,7 @@ public final class LoadCommand implements Callable<Integer> {
         if (config.racks().isEmpty() || config.racks().stream().anyMatch(rack -> rack >= topology.countRacks())) {
             throw settings.errorAt("racks must name at least one rack, and only the topology's", "racks");
         }
-        rehearse(config, topology);
+        warmUp(config, topology);
         groups = connect(Network.crowdedLoops("load", threadsOf(config)), config, topology);
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
@@ -68,24 +68,19 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
-    private void rehearse(LoadConfig config, Topology topology) throws InterruptedException {
-        EventLoopGroup loops = Network.crowdedLoops("rehearsal", threadsOf(config));
+    private void warmUp(LoadConfig config, Topology topology) throws InterruptedException {
+        EventLoopGroup loops = Network.crowdedLoops("warm-up", threadsOf(config));
         int hosts = topology.hosts().size();
-        long deadlineNanos = System.nanoTime() + REHEARSAL_PATIENCE.toNanos();
-        try (WarmUpController stage = new WarmUpController(topology, PlannerSettings.DEFAULT)) {
-            groups = connect(loops, config.against(stage.address()), topology);
-            for (int number = 0; number <= REHEARSED_STORMS; number++) {
+        long deadlineNanos = System.nanoTime() + WARM_UP_PATIENCE.toNanos();
+        try (WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT)) {
+            groups = connect(loops, config.against(controller.address()), topology);
+            for (int number = 0; number <= WARM_UP_STORMS; number++) {
                 while (!isSettled() && System.nanoTime() - deadlineNanos < 0) {
-                    Thread.sleep(REHEARSAL_POLL_MILLIS);
+                    Thread.sleep(WARM_UP_POLL_MILLIS);
                 }
-                if (number < REHEARSED_STORMS && isSettled()) {
+                if (number < WARM_UP_STORMS && isSettled()) {
                     StormSpec spec = new StormSpec(
-                            -1,
-                            number,
-                            REHEARSED_FETCHES_PER_HOST * hosts,
-                            number % 3 * REHEARSED_SPREAD_NANOS,
-                            false,
-                            2);
+                            -1, number, WARM_UP_FETCHES_PER_HOST * hosts, number % 3 * WARM_UP_SPREAD_NANOS, false, 2);
                     Storm storm = new Storm(spec, hosts);
                     all(group -> group.prepare(storm)).join();
                     groups.forEach(group -> group.begin(System.nanoTime()));

@@ -1,4 +1,4 @@
-package io.foreflow.protocol;
+package io.foreflow.common.net;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -11,12 +11,17 @@ import java.util.List;
 
 /** Reads Protobuf messages, each after its length. An oversized one is refused on sight of its length. */
 public final class MessageReader extends ByteToMessageDecoder {
-    private final Parser<? extends MessageLite> parser;
     private final int frameMaxBytes;
+    private Parser<? extends MessageLite> parser;
 
     public MessageReader(Parser<? extends MessageLite> parser, int frameMaxBytes) {
         this.parser = parser;
         this.frameMaxBytes = frameMaxBytes;
+    }
+
+    /** Called by the handler of one message, it applies from the next. */
+    public void expect(Parser<? extends MessageLite> next) {
+        parser = next;
     }
 
     @Override
@@ -33,9 +38,8 @@ public final class MessageReader extends ByteToMessageDecoder {
             throw new TooLongFrameException("a frame of " + length + " bytes; the limit is " + frameMaxBytes);
         }
         if (in.readableBytes() >= Integer.BYTES + length) {
-            byte[] bytes = new byte[(int) length];
-            in.skipBytes(Integer.BYTES).readBytes(bytes);
-            out.add(parser.parseFrom(bytes));
+            ByteBuf frame = in.skipBytes(Integer.BYTES).readSlice((int) length);
+            out.add(parser.parseFrom(frame.nioBuffer()));
         }
     }
 }
