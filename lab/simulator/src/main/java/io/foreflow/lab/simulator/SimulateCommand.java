@@ -127,7 +127,7 @@ public final class SimulateCommand implements Callable<Integer> {
                         : String.format(
                                 Locale.ROOT,
                                 "\nWARNING: `stock` takes %.1f s here, so this scenario is not that night, and the gains"
-                                        + " below say little about it. Correct `cluster` until the two agree.",
+                                        + " below say little about it. Check `cluster`. Time outside shuffles is not simulated.",
                                 stock.makespanS()))
                 .orElse("\nAdd the policy `stock` to see whether this scenario resembles that night.");
         return ".\n" + real.summary() + verdict;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -57,7 +58,9 @@ final class CoflowTrace {
         return new TracedNight(
                 List.of(
                         "As in CoflowSim: each port is a host on one non-blocking switch, with no limit from disks or slots."),
+                List.of(),
                 SETTINGS.formatted(ports),
+                Optional.empty(),
                 jobs);
     }
 

@@ -3,10 +3,15 @@ package io.foreflow.lab.traces;
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.ProviderNotFoundException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -21,35 +26,60 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--largest", paramLabel = "N", description = "Keep only the N largest shuffles.")
     private int largest = Integer.MAX_VALUE;
 
+    @Mixin
+    private Window window = new Window();
+
     @Override
     public Integer call() throws IOException {
         if (largest < 1) {
             throw new BadInputException("--largest must be at least 1");
         }
-        System.out.write(read(source).largest(largest).toYaml(source).getBytes(StandardCharsets.UTF_8));
+        TracedNight night = read(source, window).largest(largest);
+        night.warnings().forEach(warning -> System.err.println("foreflow: warning: " + warning));
+        System.out.write(night.toYaml(source).getBytes(StandardCharsets.UTF_8));
         System.out.flush();
+        night.observed().ifPresent(observed -> System.err.println(observed.summary()));
         return 0;
     }
 
-    static TracedNight read(Path source) {
+    static TracedNight read(Path source, Window window) {
         if (Files.isDirectory(source)) {
-            return SparkLogs.read(source);
+            return SparkLogs.read(source, window);
         }
+        try {
+            if (Files.isRegularFile(source) && Codec.of(source).equals(Optional.of(Codec.ZIP))) {
+                try (FileSystem archive = FileSystems.newFileSystem(source)) {
+                    return SparkLogs.read(archive.getPath("/"), window);
+                } catch (BadInputException refusal) {
+                    throw new BadInputException(source + ": " + refusal.getMessage(), refusal);
+                }
+            }
+        } catch (IOException | ProviderNotFoundException e) {
+            throw new BadInputException(
+                    source + ": cannot be read, or is a damaged zip archive (" + e.getMessage() + ")", e);
+        }
+        return readText(source, window);
+    }
+
+    private static TracedNight readText(Path source, Window window) {
         try (Lines lines = new Lines(source)) {
             if (!lines.advance()) {
                 throw lines.error("the file is empty");
             }
             if (lines.text().startsWith("{")) {
-                return SparkLogs.read(source);
+                if (!Files.isRegularFile(source)) {
+                    throw lines.error("a Spark event log cannot be read from a pipe; give its file, packed or not");
+                }
+                return SparkLogs.read(source, window);
+            } else if (window.isNarrowed()) {
+                throw lines.error("--from and --until need the dates of Spark's event logs, and this is not one");
+            } else if (lines.fieldCount() == CoflowTrace.HEADER_FIELDS) {
+                return CoflowTrace.read(lines);
+            } else if (lines.fieldCount() >= SwimTrace.FIELDS) {
+                return SwimTrace.read(lines);
             }
-            return switch (lines.fieldCount()) {
-                case CoflowTrace.HEADER_FIELDS -> CoflowTrace.read(lines);
-                case SwimTrace.FIELDS -> SwimTrace.read(lines);
-                default ->
-                    throw lines.error(
-                            "not a Spark event log (JSON lines), a coflow-benchmark trace (starts with 2 numbers)"
-                                    + " or a SWIM trace (6 columns, with tabs or spaces between them)");
-            };
+            throw lines.error("not a Spark event log (JSON lines), a coflow-benchmark trace (starts with 2 numbers)"
+                    + " or a SWIM trace (6 columns or more, with tabs or spaces between them)");
         }
     }
 }

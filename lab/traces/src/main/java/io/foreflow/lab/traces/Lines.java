@@ -1,23 +1,24 @@
 package io.foreflow.lab.traces;
 
-import com.github.luben.zstd.ZstdInputStream;
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.LineNumberReader;
 import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
-import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.Charsets;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** A trace's lines that are not blank, one at a time, with complaints that name the current one. */
 final class Lines implements AutoCloseable {
+    /** What bytes that are not UTF-8 become. Before 3.0, Spark wrote logs in the driver's own charset. */
+    static final String UNDECODED = "\uFFFD";
+
     private static final Pattern GAP = Pattern.compile("\\h+");
-    private static final Pattern ZSTD = Pattern.compile(".*\\.zstd(\\.inprogress|\\.compact)?");
-    private static final Pattern OTHER_CODEC = Pattern.compile(".*\\.(lz4|lzf|snappy|gz)(\\.inprogress|\\.compact)?");
 
     private final Path file;
     private final LineNumberReader reader;
@@ -25,15 +26,13 @@ final class Lines implements AutoCloseable {
 
     Lines(Path file) {
         this.file = file;
-        if (OTHER_CODEC.matcher(file.toString()).matches()) {
-            throw new BadInputException(file + ": only plain and zstd files can be read; unpack it first");
-        }
         try {
-            InputStream in = Files.newInputStream(file);
+            BOMInputStream in = BOMInputStream.builder()
+                    .setInputStream(Codec.unpack(Files.newInputStream(file)))
+                    .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                    .get();
             reader = new LineNumberReader(
-                    new YamlUnicodeReader(ZSTD.matcher(file.toString()).matches() ? new ZstdInputStream(in) : in));
-        } catch (NoSuchFileException e) {
-            throw new BadInputException(file + ": no such file", e);
+                    new InputStreamReader(in, Charsets.toCharset(in.getBOMCharsetName(), StandardCharsets.UTF_8)));
         } catch (IOException e) {
             throw BadInputException.ofFile(file + ": cannot be read", e);
         }
@@ -49,10 +48,8 @@ final class Lines implements AutoCloseable {
                 }
             }
             return false;
-        } catch (CharacterCodingException e) {
-            throw new BadInputException(file + ": not UTF-8 text; save it as UTF-8", e);
         } catch (IOException e) {
-            throw error("cannot read on: " + e.getMessage());
+            throw error("the packed file is cut short or damaged after this line (" + e.getMessage() + ")");
         }
     }
 
@@ -61,6 +58,9 @@ final class Lines implements AutoCloseable {
     }
 
     String[] fields() {
+        if (text.contains(UNDECODED)) {
+            throw error("not UTF-8 text; if it is an archive, unpack it, and otherwise save it as UTF-8");
+        }
         return GAP.split(text, -1);
     }
 

@@ -1,147 +1,216 @@
 package io.foreflow.lab.traces;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.common.Json;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.foreflow.common.BadInputException;
+import io.foreflow.lab.traces.Stage.Task;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The stages and tasks in one application's event log. */
 final class SparkApplication {
-    /** The first attempt that succeeded. Compute leaves out the wait for fetches. */
-    record Task(String host, long readBytes, long writtenBytes, long computeMillis, long endMillis) {}
+    /** A stage's description may quote a whole query. */
+    private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build());
+    /** SQL's own events carry plans that may be huge and deep, and none of them is needed. */
+    private static final Pattern PLUG_IN_EVENT = Pattern.compile("\\{\"Event\":\"org\\.apache\\.spark\\.");
 
-    /**
-     * Stages are linked by their RDDs, since adaptive execution gives a finished stage a new id in each later job.
-     *
-     * @param tasks by partition
-     */
-    record Stage(int id, long submitMillis, int outputRdd, Set<Integer> inputRdds, SortedMap<Integer, Task> tasks) {
-        /** By id alone, so that a look-up does not walk the tasks. */
-        @Override
-        public int hashCode() {
-            return id;
+    private record Executor(String host, int cores) {}
+
+    private final LogFiles files;
+    private final Map<Integer, Stage> stages = new HashMap<>();
+    private final Map<String, Executor> executors = new HashMap<>();
+    private final Map<String, Integer> coresByHost = new HashMap<>();
+    private int peakHostCores = 1;
+    private @Nullable String name;
+    private String id;
+    private long strayTasks;
+    private Optional<String> unfinished = Optional.empty();
+
+    SparkApplication(LogFiles files) {
+        this.files = files;
+        this.id = files.first().toString();
+        files.requireEveryPiece();
+        for (Path piece : files.pieces()) {
+            if (unfinished.isPresent()) {
+                throw new BadInputException(unfinished.get());
+            }
+            read(piece);
         }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Stage stage && stage.id == id;
+        if (name == null) {
+            throw new BadInputException(unfinished.orElse(files.first()
+                    + ": no application starts in it; if it is a piece of a rolled log, the first is missing"));
         }
-
-        long endMillis() {
-            return tasks.values().stream().mapToLong(Task::endMillis).max().orElse(submitMillis);
+        if (files.isInProgress()) {
+            unfinished = Optional.of(files.first() + ": the application is still running, or died");
         }
     }
 
-    private final SortedMap<Integer, Stage> stages = new TreeMap<>();
-    private final Map<String, String> hostByExecutor = new HashMap<>();
-    private final Map<String, Integer> coresByExecutor = new HashMap<>();
-    private final Map<String, Integer> peakCoresByHost = new HashMap<>();
-    private String name = "spark";
+    Path file() {
+        return files.first();
+    }
 
-    /** The files are one log, in order. */
-    SparkApplication(List<Path> files) {
-        for (Path file : files) {
-            try (Lines lines = new Lines(file)) {
-                while (lines.advance()) {
-                    read(lines);
+    String name() {
+        return String.valueOf(name);
+    }
+
+    /** The same for two copies of one log. */
+    String id() {
+        return id;
+    }
+
+    /** Those that ran a task, in the order of their submission. */
+    List<Stage> stages() {
+        return stages.values().stream()
+                .filter(stage -> !stage.tasks().isEmpty())
+                .sorted(Comparator.<Stage>comparingLong(stage -> stage.submitMillis)
+                        .thenComparingInt(stage -> stage.id))
+                .toList();
+    }
+
+    long taskCount() {
+        return stages.values().stream().mapToLong(stage -> stage.tasks().size()).sum();
+    }
+
+    /** The most cores that its executors held at once on one host. */
+    int peakHostCores() {
+        return peakHostCores;
+    }
+
+    /** Tasks of stages that the log never submits, which shows that events were dropped or a piece is missing. */
+    long strayTasks() {
+        return strayTasks;
+    }
+
+    /** Why the log stops short of the application's end, if it does. */
+    Optional<String> unfinished() {
+        return unfinished;
+    }
+
+    private void read(Path piece) {
+        try (Lines lines = new Lines(piece)) {
+            while (advance(lines)) {
+                if (unfinished.isPresent()) {
+                    throw new BadInputException(unfinished.get());
                 }
+                read(lines);
             }
         }
     }
 
-    String name() {
-        return name;
-    }
-
-    Collection<Stage> stages() {
-        return stages.values();
-    }
-
-    /** The most cores that its executors held at once, on each host. */
-    Map<String, Integer> peakCoresByHost() {
-        return peakCoresByHost;
+    /** A packed file that is still being written ends in mid-block. */
+    private boolean advance(Lines lines) {
+        try {
+            return lines.advance();
+        } catch (BadInputException cut) {
+            unfinished = Optional.ofNullable(cut.getMessage());
+            return false;
+        }
     }
 
     private void read(Lines lines) {
+        Matcher plugIn = PLUG_IN_EVENT.matcher(lines.text());
+        if (plugIn.lookingAt() && lines.text().endsWith("}")) {
+            return;
+        }
         try {
-            JsonNode event = Json.MAPPER.readTree(lines.text());
+            JsonNode event = JSON.readTree(lines.text());
             switch (event.required("Event").asText()) {
-                case "SparkListenerApplicationStart" ->
-                    name = event.required("App Name").asText();
+                case "SparkListenerApplicationStart" -> started(event);
                 case "SparkListenerExecutorAdded" ->
                     executorAdded(event.required("Executor ID").asText(), event.required("Executor Info"));
                 case "SparkListenerExecutorRemoved" ->
-                    coresByExecutor.remove(event.required("Executor ID").asText());
+                    executorRemoved(event.required("Executor ID").asText());
                 case "SparkListenerStageSubmitted" -> stageSubmitted(event.required("Stage Info"));
                 case "SparkListenerTaskEnd" -> taskEnded(event);
                 default -> {}
             }
         } catch (JsonProcessingException e) {
-            throw lines.error("not a whole JSON event; if the application died while writing it, remove this line");
+            // Only the last line may be torn.
+            unfinished =
+                    Optional.ofNullable(lines.error("not a whole JSON event").getMessage());
         } catch (IllegalArgumentException e) {
             throw lines.error("not an event as Spark writes it: " + e.getMessage());
         }
     }
 
-    private void executorAdded(String executor, JsonNode info) {
-        String host = info.required("Host").asText();
-        hostByExecutor.put(executor, host);
-        coresByExecutor.put(executor, info.required("Total Cores").asInt());
-        int cores = coresByExecutor.entrySet().stream()
-                .filter(entry -> host.equals(hostByExecutor.get(entry.getKey())))
-                .mapToInt(Map.Entry::getValue)
-                .sum();
-        peakCoresByHost.merge(host, cores, Math::max);
+    private void started(JsonNode event) {
+        String started = event.hasNonNull("App ID")
+                ? event.get("App ID").asText() + " "
+                        + event.path("App Attempt ID").asText()
+                : id;
+        if (name != null && !started.equals(id)) {
+            throw new IllegalArgumentException("a second application starts here; keep each log in a file of its own");
+        }
+        name = event.required("App Name").asText();
+        id = started;
+    }
+
+    private void executorAdded(String executorId, JsonNode info) {
+        executorRemoved(executorId);
+        Executor executor = new Executor(
+                info.required("Host").asText(), info.required("Total Cores").asInt());
+        executors.put(executorId, executor);
+        peakHostCores = Math.max(peakHostCores, coresByHost.merge(executor.host(), executor.cores(), Integer::sum));
+    }
+
+    private void executorRemoved(String executorId) {
+        Executor executor = executors.remove(executorId);
+        if (executor != null) {
+            coresByHost.merge(executor.host(), -executor.cores(), Integer::sum);
+        }
     }
 
     private void stageSubmitted(JsonNode info) {
-        Set<Integer> own = new HashSet<>();
-        Set<Integer> inputs = new HashSet<>();
-        for (JsonNode rdd : info.required("RDD Info")) {
-            own.add(rdd.required("RDD ID").asInt());
-            rdd.required("Parent IDs").forEach(parent -> inputs.add(parent.asInt()));
+        Stage stage = stages.computeIfAbsent(info.required("Stage ID").asInt(), key -> new Stage(info));
+        int attempt = info.path("Stage Attempt ID").asInt();
+        if (attempt > 0) {
+            stage.retried(attempt);
         }
-        inputs.removeAll(own);
-        int id = info.required("Stage ID").asInt();
-        int output = own.stream().mapToInt(rdd -> rdd).max().orElse(-1);
-        // A stage with nothing left to run has no submission time, and never gets a task.
-        stages.putIfAbsent(id, new Stage(id, info.path("Submission Time").asLong(), output, inputs, new TreeMap<>()));
     }
 
     private void taskEnded(JsonNode event) {
+        if (!event.requiredAt("/Task End Reason/Reason").asText().equals("Success")) {
+            return;
+        }
         Stage stage = stages.get(event.required("Stage ID").asInt());
-        if (stage == null
-                || !event.requiredAt("/Task End Reason/Reason").asText().equals("Success")) {
+        if (stage == null) {
+            strayTasks++;
             return;
         }
         JsonNode info = event.required("Task Info");
         JsonNode metrics = event.required("Task Metrics");
         JsonNode read = metrics.required("Shuffle Read Metrics");
-        // Before Spark 3.3 there is only the index, which is the partition in a stage's first attempt.
-        int partition = info.path("Partition ID").asInt(info.required("Index").asInt());
-        stage.tasks()
-                .putIfAbsent(
-                        partition,
-                        new Task(
-                                info.required("Host").asText(),
-                                read.required("Remote Bytes Read").asLong()
-                                        + read.required("Local Bytes Read").asLong(),
-                                metrics.requiredAt("/Shuffle Write Metrics/Shuffle Bytes Written")
-                                        .asLong(),
-                                Math.max(
-                                        0,
-                                        metrics.required("Executor Run Time").asLong()
-                                                - read.required("Fetch Wait Time")
-                                                        .asLong()),
-                                info.required("Finish Time").asLong()));
+        Task task = new Task(
+                info.required("Host").asText().intern(),
+                count(read, "Remote Bytes Read"),
+                count(read, "Local Bytes Read"),
+                count(metrics.required("Shuffle Write Metrics"), "Shuffle Bytes Written"),
+                count(metrics, "Executor Run Time"),
+                count(read, "Fetch Wait Time"),
+                count(info, "Finish Time"));
+        int partition = info.path("Partition ID").asInt(-1);
+        if (partition >= 0) {
+            stage.succeeded(partition, task);
+        } else {
+            stage.succeeded(event.path("Stage Attempt ID").asInt(), (int) count(info, "Index"), task);
+        }
+    }
+
+    private static long count(JsonNode parent, String field) {
+        return Math.max(0, parent.required(field).asLong());
     }
 }

@@ -5,9 +5,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
-/** The SWIM format. Each line has a job's name, submit second, gap, and input, shuffle and output bytes. */
+/** The SWIM format. Each line has a job's name, submit second, gap, and input, shuffle and output bytes, and perhaps paths. */
 final class SwimTrace {
     static final int FIELDS = 6;
 
@@ -25,7 +26,8 @@ final class SwimTrace {
         Set<String> names = new HashSet<>();
         do {
             String[] fields = lines.fields();
-            if (fields.length != FIELDS) {
+            // A number where a path may stand means that a space has split a name or a size.
+            if (fields.length < FIELDS || (fields.length > FIELDS && fields[FIELDS].matches("\\d+"))) {
                 throw lines.error("the line has " + fields.length + " columns, not " + FIELDS);
             }
             if (!names.add(fields[0])) {
@@ -51,7 +53,9 @@ final class SwimTrace {
                         "Assumed: a map for each 256MiB, a reducer for each 1GiB, at most " + TASKS_MAX
                                 + " of each, and no skew.",
                         "The cluster is the default one; add a `cluster` section to describe yours."),
+                List.of(),
                 "",
+                Optional.empty(),
                 jobs);
     }
 

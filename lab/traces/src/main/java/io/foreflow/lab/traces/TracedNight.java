@@ -2,6 +2,8 @@ package io.foreflow.lab.traces;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.lab.scenario.Observed;
+import io.foreflow.lab.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,16 +11,24 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A trace, on its way to becoming a scenario file.
  *
  * @param assumptions what the trace does not say, for the comment at the top of the file
+ * @param warnings what is left out or misrepresented
  * @param hardware the scenario's {@code cluster} and {@code framework} sections, as YAML
  */
-record TracedNight(List<String> assumptions, String hardware, List<TracedJob> jobs) {
+record TracedNight(
+        List<String> assumptions,
+        List<String> warnings,
+        String hardware,
+        Optional<Observed> observed,
+        List<TracedJob> jobs) {
     /** A job that waited for one that is left out waits for that one's predecessors instead. */
     TracedNight largest(int count) {
         Set<String> kept = jobs.stream()
@@ -39,18 +49,33 @@ record TracedNight(List<String> assumptions, String hardware, List<TracedJob> jo
                 standIns.put(job.name(), after);
             }
         }
-        return new TracedNight(assumptions, hardware, remaining);
+        return new TracedNight(assumptions, warnings, hardware, observed, remaining);
     }
 
+    /** Never gives a scenario that the simulator would refuse. */
     String toYaml(Path source) {
         if (jobs.isEmpty()) {
             throw new BadInputException(source + ": no job in it shuffles any bytes");
         }
         Map<String, Object> rest = new LinkedHashMap<>();
         rest.put("name", String.valueOf(source.toAbsolutePath().normalize().getFileName()));
+        rest.put("observed", observed);
         rest.put("jobs", jobs.stream().map(TracedJob::entry).toList());
-        return assumptions.stream().map(line -> "# " + line + "\n").collect(Collectors.joining())
+        String yaml = Stream.concat(assumptions.stream(), warnings.stream().map(warning -> "Warning: " + warning))
+                        .map(line -> "# " + line.replaceAll("\\p{Cc}", " ") + "\n")
+                        .collect(Collectors.joining())
                 + hardware
                 + SettingsWriter.toYaml(rest);
+        try {
+            Path name = Path.of("scenario");
+            Scenario.read(name, yaml).requireSimulable(name);
+        } catch (BadInputException refusal) {
+            throw new BadInputException(
+                    source + ": its " + jobs.size() + " shuffles make a scenario that cannot be simulated ("
+                            + refusal.getMessage()
+                            + "); keep fewer with --largest N, or for Spark's logs with --from and --until",
+                    refusal);
+        }
+        return yaml;
     }
 }

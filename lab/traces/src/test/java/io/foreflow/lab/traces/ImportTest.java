@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,7 @@ class ImportTest {
     private static final Path SPARK_LOG = Path.of("src/test/resources/spark-4.3-join.jsonl");
 
     private static final String COFLOWS = "4 2\n1 0 1 2 1 3:1.0\n2 1500 2 0 1 2 2:2.0 3:6.0\n";
-    private static final String SWIM = "été\t9\t9\t600000000\t1100000000\t5\nmap-only\t12\t3\t970\t0\t697\n";
+    private static final String SWIM = "été\t9\t9\t600000000\t1100000000\t5\t/in/a\nmap-only\t12\t3\t970\t0\t697\n";
 
     @TempDir
     Path directory;
@@ -50,6 +51,13 @@ class ImportTest {
                 .extracting(JobSpec::name, JobSpec::submit, JobSpec::maps, JobSpec::reducers, job -> job.shuffle()
                         .bytes())
                 .containsExactly(tuple("été", Duration.ofSeconds(9), 5, 2, 1_100_000_000L));
+    }
+
+    @Test
+    void aSwimSizeWithASpaceInItIsRefused() throws IOException {
+        Path trace = write(SWIM.replace("970", "1 970"));
+        assertThatThrownBy(() -> ImportCommand.read(trace, new Window()))
+                .hasMessageContaining(":2: the line has 7 columns");
     }
 
     @Test
@@ -78,7 +86,7 @@ class ImportTest {
                     Zstd.compress(events.get(i).getBytes(UTF_8)));
         }
         Files.createFile(rolling.resolve("appstatus_app"));
-        Files.copy(SPARK_LOG, history.resolve("app"));
+        Files.writeString(history.resolve("app"), Files.readString(SPARK_LOG).replace("local-", "other-"));
 
         assertThat(imported(history).jobs())
                 .extracting(JobSpec::name)
@@ -88,12 +96,13 @@ class ImportTest {
 
     @Test
     void aJobThatIsLeftOutHandsOnWhatItWaitedFor() {
-        List<TracedJob> chain = ImportCommand.read(SPARK_LOG).jobs();
+        List<TracedJob> chain = ImportCommand.read(SPARK_LOG, new Window()).jobs();
         TracedJob last = chain.get(2);
         TracedJob grown =
                 new TracedJob(last.name(), 1_000_000, last.submit(), last.after(), last.maps(), last.reducers());
 
-        assertThat(new TracedNight(List.of(), "", List.of(chain.get(0), chain.get(1), grown))
+        assertThat(new TracedNight(
+                                List.of(), List.of(), "", Optional.empty(), List.of(chain.get(0), chain.get(1), grown))
                         .largest(2)
                         .jobs())
                 .extracting(TracedJob::after)
@@ -110,7 +119,7 @@ class ImportTest {
             """)
     void errorsNameTheLine(String good, String bad, String message) throws IOException {
         Path trace = write(COFLOWS.replace(good, bad));
-        assertThatThrownBy(() -> ImportCommand.read(trace))
+        assertThatThrownBy(() -> ImportCommand.read(trace, new Window()))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(message);
     }
@@ -138,6 +147,7 @@ class ImportTest {
 
     private Scenario imported(Path trace) throws IOException {
         return Scenario.read(Files.writeString(
-                directory.resolve("night.yaml"), ImportCommand.read(trace).toYaml(trace)));
+                directory.resolve("night.yaml"),
+                ImportCommand.read(trace, new Window()).toYaml(trace)));
     }
 }

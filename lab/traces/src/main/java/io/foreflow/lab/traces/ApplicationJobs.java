@@ -1,0 +1,138 @@
+package io.foreflow.lab.traces;
+
+import io.foreflow.lab.traces.Stage.Task;
+import io.foreflow.lab.traces.TracedJob.Phase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Makes a job of each stage that reads a shuffle, in one Spark application, and notes where that misrepresents it. */
+final class ApplicationJobs {
+    private static final int STAGES_NAMED_MAX = 10;
+
+    private final SparkApplication application;
+    private final long nightStartMillis;
+    private final Map<String, Integer> hostNumbers;
+    private final List<TracedJob> jobs = new ArrayList<>();
+    private final Map<Stage, String> jobNames = new HashMap<>();
+    private final NavigableMap<Long, Stage> jobsByEndMillis = new TreeMap<>();
+    /** Stages that have been some job's maps. */
+    private final Set<Stage> mapped = new HashSet<>();
+
+    private final Map<String, List<Integer>> stagesByDoubt = new LinkedHashMap<>();
+
+    /** Hosts that are new to the night are added to {@code hostNumbers}. */
+    ApplicationJobs(
+            SparkApplication application, String title, long nightStartMillis, Map<String, Integer> hostNumbers) {
+        this.application = application;
+        this.nightStartMillis = nightStartMillis;
+        this.hostNumbers = hostNumbers;
+        Lineage lineage = new Lineage();
+        for (Stage stage : application.stages()) {
+            List<Stage> inputs = lineage.inputsOf(stage);
+            if (!inputs.isEmpty()) {
+                add(title + " stage " + stage.id, stage, inputs);
+            } else if (stage.total(Task::readBytes) > 0) {
+                doubt(stage, "read a shuffle whose maps are not in the log, and are left out");
+            }
+        }
+    }
+
+    List<TracedJob> jobs() {
+        return jobs;
+    }
+
+    List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        if (application.strayTasks() > 0) {
+            warnings.add(
+                    application.strayTasks()
+                            + " tasks belong to no stage and are left out: Spark dropped events, or a piece of the log is missing.");
+        }
+        if (application.name().contains(Lines.UNDECODED)) {
+            warnings.add("the application's name is not UTF-8, so its jobs' names lack some letters.");
+        }
+        stagesByDoubt.forEach((doubt, stages) -> warnings.add("these stages " + doubt + ": "
+                + stages.stream().limit(STAGES_NAMED_MAX).map(String::valueOf).collect(Collectors.joining(", "))
+                + (stages.size() > STAGES_NAMED_MAX ? " and " + (stages.size() - STAGES_NAMED_MAX) + " more." : ".")));
+        return warnings.stream()
+                .map(warning -> application.file() + ": " + warning)
+                .toList();
+    }
+
+    private void add(String name, Stage reader, List<Stage> inputs) {
+        // Maps run once, however many stages read their output.
+        List<Stage> unread =
+                inputs.stream().filter(input -> !mapped.contains(input)).toList();
+        mapped.addAll(inputs);
+        long submitMillis =
+                unread.stream().mapToLong(input -> input.submitMillis).min().orElse(reader.submitMillis);
+        List<String> after = Stream.concat(
+                        inputs.stream(),
+                        Stream.ofNullable(jobsByEndMillis.floorEntry(submitMillis))
+                                .map(Map.Entry::getValue))
+                .flatMap(stage -> Stream.ofNullable(jobNames.get(stage)))
+                .distinct()
+                .toList();
+        // An input that is itself a job's reduce phase has its compute counted there.
+        long mapMillis = unread.stream()
+                .filter(input -> !jobNames.containsKey(input))
+                .mapToLong(input -> input.total(Task::computeMillis))
+                .sum();
+        List<Task> maps =
+                inputs.stream().flatMap(input -> input.tasks().stream()).toList();
+        jobs.add(new TracedJob(
+                name,
+                reader.total(Task::readBytes),
+                // A later start in the log includes earlier shuffles' time, which is what a policy changes.
+                Duration.ofMillis(after.isEmpty() ? submitMillis - nightStartMillis : 0),
+                after,
+                phase(maps, mapMillis, Task::writtenBytes),
+                phase(reader.tasks(), reader.total(Task::computeMillis), Task::readBytes)));
+        jobNames.put(reader, name);
+        jobsByEndMillis.put(reader.endMillis(), reader);
+        if (!reader.isFinished() || !unread.stream().allMatch(Stage::isFinished)) {
+            doubt(reader, "or their maps have tasks that never succeeded in the log, and only the others count");
+        }
+        if (reader.total(Task::remoteBytes) < remoteBytesIfMixed(maps, reader) / 2) {
+            doubt(
+                    reader,
+                    "read mostly local blocks, but the scenario sends them across the network, which overstates any gain");
+        }
+    }
+
+    /** A scenario's block is the product of its map's and its reducer's shares, wherever the two ran. */
+    private static double remoteBytesIfMixed(List<Task> maps, Stage reader) {
+        Map<String, Long> writtenByHost =
+                maps.stream().collect(Collectors.groupingBy(Task::host, Collectors.summingLong(Task::writtenBytes)));
+        double written = maps.stream().mapToLong(Task::writtenBytes).sum();
+        return reader.tasks().stream()
+                .mapToDouble(task -> task.readBytes() * (1 - writtenByHost.getOrDefault(task.host(), 0L) / written))
+                .sum();
+    }
+
+    private Phase phase(Collection<Task> tasks, long computeMillis, ToLongFunction<Task> bytes) {
+        return new Phase(
+                tasks.size(),
+                Duration.ofMillis(computeMillis / tasks.size()),
+                tasks.stream()
+                        .map(task -> hostNumbers.computeIfAbsent(task.host(), host -> hostNumbers.size()))
+                        .toList(),
+                tasks.stream().map(bytes::applyAsLong).toList());
+    }
+
+    private void doubt(Stage stage, String doubt) {
+        stagesByDoubt.computeIfAbsent(doubt, key -> new ArrayList<>()).add(stage.id);
+    }
+}

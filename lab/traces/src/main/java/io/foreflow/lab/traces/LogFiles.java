@@ -1,0 +1,109 @@
+package io.foreflow.lab.traces;
+
+import io.foreflow.common.BadInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The files of one Spark event log, in order: a single file, or the pieces of a rolled log. */
+record LogFiles(List<Path> pieces) {
+    private static final String PACKED = "(?:\\.(?:gz|zstd?|lz4|lzf|snappy|compact))*";
+    /** Spark's own rolling: {@code events_1_APP}, {@code events_2_APP} and so on. */
+    private static final Pattern NUMBERED = Pattern.compile("events_(\\d{1,9})_(.+?)" + PACKED);
+    /** Databricks' rolling: {@code eventlog-2024-03-01--02-00} and so on, and then the newest, {@code eventlog}. */
+    private static final Pattern DATED = Pattern.compile("eventlog(-\\d{4}-\\d\\d-\\d\\d--[\\d-]+)?" + PACKED);
+
+    /** Which log a file belongs to, and a text that sorts its pieces. */
+    private record Place(Path file, String log, String order) {
+        static Place of(Path file) {
+            Matcher numbered = NUMBERED.matcher(nameOf(file));
+            Matcher dated = DATED.matcher(nameOf(file));
+            if (numbered.matches()) {
+                String number = numbered.group(1);
+                return new Place(
+                        file, file.resolveSibling("events_" + numbered.group(2)).toString(), number.length() + number);
+            } else if (dated.matches()) {
+                return new Place(
+                        file,
+                        file.resolveSibling("eventlog").toString(),
+                        dated.group(1) == null ? "last" : dated.group(1));
+            }
+            return new Place(file, file.toString(), "");
+        }
+    }
+
+    /** Every log at or below the path. One piece of a rolled log stands for all of it. */
+    static List<LogFiles> at(Path source) {
+        boolean isOne = !Files.isDirectory(source);
+        Place given = Place.of(isOne ? source.toAbsolutePath() : source);
+        if (isOne && given.order().isEmpty()) {
+            return List.of(new LogFiles(List.of(source)));
+        }
+        try (Stream<Path> files = isOne
+                ? Files.list(source.toAbsolutePath().getParent())
+                : Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
+            return files
+                    .filter(file -> Files.isRegularFile(file) && !nameOf(file).matches("(?s)(\\.|appstatus_).*"))
+                    .map(Place::of)
+                    .filter(place -> !isOne || place.log().equals(given.log()))
+                    .sorted(Comparator.comparing(Place::order))
+                    .collect(Collectors.groupingBy(
+                            Place::log, TreeMap::new, Collectors.mapping(Place::file, Collectors.toList())))
+                    .values()
+                    .stream()
+                    .map(LogFiles::new)
+                    .toList();
+        } catch (IOException e) {
+            throw BadInputException.ofFile(source + ": cannot be read", e);
+        } catch (UncheckedIOException e) {
+            throw BadInputException.ofFile(source + ": cannot be read", Objects.requireNonNull(e.getCause()));
+        }
+    }
+
+    /** What messages call it. */
+    Path first() {
+        return pieces.get(0);
+    }
+
+    /** Refuses a rolled log whose names show that part of it is gone. */
+    void requireEveryPiece() {
+        int reached = 0;
+        for (Path piece : pieces) {
+            if (nameOf(piece).endsWith(".compact")) {
+                throw new BadInputException(
+                        piece + ": the history server has compacted this log, and its finished jobs are gone");
+            }
+            Matcher numbered = NUMBERED.matcher(nameOf(piece));
+            if (numbered.matches()) {
+                int number = Integer.parseInt(numbered.group(1));
+                if (number > reached + 1) {
+                    throw new BadInputException(piece + ": the piece before it, events_" + (number - 1) + "_"
+                            + numbered.group(2) + ", is missing");
+                }
+                reached = number;
+            }
+        }
+    }
+
+    /** Whether Spark's names say that the application is still running, or died. */
+    boolean isInProgress() {
+        Matcher numbered = NUMBERED.matcher(nameOf(first()));
+        return numbered.matches()
+                ? Files.exists(first().resolveSibling("appstatus_" + numbered.group(2) + ".inprogress"))
+                : nameOf(first()).contains(".inprogress");
+    }
+
+    private static String nameOf(Path file) {
+        return String.valueOf(file.getFileName());
+    }
+}
