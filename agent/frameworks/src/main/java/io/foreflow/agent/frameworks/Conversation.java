@@ -3,15 +3,23 @@ package io.foreflow.agent.frameworks;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Cuts both directions of a connection to a shuffle server into labelled pieces, without changing a block. It takes
+ * Cuts both directions of a connection to a shuffle server into labelled pieces, without changing a byte. It takes
  * ownership of the buffers it is given, and the listener takes ownership of the pieces. Whatever it cannot parse, it
  * passes on.
  */
 public interface Conversation extends AutoCloseable {
     /** Hears each direction's pieces in order. A request whose file had to be looked up comes later, from the loop. */
     interface Listener {
-        /** Client bytes that must not be held. */
+        /** Whole messages of the client's that must not be held, or any of its bytes once it is opaque. */
         void toServer(ByteBuf bytes);
+
+        /** A piece of a long message, such as a pushed block. Nothing else may reach the server until the last one has. */
+        default void partToServer(ByteBuf bytes, boolean last) {
+            toServer(bytes);
+        }
+
+        /** The client says that it belongs to this application. Nothing has proved it, so it is only a label. */
+        default void introduced(String application) {}
 
         void requested(Request request);
 
@@ -40,6 +48,9 @@ public interface Conversation extends AutoCloseable {
 
     /** The client has sent its last byte, so whatever waits for a lookup must be passed on now. */
     default void clientEnded() {}
+
+    /** Whether the client waits for anything, labelled or not. It means nothing once the connection is opaque. */
+    boolean awaitsReply();
 
     /** Releases buffered bytes. Calls the listener no more. */
     @Override

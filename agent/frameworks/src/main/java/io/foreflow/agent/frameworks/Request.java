@@ -16,7 +16,7 @@ public class Request {
         this.blocks = blocks;
     }
 
-    /** What to send to the server, so ask only when sending it. The listener that got the request owns these bytes. */
+    /** What to send to the server. They are on the heap, and need no release. */
     public ByteBuf bytes() {
         return bytes;
     }
@@ -26,8 +26,18 @@ public class Request {
         return stream;
     }
 
-    /** What the server will send, in order. Never empty. */
+    /** What the server will send, in order. Empty only if it {@link #mayCloseConnection}, and is then never answered. */
     public List<Block> blocks() {
         return blocks;
+    }
+
+    /** Whether the server has already accepted the client's right to these blocks. If not, it may yet refuse. */
+    public boolean isAuthorized() {
+        return true;
+    }
+
+    /** Whether its file seems to have been deleted, and the server would answer that by closing a shared connection. */
+    public boolean mayCloseConnection() {
+        return false;
     }
 }

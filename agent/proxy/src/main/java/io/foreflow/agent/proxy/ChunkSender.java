@@ -93,6 +93,10 @@ final class ChunkSender {
         return cut < written;
     }
 
+    boolean holdsBytes() {
+        return consumed < written;
+    }
+
     boolean hasRoom() {
         return written - consumed < windowBytes && transit.admits(written - consumed);
     }

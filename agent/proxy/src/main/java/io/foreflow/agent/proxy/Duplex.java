@@ -30,6 +30,9 @@ public interface Duplex {
     /** Whether there is room. Writes are taken regardless, so the writer bounds the queue by asking. */
     boolean isWritable();
 
+    /** Whether some of what was written has yet to reach the other end. */
+    boolean isDelivering();
+
     /** Writes bytes that are never steered. */
     void write(ByteBuf bytes);
 

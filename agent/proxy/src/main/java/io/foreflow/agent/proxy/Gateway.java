@@ -160,6 +160,12 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         return relays.size();
     }
 
+    /** How many connections would lose bytes if the process ended now. */
+    public int busyConnections() {
+        long nowNanos = System.nanoTime();
+        return (int) relays.stream().filter(relay -> relay.isBusy(nowNanos)).count();
+    }
+
     @Override
     public void bindTo(MeterRegistry registry) {
         Gauge.builder("foreflow_gateway_connections", this, Gateway::connections)

@@ -23,6 +23,11 @@ abstract class Layer implements Duplex, Duplex.Listener {
     }
 
     @Override
+    public boolean isDelivering() {
+        return socket != null && socket.isDelivering();
+    }
+
+    @Override
     public void write(ByteBuf bytes) {
         if (socket == null) {
             bytes.release();

@@ -9,6 +9,19 @@ import org.slf4j.LoggerFactory;
  * between the bytes that are read and those that are written.
  */
 public class Relay {
+    /** Whether the server has more to send. */
+    protected enum Owing {
+        NOTHING,
+        SOMETHING,
+        UNKNOWN
+    }
+
+    /** A task that has just had its blocks usually asks for more within this. */
+    private static final long QUIET_NANOS = 200_000_000;
+
+    /** Where replies cannot be counted, a busy disk may leave this long a gap between two of them. */
+    private static final long UNPARSED_QUIET_NANOS = 2_000_000_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
 
     protected final Duplex client;
@@ -17,6 +30,9 @@ public class Relay {
     private Runnable whenClosed = () -> {};
     private int endedDirections;
     private boolean closed;
+    private boolean serverEnded;
+    private boolean clientSpokeLast;
+    private long spokenNanos = System.nanoTime() - UNPARSED_QUIET_NANOS;
 
     public Relay(Duplex client, Duplex server) {
         this.client = client;
@@ -35,6 +51,22 @@ public class Relay {
         client.abort();
         server.abort();
         finish();
+    }
+
+    /** Whether ending now might cut a fetch. Its last bytes count until the client's host has them. */
+    public final boolean isBusy(long nowNanos) {
+        long quietNanos = nowNanos - spokenNanos;
+        boolean owed =
+                switch (owing()) {
+                    case NOTHING -> quietNanos < QUIET_NANOS;
+                    case SOMETHING -> true;
+                    case UNKNOWN -> clientSpokeLast || quietNanos < UNPARSED_QUIET_NANOS;
+                };
+        return (owed && !serverEnded) || client.isDelivering() || server.isDelivering();
+    }
+
+    protected Owing owing() {
+        return Owing.UNKNOWN;
     }
 
     protected void fromClient(ByteBuf bytes) {
@@ -87,6 +119,8 @@ public class Relay {
 
         @Override
         public void received(ByteBuf bytes) {
+            clientSpokeLast = isClient;
+            spokenNanos = System.nanoTime();
             try {
                 if (isClient) {
                     fromClient(bytes);
@@ -108,6 +142,7 @@ public class Relay {
                 clientEnding();
                 server.endOutput();
             } else {
+                serverEnded = true;
                 serverEnding();
                 client.endOutput();
             }

@@ -7,6 +7,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex {
     /** More is written at once, while it is still in the processor's cache. */
     private static final int BATCH_MAX_BYTES = 128 * 1024;
+
+    /** How long a client may stay silent after its server's last byte. Its host may have vanished without a word. */
+    private static final long LINGER_SECONDS = 30;
 
     private final SocketChannel channel;
     private final Consumer<ByteBuf> overhear;
@@ -25,6 +30,8 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     private boolean outputEnded;
     private boolean closed;
     private boolean wasFull;
+    private boolean heard;
+    private int stuckBatches;
     private long heldBytes;
     private long unflushedBytes;
     private @Nullable ChannelFuture lastUnflushed;
@@ -60,6 +67,11 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     }
 
     @Override
+    public boolean isDelivering() {
+        return heldBytes > 0;
+    }
+
+    @Override
     public void write(ByteBuf bytes) {
         if (!channel.isActive()) {
             bytes.release();
@@ -88,6 +100,9 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
                 channel.close();
             } else {
                 channel.shutdownOutput();
+                if (channel.parent() != null) {
+                    closeWhenSilent();
+                }
             }
         });
     }
@@ -96,6 +111,23 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     public void abort() {
         listener = null;
         reset();
+    }
+
+    /** The kernel still delivers what it has taken. */
+    private void closeWhenSilent() {
+        heard = false;
+        Future<?> timer = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            if (heard) {
+                                closeWhenSilent();
+                            } else {
+                                channel.close();
+                            }
+                        },
+                        LINGER_SECONDS,
+                        TimeUnit.SECONDS);
+        channel.closeFuture().addListener(closing -> timer.cancel(false));
     }
 
     private void reset() {
@@ -109,9 +141,14 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
+        heard = true;
         if (listener == null) {
             bytes.release();
         } else {
+            if (transit.isCrowded()) {
+                // A short read that gets stuck would pin the whole of its buffer, of which only its bytes are counted.
+                bytes.capacity(bytes.writerIndex());
+            }
             overhear.accept(bytes);
             listener.received(bytes);
         }
@@ -157,7 +194,13 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
         if (last.isDone()) {
             left(batchBytes);
         } else {
+            if (stuckBatches++ == 0) {
+                transit.backedUp(true);
+            }
             last.addListener(done -> {
+                if (--stuckBatches == 0) {
+                    transit.backedUp(false);
+                }
                 left(batchBytes);
                 flush.request();
             });

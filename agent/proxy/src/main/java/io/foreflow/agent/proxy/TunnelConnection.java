@@ -95,6 +95,11 @@ final class TunnelConnection implements Duplex, ChunkSender.Sender {
     }
 
     @Override
+    public boolean isDelivering() {
+        return !closed && outbox.holdsBytes();
+    }
+
+    @Override
     public void write(ByteBuf bytes) {
         queue(bytes, false);
     }

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
         name = "drain",
         description = {
             "Restart agents one at a time, each at a quiet moment, as after an upgrade.",
-            "It stops at the first agent that its supervisor does not bring back."
+            "It stops at the first agent that its supervisor does not bring back.",
+            "It exits with 1 if any agent reached the limit and cut a fetch."
         })
 public final class DrainCommand implements Callable<Integer> {
     private static final Duration RETURN_LIMIT = Duration.ofSeconds(30);
@@ -39,6 +40,8 @@ public final class DrainCommand implements Callable<Integer> {
             description = "The pause between agents, for retries to finish (default: ${DEFAULT-VALUE}).")
     private Duration gap;
 
+    private boolean anyCut;
+
     @Override
     public Integer call() throws InterruptedException {
         try (StatusClient client = targets.newClient()) {
@@ -50,7 +53,7 @@ public final class DrainCommand implements Callable<Integer> {
                 }
             }
         }
-        return 0;
+        return anyCut ? 1 : 0;
     }
 
     private Reply restart(RemoteAgent agent) throws InterruptedException {
@@ -60,11 +63,16 @@ public final class DrainCommand implements Callable<Integer> {
             return reply;
         }
         long deadlineNanos = System.nanoTime() + limit.plus(RETURN_LIMIT).toNanos();
+        int cut = 0;
         while (System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_MILLIS);
+            cut = Math.max(cut, agent.cutConnections());
+            anyCut |= cut > 0;
             OptionalLong now = agent.incarnation();
             if (now.isPresent() && !now.equals(before)) {
-                return Reply.text(Reply.OK, "restarted");
+                return Reply.text(
+                        Reply.OK,
+                        cut == 0 ? "restarted" : "restarted at the limit, which cut " + cut + " busy connection(s)");
             }
         }
         return Reply.text(503, "did not come back; is it running under 'foreflow supervisor'?");

@@ -33,6 +33,18 @@ record RemoteAgent(String name, Address address, Optional<Path> adminToken, Stat
         }
     }
 
+    /** How many connections its drain is about to cut. */
+    int cutConnections() {
+        try {
+            return Json.MAPPER
+                    .readTree(client.get(address, "/api/cut").join().body())
+                    .path("connections")
+                    .asInt();
+        } catch (CompletionException | JsonProcessingException e) {
+            return 0;
+        }
+    }
+
     /** Prints the outcome, and returns whether it is a success. */
     boolean report(Reply reply) {
         boolean accepted = reply.code() == Reply.OK;

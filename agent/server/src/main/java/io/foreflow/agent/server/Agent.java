@@ -43,9 +43,6 @@ public final class Agent {
     private static final long METRICS_NANOS = 1_000_000_000;
     private static final long HISTORY_NANOS = 20_000_000;
 
-    /** Below a hard disk's knee, since such streams cannot be spread evenly over the disks. */
-    private static final int OPAQUE_STREAMS_PER_DISK = 3;
-
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
     private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
@@ -62,6 +59,7 @@ public final class Agent {
     private final AgentClient control;
     private final Dispatcher dispatcher;
     private final Gateway gateway;
+    private final Drain drain;
 
     /** Of the lease that chunks are being steered under. */
     private long term;
@@ -75,6 +73,7 @@ public final class Agent {
         this.framework = config.findFramework();
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
+        this.drain = new Drain(timers, gateway::busyConnections, () -> stopped.complete(null));
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         Cache cache = config.cache()
@@ -87,8 +86,6 @@ public final class Agent {
                 new Dispatcher.Limits(
                         config.gateway().chunk().bytes(),
                         config.scheduler().largeFetch().bytes(),
-                        framework.disks().size()
-                                * config.scheduler().streamsPerDisk().orElse(OPAQUE_STREAMS_PER_DISK),
                         config.scheduler().memory().bytes()),
                 transit,
                 cache,
@@ -109,6 +106,7 @@ public final class Agent {
                         "/api/mode",
                         Executors.newSingleThreadExecutor(new DefaultThreadFactory("state", true)),
                         query -> setMode(parameter(query, "mode", Mode.class)))
+                .json("/api/cut", loop, drain::cut)
                 .action("/api/drain", loop, query -> drain(parameter(query, "limit", Duration.class)))
                 .listen(config.status(), network, state.map(StateDirectory::adminToken));
         LOG.info(
@@ -151,7 +149,7 @@ public final class Agent {
 
     private Reply drain(Duration limit) {
         LOG.info("An operator has asked for a drain, within {}", Scalars.format(limit));
-        Drain.begin(timers, dispatcher.counts(), limit.toNanos(), () -> stopped.complete(null));
+        drain.begin(limit.toNanos());
         return Reply.text(Reply.OK, "draining");
     }
 

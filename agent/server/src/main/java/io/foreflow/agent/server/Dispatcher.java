@@ -20,7 +20,10 @@ import io.foreflow.wire.Assignments;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stands between the pure scheduler and everything that talks to it: passes events in, carries decisions out, and lets
@@ -31,6 +34,8 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     /** This part of the memory is never read ahead into, since the cache is emptied only by sending. */
     private static final int TRANSIT_RESERVE_DIVISOR = 20;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
     private static final long NO_ALARM = Long.MIN_VALUE;
 
     /** So that a scheduler which asks again at once does not spin. */
@@ -40,14 +45,13 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
      * The sizes that connections go by.
      *
      * @param pipelineBytes what a server may still owe on a connection when its next request is offered
-     * @param opaqueStreams how many connections that cannot be parsed may stream at once
      * @param memoryBytes what reading ahead and bytes in transit may take together
      */
-    record Limits(long pipelineBytes, long largeBytes, int opaqueStreams, long memoryBytes) {}
+    record Limits(long pipelineBytes, long largeBytes, long memoryBytes) {}
 
     private final Timers timers;
     private final Limits limits;
-    private final OpaqueTurns opaqueTurns;
+    private final ProvenReaders provenReaders = new ProvenReaders();
     private final BytesInTransit transit;
     private final Cache cache;
     private final Deferred settle;
@@ -71,7 +75,6 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
             Function<Observer, Adapter> newAdapter) {
         this.timers = timers;
         this.limits = limits;
-        this.opaqueTurns = new OpaqueTurns(limits.opaqueStreams, limits.pipelineBytes);
         this.transit = transit;
         this.cache = cache;
         this.settle = new Deferred(timers, this::settle);
@@ -83,8 +86,8 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     void start() {
         adapter.watch();
         timers.every(SAMPLE_NANOS, () -> {
-            opaqueTurns.rotate(readClock());
-            connections.forEach(ServedConnection::sampleBackPressure);
+            readClock();
+            connections.forEach(ServedConnection::tick);
             settle.request();
         });
     }
@@ -119,19 +122,19 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     @Override
     public void release(Fetch fetch) {
         ServedFetch served = (ServedFetch) fetch;
-        served.connection.release(served);
+        served.owner.release(served);
     }
 
     @Override
     public void steer(Fetch fetch, Steering steering) {
         ServedFetch served = (ServedFetch) fetch;
-        served.connection.steer(served, steering);
+        served.owner.steer(served, steering);
     }
 
     @Override
     public void rehash(Fetch fetch) {
         ServedFetch served = (ServedFetch) fetch;
-        served.connection.rehash(served);
+        served.owner.rehash(served);
     }
 
     @Override
@@ -220,16 +223,21 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         return adapter.serve(listener);
     }
 
-    OpaqueTurns opaqueTurns() {
-        return opaqueTurns;
+    ProvenReaders provenReaders() {
+        return provenReaders;
+    }
+
+    void heldTooLong(OpenRequest open) {
+        if (Long.bitCount(++counts.heldTooLong) == 1) {
+            LOG.warn(
+                    "The scheduler has not released a request in {} s, so it goes anyway ({} so far)",
+                    TimeUnit.NANOSECONDS.toSeconds(nowNanos - open.arrivalNanos),
+                    counts.heldTooLong);
+        }
     }
 
     boolean isActive() {
         return mode == Mode.ACTIVE;
-    }
-
-    boolean hasFreeMemory() {
-        return transit.freeBytes() > 0;
     }
 
     long pipelineBytes() {

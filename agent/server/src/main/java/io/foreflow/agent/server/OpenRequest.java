@@ -4,16 +4,27 @@ import io.foreflow.agent.frameworks.Request;
 import java.util.List;
 
 /** A request from its arrival to its answer, with one fetch for each of its blocks. */
-record OpenRequest(Request request, List<ServedFetch> fetches) {
-    ServedFetch first() {
-        return fetches.get(0);
+final class OpenRequest {
+    final Request request;
+    final long arrivalNanos;
+    final List<ServedFetch> fetches;
+
+    /** It goes to the server as soon as those before it in its stream have. */
+    boolean released;
+
+    /** The server has begun to send its blocks. */
+    boolean accepted;
+
+    /** The reply to one of the client's calls waits behind its blocks. */
+    boolean delaysReply;
+
+    OpenRequest(Request request, List<ServedFetch> fetches, long arrivalNanos) {
+        this.request = request;
+        this.fetches = fetches;
+        this.arrivalNanos = arrivalNanos;
     }
 
-    long sizeBytes() {
-        long bytes = 0;
-        for (ServedFetch fetch : fetches) {
-            bytes += fetch.sizeBytes;
-        }
-        return bytes;
+    ServedFetch first() {
+        return fetches.get(0);
     }
 }

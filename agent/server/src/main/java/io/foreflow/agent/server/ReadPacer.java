@@ -11,14 +11,16 @@ final class ReadPacer {
     private long capBytesPerSecond;
     private long readAtNanos;
 
-    /** A cap of 0 means none. What has been read and not yet paid for is paid for at the new rate. */
-    void setCap(long bytesPerSecond, long nowNanos) {
-        if (bytesPerSecond != capBytesPerSecond) {
-            double owedBytes = waitNanos(nowNanos) / 1e9 * capBytesPerSecond;
-            capBytesPerSecond = bytesPerSecond;
-            readAtNanos = nowNanos;
-            read(owedBytes, nowNanos);
+    /** A cap of 0 means none. What has been read and not yet paid for is paid for at the new rate. Returns whether it changed. */
+    boolean setCap(long bytesPerSecond, long nowNanos) {
+        if (bytesPerSecond == capBytesPerSecond) {
+            return false;
         }
+        double owedBytes = waitNanos(nowNanos) / 1e9 * capBytesPerSecond;
+        capBytesPerSecond = bytesPerSecond;
+        readAtNanos = nowNanos;
+        read(owedBytes, nowNanos);
+        return true;
     }
 
     void read(double bytes, long nowNanos) {

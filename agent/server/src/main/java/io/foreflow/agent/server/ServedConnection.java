@@ -9,34 +9,44 @@ import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.server.ServedFetch.Stage;
 import io.foreflow.common.model.Block;
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection to the shuffle server. It holds requests, in each stream's order, until the scheduler releases them,
- * and never holds anything else.
- *
- * <p>The server answers one request at a time, so a request is offered to the scheduler only once those before it have
- * less than a chunk left to send. Large fetches therefore take one disk slot between them, and small ones pipeline.
+ * One connection to the shuffle server, which an executor's tasks may share. It tells the scheduler of each request as
+ * it arrives, holds it until it is released or its last-resort deadline passes, and never holds anything else.
  */
 final class ServedConnection extends Relay implements Conversation.Listener {
     /** Beyond this, the client is not read. */
     static final int REQUESTS_MAX = 20_000;
 
+    /**
+     * The scheduler has shorter deadlines of its own, so these matter only if it errs. Spark gives up on a connection
+     * after 120 s without a whole block, and Hadoop after 180 s without a byte.
+     */
+    static final long LAST_RESORT_NANOS = 100_000_000_000L;
+
+    static final long LAST_RESORT_IF_ANY_BYTE_COUNTS_NANOS = 170_000_000_000L;
+
     private final Dispatcher dispatcher;
     private final HostScheduler scheduler;
     private final int clientHost;
     private final Conversation conversation;
-    private final OpenRequests tickets = new OpenRequests();
+    private final ConnectionMeter meter;
+    private final ServerOutbox outbox;
+    private final OpenRequests requests = new OpenRequests();
+    private final DoomedRequests doomed = new DoomedRequests();
     private final ReadPacer pacer = new ReadPacer();
     private final BackPressure backPressure;
-    private final ConnectionMeter meter;
 
     private @Nullable ServedFetch streaming;
-    private OpaqueTurns.@Nullable Pass opaque;
+    private String application = "";
+    private long heardNanos;
+    private boolean opaque;
     private boolean paused;
 
     ServedConnection(Duplex client, int clientHost, Duplex server, Dispatcher dispatcher) {
@@ -44,6 +54,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         this.dispatcher = dispatcher;
         this.scheduler = dispatcher.scheduler();
         this.clientHost = clientHost;
+        this.outbox = new ServerOutbox(server);
         this.backPressure = new BackPressure(dispatcher.nowNanos());
         this.meter = dispatcher.meter().connected();
         this.conversation = dispatcher.converse(this);
@@ -52,54 +63,73 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     @Override
     public void toServer(ByteBuf bytes) {
         meter.asked(dispatcher.nowNanos());
-        server.write(bytes);
+        OpenRequest ahead = requests.lastSent();
+        if (ahead != null) {
+            ahead.delaysReply = true;
+            applyCap();
+        }
+        outbox.write(bytes);
+    }
+
+    @Override
+    public void partToServer(ByteBuf bytes, boolean last) {
+        outbox.writePart(bytes, last);
+    }
+
+    @Override
+    public void introduced(String name) {
+        application = name;
     }
 
     @Override
     public void requested(Request request) {
-        List<ServedFetch> fetches = new ArrayList<>(request.blocks().size());
+        long nowNanos = dispatcher.nowNanos();
+        OpenRequest open =
+                new OpenRequest(request, new ArrayList<>(request.blocks().size()), nowNanos);
         for (Block block : request.blocks()) {
-            fetches.add(new ServedFetch(
-                    block, clientHost, this, meter.arrived(block, dispatcher.isActive(), dispatcher.nowNanos())));
+            open.fetches.add(new ServedFetch(
+                    block, clientHost, this, open, meter.arrived(block, dispatcher.isActive(), nowNanos)));
         }
-        fetches.get(0).followers = fetches.subList(1, fetches.size());
-        tickets.hold(new OpenRequest(request, fetches));
-        if (streaming != null && streaming.steering.rateCapBytesPerSecond() > 0) {
-            setCap(0);
+        requests.hold(open);
+        if (!open.fetches.isEmpty()
+                && (request.isAuthorized() || dispatcher.provenReaders().believes(clientHost, shuffleOf(open)))) {
+            report(open);
+        } else {
+            requests.release(open);
         }
-        dispatcher.counts().requested += fetches.size();
-        for (ServedFetch fetch : fetches) {
-            scheduler.requested(fetch, dispatcher.nowNanos());
-        }
+        applyCap();
         dispatcher.wantsTurn(this);
     }
 
     @Override
     public void releaseHeld() {
-        while (tickets.next() != null) {
-            send();
-        }
+        requests.releaseAll();
+        sendDue();
     }
 
     @Override
     public void toClient(ByteBuf bytes) {
-        if (opaque != null && dispatcher.isActive()) {
-            opaque.read(bytes.readableBytes(), dispatcher.nowNanos());
-        }
         meter.answered(bytes.readableBytes(), dispatcher.nowNanos());
         client.write(bytes);
     }
 
     @Override
     public void blockStarted(Request request, int block) {
-        endStreaming(true);
-        OpenRequest ticket = tickets.findSent(request);
-        if (ticket == null) {
+        if (streaming != null) {
+            end(streaming, true);
+        }
+        OpenRequest open = requests.findSent(request);
+        if (open == null) {
             return;
         }
-        ServedFetch fetch = ticket.fetches().get(block);
+        if (!open.accepted && !request.isAuthorized()) {
+            dispatcher.provenReaders().accepted(clientHost, shuffleOf(open));
+            report(open);
+        }
+        open.accepted = true;
+        ServedFetch fetch = open.fetches.get(block);
         streaming = fetch;
-        run(fetch);
+        runUnreleased(fetch);
         client.rehash();
         applySteering();
     }
@@ -110,58 +140,66 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         client.writePayload(bytes);
         pacer.read(size, dispatcher.nowNanos());
         dispatcher.counts().servedBytes += size;
-        if (streaming != null) {
-            streaming.receivedBytes += size;
-            tickets.settle(size);
-            scheduler.progressed(streaming, size, dispatcher.nowNanos());
+        ServedFetch fetch = streaming;
+        if (fetch != null) {
+            // A job may have rewritten its index, so the server can send more than was expected.
+            long expectedBytes = Math.max(0, Math.min(size, fetch.sizeBytes - fetch.receivedBytes));
+            fetch.receivedBytes += size;
+            scheduler.progressed(fetch, expectedBytes, dispatcher.nowNanos());
             dispatcher.wantsTurn(this);
         }
     }
 
     @Override
     public void answered(Request request, boolean complete) {
-        OpenRequest ticket = tickets.findSent(request);
-        if (ticket != null) {
-            tickets.answered(ticket);
-            ticket.fetches().forEach(fetch -> end(fetch, complete));
+        OpenRequest open = requests.findSent(request);
+        if (open != null) {
+            requests.answered(open);
+            end(open, complete);
         }
     }
 
     @Override
     public void becameOpaque() {
-        meter.becameOpaque("", dispatcher.nowNanos());
-        opaque = dispatcher.opaqueTurns().join(() -> dispatcher.wantsTurn(this));
+        opaque = true;
+        meter.becameOpaque(application, dispatcher.nowNanos());
         passOnAndForget();
     }
 
-    /** Offers the scheduler whatever the server could start on next. */
+    /** Sends what has been released. Unlike the scheduler's actions, it may call the scheduler. */
     void takeTurn() {
-        ServedFetch next = tickets.next();
-        if (next != null
-                && dispatcher.isActive()
-                && dispatcher.isLarge(next)
-                && tickets.owedBytes() <= dispatcher.pipelineBytes()) {
-            tickets.bringMostUrgentForward(scheduler);
+        if (!dispatcher.isActive()) {
+            sendDoomed();
+            requests.releaseAll();
         }
-        for (next = tickets.next(); next != null; next = tickets.next()) {
-            if (!dispatcher.isActive()) {
-                send();
-            } else if (next.stage == Stage.QUEUED && hasRoomForNext()) {
-                next.stage = Stage.READY;
-                scheduler.ready(next, dispatcher.nowNanos());
-            } else {
-                break;
-            }
-        }
+        sendDue();
+        offerNext();
         regulate();
     }
 
+    private @Nullable OpenRequest offered;
+
+    private void offerNext() {
+        OpenRequest next = requests.oldestHeld();
+        if (next != null
+                && next != offered
+                && (requests.lastSent() == null
+                        || (client.isWritable()
+                                && requests.fetches()
+                                                .takeWhile(fetch -> fetch.open != next)
+                                                .filter(fetch -> fetch.stage != Stage.ENDED)
+                                                .mapToLong(fetch -> fetch.sizeBytes - fetch.receivedBytes)
+                                                .sum()
+                                        <= dispatcher.pipelineBytes()))) {
+            offered = next;
+            scheduler.ready(next.first(), dispatcher.nowNanos());
+        }
+    }
+
     void release(ServedFetch fetch) {
-        if (fetch.stage == Stage.READY) {
+        if (fetch.stage == Stage.REQUESTED && fetch == fetch.open.first()) {
             fetch.stage = Stage.RUNNING;
-            if (tickets.next() == fetch) {
-                send();
-            }
+            requests.release(fetch.open);
             dispatcher.wantsTurn(this);
         }
     }
@@ -176,10 +214,8 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     /** Puts into effect what the scheduler last said of the running fetch, if the mode allows. */
     void applySteering() {
         if (streaming != null) {
-            Steering steering = dispatcher.isActive() ? streaming.steering : Steering.DEFAULT;
-            client.steer(steering, dispatcher.isLarge(streaming));
-            // A cap would also slow whatever waits behind it on this connection, which may be more urgent.
-            setCap(tickets.count() == 1 ? steering.rateCapBytesPerSecond() : 0);
+            client.steer(dispatcher.isActive() ? streaming.steering : Steering.DEFAULT, dispatcher.isLarge(streaming));
+            applyCap();
         }
     }
 
@@ -191,31 +227,54 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     /** Voids the steering of running and waiting fetches alike. */
     void unsteer() {
-        tickets.fetches().forEach(fetch -> steer(fetch, Steering.DEFAULT));
+        requests.fetches().forEach(fetch -> steer(fetch, Steering.DEFAULT));
     }
 
-    void sampleBackPressure() {
-        boolean heldBack = backPressure.sample(dispatcher.nowNanos());
-        ServedFetch fetch = streaming;
-        if (fetch != null && fetch.heldBack != heldBack) {
+    /** Call it every few tens of milliseconds. */
+    void tick() {
+        long nowNanos = dispatcher.nowNanos();
+        boolean full = backPressure.sample(nowNanos);
+        OpenRequest last = requests.lastSent();
+        ServedFetch fetch = streaming != null || last == null ? streaming : last.first();
+        boolean heldBack = full || outbox.isBlocked();
+        if (fetch != null && fetch.stage == Stage.RUNNING && fetch.heldBack != heldBack) {
             fetch.heldBack = heldBack;
-            scheduler.heldBack(fetch, heldBack, dispatcher.nowNanos());
+            scheduler.heldBack(fetch, heldBack, nowNanos);
+        }
+        for (OpenRequest open = requests.oldestHeld();
+                open != null && nowNanos - deadlineOf(open) >= 0;
+                open = requests.oldestHeld()) {
+            dispatcher.heldTooLong(open);
+            requests.release(open);
+            open.fetches.stream().limit(1).forEach(this::runUnreleased);
+            dispatcher.wantsTurn(this);
+        }
+        if (doomed.areDue(requests.count() == 0 ? nowNanos - heardNanos : 0, nowNanos)) {
+            sendDoomed();
         }
     }
 
     int heldRequests() {
-        return tickets.countHeld();
+        return requests.countHeld() + doomed.count();
+    }
+
+    @Override
+    protected Owing owing() {
+        if (heldRequests() + requests.count() > 0) {
+            return Owing.SOMETHING;
+        }
+        return opaque ? Owing.UNKNOWN : conversation.awaitsReply() ? Owing.SOMETHING : Owing.NOTHING;
     }
 
     @Override
     protected void fromClient(ByteBuf bytes) {
-        dispatcher.readClock();
+        heardNanos = dispatcher.readClock();
         conversation.fromClient(bytes);
     }
 
     @Override
     protected void fromServer(ByteBuf bytes) {
-        dispatcher.readClock();
+        heardNanos = dispatcher.readClock();
         conversation.fromServer(bytes);
     }
 
@@ -238,16 +297,13 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         dispatcher.readClock();
         conversation.close();
         passOnAndForget();
-        if (opaque != null) {
-            opaque.leave(dispatcher.nowNanos());
-        }
         meter.closed();
         dispatcher.closed(this);
     }
 
     @Override
     protected boolean wantsFromClient() {
-        return super.wantsFromClient() && tickets.count() < REQUESTS_MAX;
+        return super.wantsFromClient() && requests.count() + doomed.count() < REQUESTS_MAX;
     }
 
     @Override
@@ -260,20 +316,8 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             paused = true;
             dispatcher.after(waitNanos, this::resume);
         }
-        boolean allowed = waitNanos == 0 && (opaque == null || opaque.mayRead());
-        meter.pacedBy(!room ? Wait.SENDING : allowed ? Wait.READING : Wait.HELD, nowNanos);
-        return (room || isFinishingPipelined()) && allowed;
-    }
-
-    private boolean hasRoomForNext() {
-        return tickets.countSent() == 0 || (tickets.owedBytes() <= dispatcher.pipelineBytes() && client.isWritable());
-    }
-
-    /** These few bytes are read even if the client has stalled, which would otherwise keep a slot for each fetch. */
-    private boolean isFinishingPipelined() {
-        return tickets.countSent() > 1
-                && tickets.owedBeforeLastBytes() <= dispatcher.pipelineBytes()
-                && dispatcher.hasFreeMemory();
+        meter.pacedBy(!room ? Wait.SENDING : waitNanos == 0 ? Wait.READING : Wait.HELD, nowNanos);
+        return room && waitNanos == 0;
     }
 
     private void resume() {
@@ -281,55 +325,97 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         regulate();
     }
 
-    private void setCap(long bytesPerSecond) {
-        pacer.setCap(bytesPerSecond, dispatcher.nowNanos());
-        if (paused) {
+    /** A cap slows the whole connection, so it holds only while nothing waits behind the capped fetch. */
+    private void applyCap() {
+        boolean alone = streaming != null && requests.count() == 1 && !streaming.open.delaysReply;
+        long bytesPerSecond = alone && dispatcher.isActive()
+                ? Objects.requireNonNull(streaming).steering.rateCapBytesPerSecond()
+                : 0;
+        if (pacer.setCap(bytesPerSecond, dispatcher.nowNanos()) && paused) {
             // The timer that is set was for the old cap, and may be too late.
             paused = false;
             dispatcher.wantsTurn(this);
         }
     }
 
-    private void send() {
-        OpenRequest ticket = tickets.sendNext();
-        for (ServedFetch fetch : ticket.fetches()) {
-            fetch.timing.sent(dispatcher.nowNanos());
+    private void report(OpenRequest open) {
+        for (ServedFetch fetch : open.fetches) {
+            if (fetch.stage == Stage.UNREPORTED) {
+                fetch.stage = Stage.REQUESTED;
+                scheduler.requested(fetch, dispatcher.nowNanos());
+            }
         }
-        server.write(ticket.request().bytes());
     }
 
-    /** Accounts for a fetch that the server has begun unasked, as it does a request's later blocks. */
-    private void run(ServedFetch fetch) {
-        if (fetch.stage == Stage.QUEUED || fetch.stage == Stage.READY) {
+    private void sendDue() {
+        for (OpenRequest open = requests.takeDue(); open != null; open = requests.takeDue()) {
+            if (doomed.claims(open.request) && (dispatcher.isActive() || doomed.count() > 0)) {
+                doomed.add(open.request, deadlineOf(open));
+                end(open, false);
+            } else {
+                if (!open.fetches.isEmpty()) {
+                    requests.sent(open);
+                }
+                for (ServedFetch fetch : open.fetches) {
+                    fetch.timing.sent(dispatcher.nowNanos());
+                }
+                outbox.write(open.request.bytes());
+            }
+        }
+    }
+
+    private void sendDoomed() {
+        doomed.takeAll().forEach(request -> outbox.write(request.bytes()));
+    }
+
+    /** Accounts for a fetch that the scheduler has not released, such as a request's later blocks. */
+    private void runUnreleased(ServedFetch fetch) {
+        if (fetch.stage == Stage.REQUESTED) {
             fetch.stage = Stage.RUNNING;
             scheduler.started(fetch, dispatcher.nowNanos());
         }
     }
 
-    private void endStreaming(boolean complete) {
-        if (streaming != null) {
-            end(streaming, complete);
+    private void end(OpenRequest open, boolean complete) {
+        if (!open.accepted && !open.request.isAuthorized()) {
+            dispatcher.provenReaders().notAccepted(clientHost);
+        }
+        for (ServedFetch fetch : open.fetches) {
+            end(fetch, complete);
         }
     }
 
     private void end(ServedFetch fetch, boolean complete) {
-        if (fetch.stage == Stage.ENDED) {
+        Stage stage = fetch.stage;
+        if (stage == Stage.ENDED) {
             return;
         }
         fetch.stage = Stage.ENDED;
-        tickets.settle(fetch.sizeBytes - fetch.receivedBytes);
+        fetch.timing.ended(fetch.receivedBytes, false, dispatcher.nowNanos());
         if (fetch == streaming) {
             streaming = null;
-            setCap(0);
+            applyCap();
         }
         dispatcher.counts().ended(complete);
-        fetch.timing.ended(fetch.receivedBytes, false, dispatcher.nowNanos());
-        scheduler.ended(fetch, complete, dispatcher.nowNanos());
+        if (stage != Stage.UNREPORTED) {
+            scheduler.ended(fetch, complete, dispatcher.nowNanos());
+        }
         dispatcher.wantsTurn(this);
     }
 
     private void passOnAndForget() {
         releaseHeld();
-        tickets.giveUpSent().forEach(ticket -> ticket.fetches().forEach(fetch -> end(fetch, false)));
+        sendDoomed();
+        requests.giveUpSent().forEach(open -> end(open, false));
+    }
+
+    private static long deadlineOf(OpenRequest open) {
+        boolean anyByteCounts =
+                !open.fetches.isEmpty() && open.first().block().output().isKeptAliveByTrickle();
+        return open.arrivalNanos + (anyByteCounts ? LAST_RESORT_IF_ANY_BYTE_COUNTS_NANOS : LAST_RESORT_NANOS);
+    }
+
+    private static Shuffle shuffleOf(OpenRequest open) {
+        return open.first().block().output().shuffle();
     }
 }

@@ -6,37 +6,39 @@ import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
 import java.util.List;
 
-/** A fetch, with the connection that it came on and what the scheduler has said of it. */
+/** A fetch, with the request and the connection that it came on, and what the scheduler has said of it. */
 final class ServedFetch extends Fetch {
-    /** It may skip stages, and moves back only when a ready fetch gives way to another. */
+    /** What the scheduler knows. It may skip stages, and never moves back. */
     enum Stage {
-        QUEUED,
-        READY,
+        UNREPORTED,
+        REQUESTED,
         RUNNING,
         ENDED
     }
 
-    final ServedConnection connection;
+    final ServedConnection owner;
+    final OpenRequest open;
+    final FetchTiming timing;
+
     /** Kept, because asking the block goes through the index. */
     final long sizeBytes;
 
-    final FetchTiming timing;
-
-    Stage stage = Stage.QUEUED;
+    Stage stage = Stage.UNREPORTED;
     Steering steering = Steering.DEFAULT;
     long receivedBytes;
     boolean heldBack;
-    List<ServedFetch> followers = List.of();
 
-    ServedFetch(Block block, int destination, ServedConnection connection, FetchTiming timing) {
+    ServedFetch(Block block, int destination, ServedConnection owner, OpenRequest open, FetchTiming timing) {
         super(block, destination);
-        this.connection = connection;
+        this.owner = owner;
+        this.open = open;
         this.timing = timing;
         this.sizeBytes = block.sizeBytes();
     }
 
     @Override
     protected List<ServedFetch> followers() {
-        return followers;
+        int count = open.fetches.size();
+        return count > 1 && open.first() == this ? open.fetches.subList(1, count) : List.of();
     }
 }

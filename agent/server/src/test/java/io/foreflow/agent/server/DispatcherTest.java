@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.proxy.BytesInTransit;
+import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
@@ -29,9 +30,11 @@ class DispatcherTest {
     private final FakeTimers timers = new FakeTimers();
     private final List<Fetch> fetches = new ArrayList<>();
     private final List<Boolean> heldBack = new ArrayList<>();
+    private final List<Relay> relays = new ArrayList<>();
+    private boolean deaf;
     private final Dispatcher dispatcher = new Dispatcher(
             timers,
-            new Dispatcher.Limits(PIPELINE_BYTES, 1000, 1, 0),
+            new Dispatcher.Limits(PIPELINE_BYTES, 1000, 0),
             BytesInTransit.unlimited(),
             new PageCache(),
             this::overheard,
@@ -66,17 +69,6 @@ class DispatcherTest {
     void smallFetchesPipeline() {
         Link link = new Link().ask("get a 10").ask("get b 10");
         assertThat(link.server.written).containsExactly("get a 10", "get b 10");
-    }
-
-    @Test
-    void aClientThatStallsKeepsOneSlotHoweverManyFetchesItHadPipelined() {
-        Link link = new Link().ask("get a 10").ask("get b 10");
-        link.client.writable = false;
-        assertThat(link.ask("get c 10").server.reading).isTrue();
-
-        assertThat(link.answer(10).server.reading).isFalse();
-        assertThat(disk().streams()).isOne();
-        assertThat(disk().waiting()).isZero();
     }
 
     @Test
@@ -215,38 +207,125 @@ class DispatcherTest {
     }
 
     @Test
-    void opaqueConnectionsStreamInTurnsAndShortRepliesNeverWait() {
-        Link first = new Link().ask("encrypt").answer(500);
-        Link second = new Link().ask("encrypt").answer(500);
-        assertThat(first.server.reading).isTrue();
-        assertThat(second.server.reading).isFalse();
-        assertThat(new Link().ask("encrypt").answer(20).server.reading).isTrue();
-
-        for (int millis = 0; millis < 600 && first.server.reading; millis += 10) {
-            timers.passMillis(10);
-            first.answer(500);
+    void noOpaqueConnectionWaitsForAnother() {
+        for (int i = 0; i < 100; i++) {
+            assertThat(new Link().ask("encrypt").answer(1_000_000).server.reading)
+                    .isTrue();
         }
-        assertThat(first.server.reading).isFalse();
-        assertThat(second.server.reading).isTrue();
-
-        timers.passMillis(200);
-        assertThat(first.server.reading).as("once the second has gone idle").isTrue();
     }
 
     @Test
-    void aDrainWaitsForOpenFetchesButNotPastItsLimit() {
-        Link link = new Link().ask("get a 500");
+    void aSchedulerThatForgetsRequestsDelaysEachOnlyUntilADeadlineFromItsArrival() {
+        deaf = true;
+        Link link = new Link().ask("get a 500").ask("get b 500");
+        timers.passMillis(10_000);
+        link.ask("get c 500");
+
+        timers.passMillis(ServedConnection.LAST_RESORT_NANOS / 1_000_000 - 10_100);
+        assertThat(link.server.written).isEmpty();
+        timers.passMillis(200);
+        assertThat(link.server.written).containsExactly("get a 500", "get b 500");
+        timers.passMillis(10_000);
+        assertThat(link.server.written).hasSize(3);
+        assertThat(dispatcher.counts().heldTooLong).isEqualTo(3);
+    }
+
+    @Test
+    void aSchedulerThatReleasesOutOfOrderCannotReorderAStream() {
+        deaf = true;
+        Link link = new Link().ask("get a 500").ask("get b 500");
+
+        dispatcher.release(fetches.get(1));
+        timers.passMillis(0);
+        assertThat(link.server.written).isEmpty();
+        dispatcher.release(fetches.get(0));
+        timers.passMillis(0);
+        assertThat(link.server.written).containsExactly("get a 500", "get b 500");
+    }
+
+    @Test
+    void aRateCapNeverHoldsBackTheReplyToAnotherTasksCall() {
+        Link link = steered().answer(5000);
+        assertThat(link.server.reading).isFalse();
+
+        assertThat(link.ask("open").answer(5000).server.reading).isTrue();
+    }
+
+    @Test
+    void aReleasedRequestWaitsForTheEndOfAPushedBlock() {
+        deaf = true;
+        Link link = new Link().ask("get a 500").ask("push");
+
+        dispatcher.release(fetches.get(0));
+        timers.passMillis(0);
+        assertThat(link.ask("pushed").server.written).containsExactly("push", "pushed", "get a 500");
+    }
+
+    @Test
+    void aRequestForADeletedFileGoesUnchangedOnceItsConnectionHasNothingToLose() {
+        Link link = new Link().ask("get a 50").ask("gone b 10");
+        timers.passMillis(5000);
+        assertThat(link.server.written).containsExactly("get a 50");
+        assertThat(disk().streams()).isOne();
+
+        link.answer(50);
+        timers.passMillis(2 * DoomedRequests.QUIET_NANOS / 1_000_000);
+        assertThat(link.server.written).containsExactly("get a 50", "gone b 10");
+    }
+
+    @Test
+    void observingDelaysNoRequestForADeletedFile() {
+        dispatcher.setMode(Mode.OBSERVE);
+
+        assertThat(new Link().ask("get a 50").ask("gone b 10").server.written).hasSize(2);
+    }
+
+    @Test
+    void theSchedulerHearsOfUncheckedRequestsOnlyWhileTheServerAcceptsThem() {
+        Link refused = new Link().ask("unchecked a 500");
+        assertThat(refused.server.written).hasSize(1);
+        refused.server.listener.closed();
+        assertThat(fetches).isEmpty();
+
+        new Link().ask("unchecked b 500").answer(500);
+        Link believed = new Link().ask("unchecked c 500");
+        assertThat(fetches).hasSize(2);
+
+        believed.server.listener.closed();
+        new Link().ask("unchecked d 500");
+        assertThat(fetches).hasSize(2);
+    }
+
+    @Test
+    void aDrainWaitsForEveryKindOfConnectionButNotPastItsLimit() {
+        Link parsed = new Link().ask("get a 500");
+        Link opaque = new Link().ask("encrypt");
+        Link slow = new Link().ask("get b 500").answer(500);
+        slow.client.writable = false;
+        dispatcher.setMode(Mode.PASS_THROUGH);
+        Link passed = new Link().ask("get c 500");
         AtomicBoolean patient = new AtomicBoolean();
         AtomicBoolean hasty = new AtomicBoolean();
-        Drain.begin(timers, dispatcher.counts(), 30_000_000_000L, () -> patient.set(true));
-        Drain.begin(timers, dispatcher.counts(), 1_000_000_000L, () -> hasty.set(true));
+        Drain hastyDrain = new Drain(timers, this::busyConnections, () -> hasty.set(true));
+        new Drain(timers, this::busyConnections, () -> patient.set(true)).begin(30_000_000_000L);
+        hastyDrain.begin(1_000_000_000L);
+
         timers.passMillis(2000);
         assertThat(hasty).isTrue();
-        assertThat(patient).isFalse();
+        assertThat(hastyDrain.cut().connections()).isEqualTo(4);
 
-        link.answer(500);
+        List.of(parsed, opaque, passed).forEach(link -> link.answer(500));
         timers.passMillis(400);
+        assertThat(patient).isFalse();
+        slow.client.writable = true;
+        timers.passMillis(100);
         assertThat(patient).isTrue();
+    }
+
+    /** As they would be if nothing more were said for a minute. */
+    private int busyConnections() {
+        long laterNanos = System.nanoTime() + 60_000_000_000L;
+        return (int) relays.stream().filter(relay -> relay.isBusy(laterNanos)).count();
     }
 
     private Link steered() {
@@ -270,6 +349,9 @@ class DispatcherTest {
                         case "heldBack" -> heldBack.add((Boolean) arguments[1]);
                         default -> {}
                     }
+                    if (deaf && method.getName().equals("advance")) {
+                        return Long.MAX_VALUE;
+                    }
                     return method.invoke(real, arguments);
                 });
     }
@@ -279,7 +361,9 @@ class DispatcherTest {
         final FakeDuplex server = new FakeDuplex();
 
         Link() {
-            dispatcher.serve(client, 1, server).start(() -> {});
+            Relay relay = dispatcher.serve(client, 1, server);
+            relays.add(relay);
+            relay.start(() -> {});
         }
 
         Link ask(String message) {

@@ -36,6 +36,11 @@ final class FakeDuplex implements Duplex {
     }
 
     @Override
+    public boolean isDelivering() {
+        return !writable;
+    }
+
+    @Override
     public void write(ByteBuf bytes) {
         if (!ended && !aborted) {
             written.add(bytes.toString(UTF_8));

@@ -19,7 +19,8 @@ import java.util.List;
 
 /**
  * A framework with one disk, and one message to a buffer. A client says {@code get NAME SIZE...} for blocks of those
- * sizes, and the server answers with their bytes. {@code encrypt} turns a connection opaque; the rest is control.
+ * sizes, and the server answers with their bytes. {@code encrypt} turns a connection opaque; {@code gone} asks for a
+ * deleted file, {@code unchecked} without proof, and {@code push} to {@code pushed} is one message. The rest is control.
  */
 final class ToyAdapter implements Adapter {
     private final Observer observer;
@@ -68,7 +69,7 @@ final class ToyAdapter implements Adapter {
         @Override
         public void fromClient(ByteBuf bytes) {
             List<String> words = List.of(bytes.toString(UTF_8).split(" ", -1));
-            if (words.get(0).equals("get")) {
+            if (List.of("get", "gone", "unchecked").contains(words.get(0))) {
                 List<Block> blocks = new ArrayList<>();
                 for (String size : words.subList(2, words.size())) {
                     MapOutput output =
@@ -76,8 +77,22 @@ final class ToyAdapter implements Adapter {
                     observer.outputWritten(output, 0);
                     blocks.add(new Block(output, 0, 1));
                 }
-                asked.add(new Request(bytes, 0, blocks));
+                asked.add(new Request(bytes, 0, blocks) {
+                    @Override
+                    public boolean isAuthorized() {
+                        return !words.get(0).equals("unchecked");
+                    }
+
+                    @Override
+                    public boolean mayCloseConnection() {
+                        return words.get(0).equals("gone");
+                    }
+                });
                 listener.requested(asked.getLast());
+                return;
+            }
+            if (words.get(0).startsWith("push")) {
+                listener.partToServer(bytes, words.get(0).equals("pushed"));
                 return;
             }
             if (words.get(0).equals("encrypt")) {
@@ -104,6 +119,11 @@ final class ToyAdapter implements Adapter {
                 block = 0;
                 listener.answered(asked.remove(), true);
             }
+        }
+
+        @Override
+        public boolean awaitsReply() {
+            return !asked.isEmpty();
         }
 
         @Override

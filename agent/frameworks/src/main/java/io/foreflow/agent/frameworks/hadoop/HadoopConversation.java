@@ -98,6 +98,11 @@ final class HadoopConversation implements Conversation {
     }
 
     @Override
+    public boolean awaitsReply() {
+        return awaiting != Awaiting.REQUEST;
+    }
+
+    @Override
     public void close() {
         closed = true;
     }
@@ -130,7 +135,13 @@ final class HadoopConversation implements Conversation {
         if (blocks.isEmpty()) {
             listener.toServer(bytesOf(head));
         } else {
-            request = new Request(bytesOf(head), 0, blocks);
+            request = new Request(bytesOf(head), 0, blocks) {
+                @Override
+                public boolean isAuthorized() {
+                    // Only the server can check its signature.
+                    return false;
+                }
+            };
             block = 0;
             listener.requested(request);
         }
@@ -175,10 +186,7 @@ final class HadoopConversation implements Conversation {
             return;
         }
         missingPayloadBytes = segmentHeader.sentBytes();
-        if (!ended
-                || request == null
-                || missingPayloadBytes != request.blocks().get(block).sizeBytes()
-                || missingPayloadBytes > missingBodyBytes) {
+        if (!ended || request == null || missingPayloadBytes < 0 || missingPayloadBytes > missingBodyBytes) {
             becomeOpaque();
         } else if (!closed) {
             missingBodyBytes -= missingPayloadBytes;

@@ -43,7 +43,7 @@ final class SegmentHeader {
         return field == 0;
     }
 
-    /** Of the header that has just ended. Garbage gives garbage, so compare it with the index. */
+    /** Of the header that has just ended. Garbage gives garbage, even a negative number. */
     long sentBytes() {
         return sentBytes;
     }

@@ -14,6 +14,7 @@ final class Frame {
     static final int STREAM_RESPONSE = 7;
     static final int STREAM_FAILURE = 8;
     static final int ONE_WAY = 9;
+    static final int UPLOAD = 10;
     static final int MERGED_META_REQUEST = 11;
     static final int MERGED_META_SUCCESS = 12;
 
@@ -31,8 +32,7 @@ final class Frame {
 
     /**
      * How much of the frame that starts at the reader index has to be in hand before it can be acted on. The answer
-     * may grow as bytes arrive. A client's frames are taken whole, because a held request may be let go between any
-     * two pieces; an upload cannot be, and is therefore {@link #UNPARSABLE}.
+     * may grow as bytes arrive. A call is taken whole so that it can be read, unless it is too long to be a fetch.
      */
     static int headBytes(ByteBuf bytes, boolean fromClient) {
         int start = bytes.readerIndex();
@@ -47,7 +47,9 @@ final class Frame {
         } else if (fromClient) {
             return switch (type) {
                 case CHUNK_REQUEST -> length == BODY ? BODY : UNPARSABLE;
-                case RPC_REQUEST, MERGED_META_REQUEST -> whole(length, BODY);
+                case RPC_REQUEST -> length > WHOLE_BYTES_MAX ? BODY : whole(length, BODY);
+                case MERGED_META_REQUEST -> whole(length, BODY);
+                case UPLOAD -> whole(length, BODY + Long.BYTES);
                 case STREAM_REQUEST, ONE_WAY -> whole(length, FIELDS + Integer.BYTES);
                 default -> UNPARSABLE;
             };
@@ -69,10 +71,6 @@ final class Frame {
         return head.getLong(head.readerIndex() + FIELDS);
     }
 
-    static void setId(ByteBuf head, long id) {
-        head.setLong(head.readerIndex() + FIELDS, id);
-    }
-
     static int chunk(ByteBuf head) {
         return head.getInt(head.readerIndex() + FIELDS + Long.BYTES);
     }
@@ -82,9 +80,9 @@ final class Frame {
         return head.slice(head.readerIndex() + offset, head.readableBytes() - offset);
     }
 
-    /** How many bytes follow the head. A stream's data lies outside its frame, which ends with their count. */
+    /** How many bytes follow the head. The data of a download or an upload lies outside its frame, which ends with their count. */
     static long bodyBytes(ByteBuf head) {
-        return type(head) == STREAM_RESPONSE
+        return type(head) == STREAM_RESPONSE || type(head) == UPLOAD
                 ? head.getLong(head.writerIndex() - Long.BYTES)
                 : head.getLong(head.readerIndex()) - head.readableBytes();
     }

@@ -1,11 +1,12 @@
 package io.foreflow.agent.frameworks.spark;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts one direction of a connection into heads and bodies. It copies only a head that arrives in pieces. */
+/** Cuts one direction of a connection into heads and bodies. It copies only a head that arrives in pieces, and takes
+ * memory for the bytes that have arrived, never for a length that is only announced.
+ */
 final class FrameReader {
     /** Gets views that are valid during the call, and retains what it keeps. */
     interface Sink {
@@ -13,11 +14,12 @@ final class FrameReader {
 
         void body(ByteBuf bytes, boolean last);
 
-        /** Bytes that are no frame. All later ones come here too. */
+        /** Bytes that are no frame. All later ones come here too, once any body that has begun is over. */
         void unparsed(ByteBuf bytes);
     }
 
     private final boolean fromClient;
+    private final Allowance memory;
     private final Sink sink;
 
     /** On the heap and unpooled, so that a reader can be dropped without being closed. */
@@ -26,7 +28,8 @@ final class FrameReader {
     private long bodyBytesLeft;
     private boolean lost;
 
-    FrameReader(boolean fromClient, Sink sink) {
+    FrameReader(boolean fromClient, Allowance memory, Sink sink) {
+        this.memory = memory;
         this.fromClient = fromClient;
         this.sink = sink;
     }
@@ -34,12 +37,12 @@ final class FrameReader {
     /** Moves the reader index to the end, and releases nothing. */
     void read(ByteBuf bytes) {
         while (bytes.isReadable()) {
-            if (lost) {
-                sink.unparsed(bytes.readSlice(bytes.readableBytes()));
-            } else if (bodyBytesLeft > 0) {
+            if (bodyBytesLeft > 0) {
                 int count = (int) Math.min(bodyBytesLeft, bytes.readableBytes());
                 bodyBytesLeft -= count;
                 sink.body(bytes.readSlice(count), bodyBytesLeft == 0);
+            } else if (lost) {
+                sink.unparsed(bytes.readSlice(bytes.readableBytes()));
             } else if (partialHead != null) {
                 complete(partialHead, bytes);
             } else {
@@ -49,38 +52,61 @@ final class FrameReader {
                 } else if (needed <= bytes.readableBytes()) {
                     deliver(bytes.readSlice(needed));
                 } else {
-                    partialHead = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(bytes));
-                    bytes.skipBytes(bytes.readableBytes());
+                    append(Unpooled.EMPTY_BUFFER, bytes, needed);
                 }
             }
         }
     }
 
+    boolean isInFrame() {
+        return bodyBytesLeft > 0 || partialHead != null;
+    }
+
     /** Stops parsing, and hands over whatever was waiting for the rest of its head. */
     void giveUp() {
         lost = true;
-        ByteBuf waiting = partialHead;
-        partialHead = null;
+        ByteBuf waiting = takePartialHead();
         if (waiting != null) {
             sink.unparsed(waiting);
         }
     }
 
     private void complete(ByteBuf start, ByteBuf bytes) {
-        int wanted = Frame.headBytes(start, fromClient);
-        ByteBuf head = start;
-        if (head.capacity() < wanted) {
-            head = Unpooled.wrappedBuffer(new byte[wanted]).clear().writeBytes(start);
-            partialHead = head;
+        append(start, bytes, Frame.headBytes(start, fromClient));
+        ByteBuf head = partialHead;
+        if (head == null) {
+            return;
         }
-        head.writeBytes(bytes, Math.min(wanted - head.readableBytes(), bytes.readableBytes()));
         int needed = Frame.headBytes(head, fromClient);
         if (needed == Frame.UNPARSABLE) {
             giveUp();
         } else if (needed == head.readableBytes()) {
-            partialHead = null;
+            takePartialHead();
             deliver(head);
         }
+    }
+
+    private void append(ByteBuf start, ByteBuf bytes, int wantedBytes) {
+        int count = Math.min(wantedBytes - start.readableBytes(), bytes.readableBytes());
+        ByteBuf head = start;
+        if (head.writableBytes() < count) {
+            int capacity = Math.min(wantedBytes, 2 * (start.readableBytes() + count));
+            if (!memory.take(capacity - start.capacity())) {
+                giveUp();
+                return;
+            }
+            head = Unpooled.wrappedBuffer(new byte[capacity]).clear().writeBytes(start);
+        }
+        partialHead = head.writeBytes(bytes, count);
+    }
+
+    private @Nullable ByteBuf takePartialHead() {
+        ByteBuf head = partialHead;
+        partialHead = null;
+        if (head != null) {
+            memory.give(head.capacity());
+        }
+        return head;
     }
 
     private void deliver(ByteBuf head) {

@@ -15,6 +15,8 @@ final class Messages {
     private static final int REGISTER_EXECUTOR = 2;
     private static final int STREAM_HANDLE = 3;
     private static final int FETCH_SHUFFLE_BLOCKS = 9;
+    private static final byte SASL = (byte) 0xEA;
+    private static final byte KEY_EXCHANGE = (byte) 0xFB;
 
     private static final Pattern BLOCK_NAME =
             Pattern.compile("shuffle_(\\d{1,9})_(\\d{1,18})_(\\d{1,9})(?:_(\\d{1,9}))?");
@@ -34,6 +36,7 @@ final class Messages {
                 case FETCH_SHUFFLE_BLOCKS -> fetchShuffleBlocks(body);
                 case OPEN_BLOCKS -> openBlocks(body);
                 case REGISTER_EXECUTOR -> registerExecutor(body);
+                case SASL, KEY_EXCHANGE -> new Call.Login(string(body));
                 default -> null;
             };
         } catch (IndexOutOfBoundsException e) {

@@ -6,7 +6,9 @@ import java.util.function.Function;
 
 /** Overhears the calls with which local reducers open their streams. */
 final class SparkDeparture implements Departure, FrameReader.Sink {
-    private final FrameReader reader = new FrameReader(true, this);
+    private static final long CALL_BYTES_MAX = 1 << 20;
+
+    private final FrameReader reader = new FrameReader(true, new Allowance(CALL_BYTES_MAX), this);
     private final Function<String, Reducers> reducersOf;
 
     SparkDeparture(Function<String, Reducers> reducersOf) {

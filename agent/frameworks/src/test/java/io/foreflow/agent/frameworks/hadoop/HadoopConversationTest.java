@@ -87,8 +87,8 @@ class HadoopConversationTest implements HadoopConversation.Host {
     }
 
     @Example
-    void aLengthThatIsNotTheIndexsEndsTheLabelling() {
-        talk(new Random(1), REQUEST, reply("200 OK", segment(1, "" + (char) 99)), REQUEST);
+    void aLengthThatTheBodyCannotHoldEndsTheLabelling() {
+        talk(new Random(1), REQUEST, reply("200 OK", segment(1, "" + (char) 101)), REQUEST);
         assertThat(transcript.events).containsExactly("asked 0-1 of 100", "opaque");
     }
 

@@ -128,20 +128,24 @@ class SparkConversationTest {
             turn[random.nextInt(Math.min(turn.length, 130))] =
                     (byte) (random.nextInt(random.nextBoolean() ? 14 : 256) - 1);
         }
-        // Enough to complete or to break any frame whose length was damaged.
+        // Enough to complete or to break any head whose length was damaged. Bodies pass as they come.
         byte[] flush = new byte[1 << 16];
         Arrays.fill(flush, (byte) -1);
         Transcript transcript = new Transcript();
         try (Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
-            while (!transcript.events.contains("opaque")) {
+            for (int left = 70; left > 0 && !transcript.events.contains("opaque"); left--) {
+                sent.get(1).writeBytes(flush);
+                conversation.fromServer(Unpooled.wrappedBuffer(flush));
                 sent.get(0).writeBytes(flush);
                 conversation.fromClient(Unpooled.wrappedBuffer(flush));
             }
             assertThat(Arrays.mismatch(
                             transcript.toServer.toByteArray(), sent.get(0).toByteArray()))
                     .isEqualTo(-1);
-            assertThat(transcript.toClient.toByteArray()).isEqualTo(sent.get(1).toByteArray());
+            assertThat(Arrays.mismatch(
+                            transcript.toClient.toByteArray(), sent.get(1).toByteArray()))
+                    .isEqualTo(-1);
         }
         Departure departure = new SparkDeparture(name -> new Reducers(
                 (shuffle, first, end, nowNanos) -> assertThat(first).isBetween(0, end - 1)));
@@ -216,6 +220,83 @@ class SparkConversationTest {
         assertThat(host.registered).isEmpty();
         play(List.of(register, Wire.reply(1, new byte[0])), new Random(1));
         assertThat(host.registered).containsExactly(WRITER);
+    }
+
+    @Test
+    void theReplyToOneCallNeverAcceptsAnotherOfTheSameId() {
+        byte[] register = call(7, Wire.register(WRITER, List.of(Path.of("/d0/blockmgr-1"))));
+        for (byte[] other : List.of(call(7, new byte[] {42}), Wire.push(7, 10))) {
+            play(List.of(join(other, register), Wire.reply(7, new byte[0])), new Random(1));
+            play(List.of(join(register, other), Wire.reply(7, new byte[0])), new Random(1));
+        }
+
+        assertThat(host.registered).isEmpty();
+    }
+
+    @Property(seed = "3", tries = 100)
+    void labelsTheFetchesBetweenPushedBlocks(@ForAll long seed) {
+        Transcript transcript = play(
+                List.of(
+                        join(Wire.push(1, 5000), call(2, fetch(WRITER, 0, 7, false, 2)), Wire.push(3, 0)),
+                        join(Wire.reply(1, new byte[0]), handle(2, 50, 1), Wire.reply(3, new byte[0])),
+                        join(Wire.push(4, 70), ask(50, 0)),
+                        chunk(50, 0, 200)),
+                new Random(seed));
+
+        assertThat(transcript.events).containsExactly("asked 2-3 of 200", "started 0", "answered 0 with 200");
+    }
+
+    @Test
+    void anAnnouncedLengthTakesNoMemoryAndLongFramesShareABound() {
+        byte[] frame = call(1, new byte[4_000_000]);
+        List<Conversation> conversations = new ArrayList<>();
+        for (int i = 0; i < 160; i++) {
+            conversations.add(new SparkConversation(host, coalescing::add, misses, new Transcript()));
+            conversations.get(i).fromClient(Unpooled.wrappedBuffer(frame, 0, 10));
+            conversations.get(i).fromClient(Unpooled.wrappedBuffer(frame, 10, 10));
+        }
+        assertThat(misses.heap.takenBytes()).isLessThan(160 * 64);
+
+        long others = Runtime.getRuntime().maxMemory() / 3 - 9_000_000;
+        misses.heap.take(others);
+        conversations
+                .subList(0, 3)
+                .forEach(each -> each.fromClient(Unpooled.wrappedBuffer(frame, 20, frame.length - 21)));
+        assertThat(misses.connections).isOne();
+
+        misses.heap.give(others);
+        conversations.forEach(Conversation::close);
+        assertThat(misses.heap.takenBytes()).isZero();
+    }
+
+    /** Well-formed frames of every kind, with few ids, in any order and from either side. */
+    @Property(seed = "4", tries = 3000)
+    void passesOnAnySequenceOfFramesAndKeepsNothingAfterwards(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<byte[]> turns = new ArrayList<>();
+        for (int round = random.nextInt(12); round >= 0; round--) {
+            int id = random.nextInt(4);
+            int stream = random.nextInt(2);
+            int chunk = random.nextInt(2);
+            List<byte[]> requests = List.of(
+                    call(id, fetch(WRITER, 0, 7 + chunk, false, 1, 2)),
+                    call(id, Wire.filler(random.nextInt(40))),
+                    Wire.push(id, random.nextInt(300)),
+                    ask(stream, chunk),
+                    Wire.askStreamed(stream + "_" + chunk));
+            List<byte[]> replies = List.of(
+                    handle(id, stream, 2),
+                    handle(id, stream, 2),
+                    chunk(stream, chunk, random.nextInt(300)),
+                    Wire.refusal(stream, chunk),
+                    Wire.streamed(stream + "_" + chunk, random.nextInt(300)));
+            turns.add(requests.get(random.nextInt(requests.size())));
+            turns.add(replies.get(random.nextInt(replies.size())));
+        }
+
+        play(turns, random);
+
+        assertThat(misses.heap.takenBytes()).isZero();
     }
 
     @Test

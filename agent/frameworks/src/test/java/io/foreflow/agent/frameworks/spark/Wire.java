@@ -66,6 +66,11 @@ final class Wire {
         return join(frame(7, string(Unpooled.buffer(), name).writeLong(sizeBytes)), filler(sizeBytes));
     }
 
+    static byte[] push(long id, int sizeBytes) {
+        ByteBuf fields = Unpooled.buffer().writeLong(id).writeInt(5).writeZero(5);
+        return join(frame(10, fields.writeLong(sizeBytes)), filler(sizeBytes));
+    }
+
     static byte[] join(byte[]... parts) {
         return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(parts));
     }

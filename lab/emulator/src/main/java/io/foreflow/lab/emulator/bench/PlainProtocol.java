@@ -41,6 +41,11 @@ record PlainProtocol(Path file, long sizeBytes) implements Adapter {
             }
 
             @Override
+            public boolean awaitsReply() {
+                return false;
+            }
+
+            @Override
             public void close() {}
         };
     }

@@ -1,0 +1,33 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.frameworks.Recent;
+import io.foreflow.common.model.Shuffle;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collections;
+import java.util.Set;
+
+/**
+ * Says whose requests may be scheduled before the server has checked them. Only Hadoop's server can check a request's
+ * signature, and it starts to read as it does so. So a shuffle's first requests go straight to it, and so does the next
+ * one from any host whose last request it did not accept. Those cause no reading ahead unless they are accepted.
+ */
+final class ProvenReaders {
+    private static final int SHUFFLES_MAX = 4096;
+
+    private final Set<Long> acceptedShuffles = Collections.newSetFromMap(new Recent<>(SHUFFLES_MAX));
+    private final IntSet doubtedHosts = new IntOpenHashSet();
+
+    boolean believes(int host, Shuffle shuffle) {
+        return acceptedShuffles.contains(shuffle.key()) && !doubtedHosts.contains(host);
+    }
+
+    void accepted(int host, Shuffle shuffle) {
+        acceptedShuffles.add(shuffle.key());
+        doubtedHosts.remove(host);
+    }
+
+    void notAccepted(int host) {
+        doubtedHosts.add(host);
+    }
+}
