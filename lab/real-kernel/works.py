@@ -1,0 +1,66 @@
+"""What the benchmark can run, and who can run it."""
+
+import re
+from dataclasses import dataclass, field
+
+TUNED_SQL = {"spark.shuffle.sort.bypassMergeThreshold": "0"}
+TUNED_RDD = TUNED_SQL | {"spark.serializer": "org.apache.spark.serializer.KryoSerializer"}
+ENCRYPTED = {"spark.network.crypto.enabled": "true"}
+
+
+@dataclass(frozen=True)
+class Work:
+    jobs: list[str]  # One application each, as BenchmarkJob.parse takes them.
+    conf: dict[str, str] = field(default_factory=dict)
+    timed: str = "whole"  # Or "reduce": all maps end first, and the figure is the time after that.
+    stagger_s: float = 0
+    memory_mb: int | None = 650  # For the page cache and the contender together. None leaves them all of it.
+
+
+THREE = ["repartition:160:200:3200"] * 3
+WORKS = {
+    "small-blocks": Work(["repartition:480:200:9600"], TUNED_RDD, "reduce"),
+    "medium-blocks": Work(["repartition:48:72:9600"], TUNED_RDD, "reduce"),
+    "large-blocks": Work(["repartition:24:24:17280"], TUNED_RDD, "reduce"),
+    "out-of-order": Work(["out-of-order:480:200:9600"], TUNED_RDD, "reduce"),
+    "encrypted": Work(["repartition:480:200:9600"], TUNED_RDD | ENCRYPTED, "reduce"),
+    "three-at-once": Work(THREE, TUNED_RDD, "reduce"),
+    "three-staggered": Work(THREE, TUNED_RDD, stagger_s=6),
+    "join-aggregate-sort": Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL),
+    "join-aggregate-sort-defaults": Work(["join-aggregate-sort:192:200:9600"]),
+    "skewed-join": Work(["skewed-join:192:200:9600"], TUNED_SQL),
+    "skewed-join-defaults": Work(["skewed-join:192:200:9600"]),
+    "cached": Work(["repartition:480:200:9600"], TUNED_RDD, memory_mb=None),
+    "cached-sql": Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL, memory_mb=None),
+}
+
+
+@dataclass(frozen=True)
+class Contender:
+    name: str
+    kind: str  # direct: Spark by itself. foreflow: agents and a controller. alone: agents only.
+    read_ahead_kb: int
+    build: str  # The directory in the kit that holds Foreflow.
+
+    @staticmethod
+    def parse(name):
+        match = re.fullmatch(r"(direct|foreflow|alone)(?:-(\d+))?(?:@([\w.-]+))?", name)
+        if not match:
+            raise ValueError(f"{name}: a contender is direct, foreflow or alone, with an optional -READ_AHEAD_KB")
+        return Contender(name, match[1], int(match[2] or 128), match[3] or "foreflow")
+
+
+@dataclass(frozen=True)
+class Run:
+    name: str
+    work: Work
+    contender: Contender
+
+
+def parse_race(text):
+    """The runs of WORK[,WORK...]/CONTENDER[,CONTENDER...], in which the contenders take turns."""
+    names, _, contenders = text.partition("/")
+    for name in names.split(","):
+        if name not in WORKS:
+            raise ValueError(f"{name}: the works are {', '.join(WORKS)}")
+    return [Run(name, WORKS[name], Contender.parse(c)) for name in names.split(",") for c in contenders.split(",")]
