@@ -131,6 +131,8 @@ def serve(options, stack):
                 ballast.contender = running.enter_context(programs.agent(run.contender))
                 await_true(lambda: programs.status("/health"), "the agent")
             await_true(lambda: is_listening(options.name, SERVICE_PORT), "Spark's worker")
+            time.sleep(0.3)
+            await_true(lambda: ballast.is_settled, "the memory to be taken")
             ballast.samples = []
             master.meet()
             master.meet()

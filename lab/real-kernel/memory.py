@@ -49,6 +49,7 @@ class Ballast(threading.Thread):
         self.contender = None
         self.allowance_mb = None
         self.heaps_mb = 0  # Left free until executors have taken it.
+        self.is_settled = False
         self.samples = []
         self.held = []
         self.executors = []
@@ -76,8 +77,10 @@ class Ballast(threading.Thread):
         self.sample(given_mb=given_mb, cache_mb=cache_mb, active_mb=info["Active(file)"], own_mb=own_mb, own_cpu_s=cpu_s)
         if self.allowance_mb is None:
             self.held.clear()
+            self.is_settled = True
             return
         surplus_mb = given_mb - self.allowance_mb - max(0, self.heaps_mb - usage(self.executors)[0])
+        self.is_settled = abs(surplus_mb) <= 4 * STEP_MB
         if surplus_mb > 2 * STEP_MB:
             flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | mmap.MAP_POPULATE
             self.held += [mmap.mmap(-1, STEP_MB * MB, flags) for _ in range(min(surplus_mb // STEP_MB // 2, 64))]

@@ -34,7 +34,9 @@ record JoinAggregateSort(Shape shape) implements BenchmarkJob, Serializable {
     @Override
     public long expected(SparkSession spark) {
         int tasks = spark.sparkContext().defaultParallelism();
-        return Rows.tasks(spark, tasks).map(task -> checksumOfGroups(task, tasks)).reduce(Long::sum);
+        return Rows.tasks(spark, tasks)
+                .map(task -> checksumOfGroups(task, tasks))
+                .reduce(Long::sum);
     }
 
     /** The sum of the rows' checksums, or zero if they are out of order. */

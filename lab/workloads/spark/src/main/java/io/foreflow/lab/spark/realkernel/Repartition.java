@@ -38,7 +38,8 @@ final class Repartition implements BenchmarkJob {
 
     @Override
     public void begin(SparkSession spark) throws Exception {
-        var mapStage = (ShuffleDependency<?, ?, ?>) shuffled(spark).rdd().dependencies().head();
+        var mapStage = (ShuffleDependency<?, ?, ?>)
+                shuffled(spark).rdd().dependencies().head();
         Await.result(spark.sparkContext().submitMapStage(mapStage), Duration.Inf());
     }
 

@@ -48,9 +48,13 @@ final class ShuffleMeter extends SparkListener {
 
     synchronized Map<String, Object> counts() {
         return Map.of(
-                "read_bytes", readBytes,
-                "written_bytes", Map.copyOf(writtenBytesByHost),
-                "failed_tasks", failedTasks,
-                "stages", List.copyOf(stages));
+                "read_bytes",
+                readBytes,
+                "written_bytes",
+                Map.copyOf(writtenBytesByHost),
+                "failed_tasks",
+                failedTasks,
+                "stages",
+                List.copyOf(stages));
     }
 }
