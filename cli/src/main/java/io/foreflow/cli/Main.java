@@ -101,11 +101,11 @@ public final class Main {
                     return BAD_INPUT;
                 })
                 .setExecutionExceptionHandler((exception, command, parsed) -> {
-                    if (!(exception instanceof BadInputException)) {
+                    if (!(exception instanceof BadInputException refusal)) {
                         throw exception;
                     }
                     command.getErr().println("foreflow: " + exception.getMessage());
-                    return BAD_INPUT;
+                    return refusal.exitStatus();
                 });
     }
 

@@ -9,7 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 
 /** Something that the user can put right. The message names the cause, and the command exits with status 2. */
-public final class BadInputException extends RuntimeException {
+public class BadInputException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     public BadInputException(String message) {
@@ -25,6 +25,10 @@ public final class BadInputException extends RuntimeException {
         String file = cause instanceof FileSystemException named ? named.getFile() : null;
         String where = file == null || failure.contains(file) ? "" : file + ": ";
         return new BadInputException(failure + ": " + where + reason(cause), cause);
+    }
+
+    public int exitStatus() {
+        return 2;
     }
 
     private static String reason(IOException cause) {

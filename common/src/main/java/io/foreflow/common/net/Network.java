@@ -12,8 +12,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -71,6 +75,11 @@ public final class Network {
         return new SleepingLoop(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), 0);
     }
 
+    /** One daemon thread on Linux's own calls, whose sockets can pass between processes and take Linux's options. */
+    public static EventLoop nativeLoop(String name) {
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), PausableEpoll.FACTORY).next();
+    }
+
     /**
      * For loops with hundreds of sockets each, where waking for every message would cost as much as handling it. They
      * let a millisecond's messages gather, as a network card moderates its interrupts.
@@ -95,22 +104,27 @@ public final class Network {
     public static Bootstrap client(EventLoopGroup loops) {
         return new Bootstrap()
                 .group(loops)
-                .channel(NioSocketChannel.class)
+                .channel(isNative(loops) ? EpollSocketChannel.class : NioSocketChannel.class)
                 .resolver(BackgroundResolver.GROUP)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     }
 
     /** A server with no TLS and no limit on its address, for a framework's own traffic. */
     public static ServerBootstrap server(EventLoopGroup loops) {
-        return new ServerBootstrap().group(loops).channel(NioServerSocketChannel.class);
+        return new ServerBootstrap()
+                .group(loops)
+                .channel(isNative(loops) ? EpollServerSocketChannel.class : NioServerSocketChannel.class);
+    }
+
+    private static boolean isNative(EventLoopGroup loops) {
+        return loops instanceof IoEventLoopGroup group && group.isCompatible(EpollIoHandle.class);
     }
 
     /** Blocks until bound, so never call it on an event loop. */
     public static Channel bind(ServerBootstrap server, Address address) {
-        ChannelFuture bound = server.bind(address.resolve()).awaitUninterruptibly();
+        ChannelFuture bound = server.bind(ListenException.resolve(address)).awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            throw new BadInputException(
-                    "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+            throw ListenException.of(address, bound.cause());
         }
         return bound.channel();
     }

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** A gateway on its own: no parsing, no gate and no controller. */
 public final class Forwarder implements AutoCloseable {
-    private final EventLoop loop = Network.dataLoop("forwarder");
+    private final EventLoop loop = Network.nativeLoop("forwarder");
     private final StatusServer status = new StatusServer();
     private final Network network;
     private final Gateway gateway;

@@ -6,7 +6,6 @@ import io.foreflow.agent.proxy.GatewayConfig.Service;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.settings.Address;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -14,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import io.netty.channel.unix.FileDescriptor;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -129,20 +129,26 @@ public final class Gateway implements AutoCloseable, MeterBinder {
                 .orElse(null);
     }
 
-    /** Blocks until every address is bound, so never call it on the loop. */
+    /** Binds its own addresses. */
     public void start() {
+        start(ListeningSockets.OWN);
+    }
+
+    /** Blocks until every address is served, so never call it on the loop. */
+    public void start(ListeningSockets ports) {
         if (link != null) {
             loop.execute(link::start);
         }
         for (Service service : config.services()) {
-            service.listen().ifPresent(address -> listen(address, channel -> arrive(channel, service.port())));
+            service.listen()
+                    .ifPresent(address -> listen(ports.open(address), channel -> arrive(channel, service.port())));
         }
         for (Route route : config.routes()) {
-            listen(route.listen(), channel -> depart(departing(channel), route.host(), route.port()));
+            listen(ports.open(route.listen()), channel -> depart(departing(channel), route.host(), route.port()));
         }
         config.proxy()
                 .ifPresent(proxy -> listen(
-                        proxy.listen(),
+                        ports.open(proxy.listen()),
                         channel -> HttpProxy.serve(
                                 departing(channel), (client, name, port) -> departByName(proxy, client, name, port))));
     }
@@ -200,8 +206,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         }
     }
 
-    private void listen(Address address, Consumer<Channel> accepted) {
-        listeners.add(sockets.listen(address, accepted));
+    private void listen(FileDescriptor socket, Consumer<Channel> accepted) {
+        listeners.add(sockets.listen(socket, accepted));
     }
 
     private void arrive(Channel channel, int port) {

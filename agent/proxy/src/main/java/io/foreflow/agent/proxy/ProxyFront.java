@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 public final class ProxyFront implements AutoCloseable {
     private static final long RETRY_MILLIS = 100;
 
-    private final EventLoop loop = Network.eventLoops("front", 1).next();
+    private final EventLoop loop = Network.nativeLoop("front");
     private final Sockets sockets;
     private final InetSocketAddress proxy;
     private final long retriesMax;
@@ -29,7 +29,8 @@ public final class ProxyFront implements AutoCloseable {
         this.proxy = proxy.resolve();
         retriesMax = patience.toMillis() / RETRY_MILLIS;
         sockets = new Sockets(config, BytesInTransit.unlimited(), loop);
-        sockets.listen(listen, channel -> new Relay(sockets.on(channel), new Upstream()).start(() -> {}));
+        sockets.listen(ListeningSockets.bind(listen), channel -> new Relay(sockets.on(channel), new Upstream())
+                .start(() -> {}));
     }
 
     @Override

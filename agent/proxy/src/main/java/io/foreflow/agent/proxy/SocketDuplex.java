@@ -143,7 +143,9 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
         ByteBuf bytes = (ByteBuf) message;
         heard = true;
         if (listener == null) {
+            // Only a socket that has failed is read unasked. What follows these bytes must not be delivered.
             bytes.release();
+            reset();
         } else {
             if (transit.isCrowded()) {
                 // A short read that gets stuck would pin the whole of its buffer, of which only its bytes are counted.

@@ -2,17 +2,20 @@ package io.foreflow.agent.proxy;
 
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.settings.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.FileDescriptor;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 
@@ -33,7 +36,7 @@ final class Sockets {
         this.connector = Network.client(loop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(Network.initializer(channel -> {}));
-        this.acceptor = Network.server(loop);
+        this.acceptor = new ServerBootstrap().group(loop);
         int chunkBytes = (int) config.chunk().bytes();
         int windowBytes = (int) config.window().bytes();
         // Netty's default allocator would make and zero a fresh buffer for each large read.
@@ -62,9 +65,15 @@ final class Sockets {
                 .connect(server);
     }
 
-    /** Blocks until bound. */
-    Channel listen(Address address, Consumer<Channel> accepted) {
-        return Network.bind(acceptor.clone().childHandler(Network.initializer(accepted)), address);
+    /** Accepts from a socket that listens already. It blocks until then. */
+    Channel listen(FileDescriptor socket, Consumer<Channel> accepted) {
+        ChannelFactory<ServerChannel> adopt = () -> new EpollServerSocketChannel(socket.intValue());
+        return acceptor.clone()
+                .channelFactory(adopt)
+                .childHandler(Network.initializer(accepted))
+                .register()
+                .syncUninterruptibly()
+                .channel();
     }
 
     Duplex on(Channel channel) {

@@ -49,7 +49,7 @@ class GatewayTest {
         }
     }
 
-    private final EventLoop loop = Network.eventLoops("test", 1).next();
+    private final EventLoop loop = Network.nativeLoop("test");
     private final Hub hub = new Hub(loop);
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<BytesInTransit> transits = Stream.generate(() -> new BytesInTransit(this::notePeakAndGiveLimit))

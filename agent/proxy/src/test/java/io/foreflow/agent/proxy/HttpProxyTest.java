@@ -30,7 +30,7 @@ class HttpProxyTest {
     private static final Topology TOPOLOGY = Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1);
     private static final String REST = "/mapOutput?map=a,b HTTP/1.1\r\nUrlHash:  é=\r\n\r\n";
 
-    private final EventLoop loop = Network.eventLoops("test", 1).next();
+    private final EventLoop loop = Network.nativeLoop("test");
     private final Hub hub = new Hub(loop);
     private final List<Gateway> gateways = new ArrayList<>();
     private ServerSocket server;

@@ -29,7 +29,7 @@ class SocketDuplexTest {
 
     @Test
     void aWriteThatFailsResetsTheSocketAndLeavesNoHole() throws IOException, InterruptedException {
-        EventLoop loop = Network.dataLoop("test");
+        EventLoop loop = Network.nativeLoop("test");
         Sockets sockets = new Sockets(SettingsFile.parse("{}", GatewayConfig.class), BytesInTransit.unlimited(), loop);
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Channel channel = sockets.connector()

@@ -46,7 +46,7 @@ public final class Agent {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
     private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
-    private final EventLoop loop = Network.dataLoop("agent");
+    private final EventLoop loop = Network.nativeLoop("agent");
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Timers timers = Timers.of(loop, stopped::completeExceptionally);
     private final StatusServer statusServer = new StatusServer();

@@ -1,0 +1,54 @@
+package io.foreflow.common.net;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.settings.Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+
+/** An address that cannot be listened on. */
+public final class ListenException extends BadInputException {
+    /** {@code EX_TEMPFAIL}, after which the shipped units start a node again. */
+    public static final int TRY_AGAIN = 75;
+
+    private static final long serialVersionUID = 1L;
+
+    private final boolean late;
+
+    private ListenException(Address address, String reason, boolean late) {
+        super("cannot listen on " + address + ": " + reason);
+        this.late = late;
+    }
+
+    /** Looks the name up, and so may block. */
+    public static InetSocketAddress resolve(Address address) {
+        InetSocketAddress resolved = address.resolve();
+        if (resolved.isUnresolved()) {
+            throw new ListenException(address, "the name does not resolve", true);
+        }
+        return resolved;
+    }
+
+    public static ListenException of(Address address, Throwable cause) {
+        return isOwn(address.resolve().getAddress())
+                ? new ListenException(address, String.valueOf(cause.getMessage()), false)
+                : new ListenException(address, "this machine does not have that address", true);
+    }
+
+    /** A name or an address may only be late, as when a node starts before its network has. */
+    @Override
+    public int exitStatus() {
+        return late ? TRY_AGAIN : super.exitStatus();
+    }
+
+    private static boolean isOwn(InetAddress address) {
+        try {
+            return address.isAnyLocalAddress()
+                    || address.isLoopbackAddress()
+                    || NetworkInterface.getByInetAddress(address) != null;
+        } catch (SocketException e) {
+            return false;
+        }
+    }
+}
