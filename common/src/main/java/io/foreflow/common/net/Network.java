@@ -26,6 +26,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -107,6 +108,11 @@ public final class Network {
                 .channel(isNative(loops) ? EpollSocketChannel.class : NioSocketChannel.class)
                 .resolver(BackgroundResolver.GROUP)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    }
+
+    /** Looks a name up without blocking the loop, which hears the result. */
+    public static Future<InetSocketAddress> resolve(EventLoop loop, String host, int port) {
+        return BackgroundResolver.GROUP.getResolver(loop).resolve(InetSocketAddress.createUnresolved(host, port));
     }
 
     /** A server with no TLS and no limit on its address, for a framework's own traffic. */

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -75,9 +74,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private final @Nullable LeafLink link;
     private final Map<Integer, Server> serversByPort = new HashMap<>();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
-    private final Map<String, Integer> hostsByName = new HashMap<>();
-    private final List<Topology.Host> hosts;
-    private final @Nullable InetSocketAddress source;
+    private final FetchRoutes fetchRoutes;
     private final List<Channel> listeners = new ArrayList<>();
     private final Set<Relay> relays = new HashSet<>();
 
@@ -100,14 +97,10 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         for (Service service : config.services()) {
             serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
         }
-        this.hosts = topology.hosts();
-        this.source = config.proxy()
-                .flatMap(Proxy::agentPort)
-                .map(port -> new InetSocketAddress(hosts.get(host).address(), 0))
-                .orElse(null);
+        this.fetchRoutes = new FetchRoutes(sockets, topology, host, FetchRoutes.PATIENCE);
+        List<Topology.Host> hosts = topology.hosts();
         for (int i = 0; i < hosts.size(); i++) {
             hostsByAddress.put(hosts.get(i).address(), i);
-            hostsByName.put(hosts.get(i).name().toLowerCase(Locale.ROOT), i);
         }
         this.link = config.leaf()
                 .map(leaf -> new LeafLink(
@@ -150,7 +143,11 @@ public final class Gateway implements AutoCloseable, MeterBinder {
                 .ifPresent(proxy -> listen(
                         ports.open(proxy.listen()),
                         channel -> HttpProxy.serve(
-                                departing(channel), (client, name, port) -> departByName(proxy, client, name, port))));
+                                channel,
+                                departing(channel),
+                                sockets,
+                                proxy.ports(),
+                                (client, first) -> fetch(proxy, client, first))));
     }
 
     /** Whether the link to the leaf is up, if there should be one. Safe from any thread. */
@@ -228,25 +225,23 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         }
     }
 
-    private boolean departByName(Proxy proxy, Duplex client, String name, int port) {
-        Integer serverHost = hostsByName.get(name.toLowerCase(Locale.ROOT));
-        if (serverHost == null || !proxy.ports().contains(port)) {
-            LOG.warn("A client is refused {}:{}, which is no shuffle port of a host in the topology", name, port);
-            return false;
+    private void fetch(Proxy proxy, Duplex client, ProxyRequest first) {
+        if (link == null) {
+            run(new Relay(
+                    client, fetchRoutes.overNetwork(first, proxy.agentPort().orElseThrow())));
+            return;
         }
-        if (serverHost == host || proxy.agentPort().isEmpty()) {
-            depart(client, serverHost, port);
+        int serverHost = fetchRoutes.hostNamed(first.host()).orElse(UNKNOWN_HOST);
+        if (serverHost == UNKNOWN_HOST) {
+            LOG.warn("A client is refused {}, which is not on the fabric", first.server());
+            client.abort();
+        } else if (serverHost == host) {
+            serve(client, host, first.port());
         } else {
-            // The other agent knows this host by the address that the connection comes from.
-            ChannelFuture connecting = sockets.connector()
-                    .connect(
-                            InetSocketAddress.createUnresolved(
-                                    hosts.get(serverHost).address(),
-                                    proxy.agentPort().get()),
-                            source);
-            join(client, connecting, server -> new Relay(client, server));
+            Tunnel tunnel = link.tunnel();
+            RetriedFetches.Way way = then -> then.accept(tunnel.open(serverHost, first.port(), System.nanoTime()));
+            run(new Relay(client, fetchRoutes.over(first, way)));
         }
-        return true;
     }
 
     private void serve(Duplex client, int clientHost, int port) {

@@ -59,7 +59,7 @@ public record GatewayConfig(
             @Setting(value = "The service's port on that host.", min = 1, max = 65535)
             int port) {}
 
-    /** Takes requests for the topology's hosts, by name, and refuses all others. */
+    /** Takes fetches to the hosts that they name, and this machine's other requests straight to their servers. */
     public record Proxy(
             @Setting("Where clients connect.") Address listen,
 

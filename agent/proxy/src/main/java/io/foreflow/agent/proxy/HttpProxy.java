@@ -1,57 +1,81 @@
 package io.foreflow.agent.proxy;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.foreflow.common.net.HttpHeadReader;
+import io.foreflow.common.net.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.nio.charset.StandardCharsets;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client that takes the gateway for its HTTP proxy, made to look like one that called the server directly. Its first
- * request chooses the server, which must be one that the router knows. A GET without a body loses the {@code
- * http://HOST:PORT} that a client adds only for proxies, and is otherwise unchanged. After a CONNECT, which is how an
- * encrypted shuffle begins, all bytes pass as they are. Nothing else passes.
+ * A client that takes this host for its HTTP proxy, made to look like one that called the server directly. Its first
+ * request chooses the server. Java sends a proxy all of a reducer's HTTP, and not only its fetches, so any other request
+ * from this machine goes straight to its server.
  */
 final class HttpProxy extends Layer {
-    interface Router {
-        /** Joins the client to a server, now or soon, or returns false if that is not a shuffle port of the cluster. */
-        boolean connect(Duplex client, String hostName, int port);
+    /** Carries a connection whose first request is a fetch. */
+    interface Fetches {
+        void carry(Duplex client, ProxyRequest first);
+
+        /** Whether they go on to another proxy, which needs them as they came. */
+        default boolean goToProxy() {
+            return false;
+        }
     }
 
-    private static final String METHOD = "GET ";
-    private static final Pattern REQUEST = Pattern.compile(METHOD + "http://(([\\w.-]+):(\\d{1,5}))(?=/)");
-    private static final String CONNECT = "CONNECT ";
-    private static final Pattern CONNECTION = Pattern.compile(CONNECT + "(([\\w.-]+):(\\d{1,5})) HTTP/");
+    /**
+     * Makes Java's HTTP client throw {@code ConnectException}, as it does without a proxy when a server is down: it
+     * tries the proxy named here, and nothing can listen on port 0. Hadoop reports lost maps only for that exception.
+     */
+    static final String SERVER_DOWN =
+            reply("305 Use Proxy\r\nLocation: http://127.0.0.1:0/", "Foreflow's proxy cannot connect to that server.");
+
     private static final String CONNECTED = "HTTP/1.1 200 Connection established\r\n\r\n";
-    private static final Pattern BODY = Pattern.compile("(?im)^(content-length|transfer-encoding)\\s*:");
-    private static final String FORBIDDEN = """
-            HTTP/1.1 403 Forbidden\r
-            Connection: close\r
-            \r
-            Foreflow's gateway carries only GET and CONNECT requests to this cluster's shuffle ports.
-            """;
+    private static final String MALFORMED = reply("400 Bad Request", "This is not a request for an HTTP proxy.");
+    private static final String FORBIDDEN = reply(
+            "403 Forbidden",
+            "Foreflow's proxy carries only fetches for other machines, and nothing to link-local addresses."
+                    + " List this server in -Dhttp.nonProxyHosts.");
 
-    private final Router router;
+    private final Sockets sockets;
+    private final List<Integer> shufflePorts;
+    private final Fetches fetches;
+    private final boolean fromThisMachine;
     private final HttpHeadReader heads = new HttpHeadReader();
-
     /** At most one read's worth, because the socket is not read again until the relay starts. */
     private final StringBuilder unsent = new StringBuilder();
 
-    private @Nullable String server;
+    private @Nullable ProxyRequest first;
+    private boolean owesConnected;
     private boolean opaque;
     private boolean refused;
     private boolean closed;
 
-    private HttpProxy(Duplex socket, Router router) {
+    private HttpProxy(Channel channel, Duplex socket, Sockets sockets, List<Integer> shufflePorts, Fetches fetches) {
         this.socket = socket;
-        this.router = router;
+        this.sockets = sockets;
+        this.shufflePorts = shufflePorts;
+        this.fetches = fetches;
+        InetAddress peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+        this.fromThisMachine =
+                peer.isLoopbackAddress() || peer.equals(((InetSocketAddress) channel.localAddress()).getAddress());
     }
 
-    static void serve(Duplex socket, Router router) {
-        socket.start(new HttpProxy(socket, router));
+    static void serve(Channel channel, Duplex socket, Sockets sockets, List<Integer> shufflePorts, Fetches fetches) {
+        socket.start(new HttpProxy(channel, socket, sockets, shufflePorts, fetches));
+    }
+
+    /** Clouds hand out credentials on link-local addresses, and firewalls there tell users apart, as a proxy does not. */
+    static boolean mayReach(InetAddress server) {
+        return !server.isLinkLocalAddress();
     }
 
     @Override
@@ -63,16 +87,16 @@ final class HttpProxy extends Layer {
         try {
             while (bytes.isReadable() && !refused && !opaque) {
                 String head = heads.read(bytes);
-                if (head != null
-                        ? !pass(head)
-                        : heads.isFull() || !(heads.mayStartWith(METHOD) || heads.mayStartWith(CONNECT))) {
-                    refuse();
+                if (head != null) {
+                    ProxyRequest.parse(head).ifPresentOrElse(this::pass, () -> refuse(MALFORMED));
+                } else if (heads.isFull()) {
+                    refuse(MALFORMED);
                 }
             }
-            if (opaque && !refused && bytes.isReadable()) {
-                unsent.append(bytes.toString(StandardCharsets.ISO_8859_1));
-                send();
+            if (opaque && !refused) {
+                unsent.append(bytes.toString(ISO_8859_1));
             }
+            send();
         } finally {
             bytes.release();
         }
@@ -100,8 +124,8 @@ final class HttpProxy extends Layer {
             relay.closed();
             return;
         }
-        if (opaque) {
-            write(Unpooled.copiedBuffer(CONNECTED, StandardCharsets.ISO_8859_1));
+        if (owesConnected) {
+            write(Unpooled.copiedBuffer(CONNECTED, ISO_8859_1));
         }
         setReading(true);
         send();
@@ -113,53 +137,84 @@ final class HttpProxy extends Layer {
         super.abort();
     }
 
-    private boolean pass(String head) {
-        boolean connects = server == null && head.startsWith(CONNECT);
-        Matcher request = (connects ? CONNECTION : REQUEST).matcher(head);
-        if (!request.lookingAt() || BODY.matcher(head).find()) {
-            return false;
+    private void pass(ProxyRequest request) {
+        boolean fetch = request.isFetch(shufflePorts);
+        if (first != null) {
+            if (fetch && !request.isTunnel() && request.server().equals(first.server())) {
+                unsent.append(request.direct());
+            } else {
+                // It cannot be answered, since the server may be in mid-reply. Clients then reconnect.
+                fail();
+            }
+            return;
         }
-        if (server != null && !server.equals(request.group(1))) {
-            return false;
-        }
-        opaque = connects;
-        if (!connects) {
-            unsent.append(METHOD).append(head, request.end(), head.length());
-        }
-        if (server != null) {
-            send();
-            return true;
+        first = request;
+        if (fetch && fetches.goToProxy()) {
+            opaque = true;
+            unsent.append(request.head());
+        } else if (request.isTunnel()) {
+            opaque = true;
+            owesConnected = true;
+        } else {
+            opaque = !fetch;
+            unsent.append(fetch ? request.direct() : request.directAndLast());
         }
         setReading(false);
-        if (!router.connect(this, request.group(2), Integer.parseInt(request.group(3)))) {
-            return false;
+        if (fetch) {
+            fetches.carry(this, request);
+        } else if (fromThisMachine) {
+            bypass(request);
+        } else {
+            refuse(FORBIDDEN);
         }
-        server = request.group(1);
-        return true;
+    }
+
+    private void bypass(ProxyRequest request) {
+        Future<InetSocketAddress> lookup = Network.resolve(sockets.loop(), request.host(), request.port());
+        lookup.addListener(resolved -> {
+            if (!resolved.isSuccess()) {
+                refuse(SERVER_DOWN);
+            } else if (!mayReach(lookup.getNow().getAddress())) {
+                refuse(FORBIDDEN);
+            } else {
+                ChannelFuture connecting = sockets.connector().connect(lookup.getNow());
+                connecting.addListener(connected -> {
+                    if (connected.isSuccess()) {
+                        new Relay(this, sockets.on(connecting.channel())).start(() -> {});
+                    } else {
+                        refuse(SERVER_DOWN);
+                    }
+                });
+            }
+        });
     }
 
     private void send() {
         if (listener != null && !unsent.isEmpty()) {
-            ByteBuf requests = Unpooled.copiedBuffer(unsent, StandardCharsets.ISO_8859_1);
+            ByteBuf requests = Unpooled.copiedBuffer(unsent, ISO_8859_1);
             unsent.setLength(0);
             listener.received(requests);
         }
     }
 
-    /** A connection that has a server cannot be answered, since the server may be in mid-reply. Clients then reconnect. */
-    private void refuse() {
-        refused = true;
-        if (server != null) {
+    private void refuse(String reply) {
+        if (first != null && first.isFetch(shufflePorts)) {
             fail();
             return;
         }
-        write(Unpooled.copiedBuffer(FORBIDDEN, StandardCharsets.ISO_8859_1));
+        refused = true;
+        write(Unpooled.copiedBuffer(reply, ISO_8859_1));
         endOutput();
         setReading(true);
     }
 
     private void fail() {
+        refused = true;
         Objects.requireNonNull(socket).abort();
         closed();
+    }
+
+    private static String reply(String status, String text) {
+        return "HTTP/1.1 " + status + "\r\nConnection: close\r\nContent-Length: " + text.length() + "\r\n\r\n" + text;
     }
 }

@@ -54,6 +54,10 @@ final class Sockets {
         });
     }
 
+    EventLoop loop() {
+        return connector.config().group().next();
+    }
+
     Bootstrap connector() {
         return connector;
     }

@@ -67,20 +67,43 @@ class HttpProxyTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "GET http://h1:2/ HTTP/1.1\r\n\r\n",
-                "GET http://h2:1/ HTTP/1.1\r\n\r\n",
                 "GET http://h1:1@h2/ HTTP/1.1\r\n\r\n",
-                "GET http://h1/ HTTP/1.1\r\n\r\n",
+                "GET http://h1:65536/ HTTP/1.1\r\n\r\n",
                 "GET / HTTP/1.1\r\nHost: h1:1\r\n\r\n",
-                "GET http://h1:1/ HTTP/1.1\r\nContent-Length: 1\r\n\r\nx",
-                "POST http://h1:1/ HTTP/1.1\r\n\r\n",
-                "CONNECT h1:2 HTTP/1.1\r\n\r\n",
-                "CONNECT h2:1 HTTP/1.1\r\n\r\n",
                 "CONNECT h1:1@h2 HTTP/1.1\r\n\r\n"
             })
-    void refusesEverythingElse(String request) throws IOException {
+    void refusesWhatNamesNoServer(String request) throws IOException {
         start(true);
         expectRefusal(request);
+    }
+
+    @Test
+    void keepsOffLinkLocalAddresses() throws IOException {
+        assertThat(HttpProxy.mayReach(InetAddress.getByName("169.254.0.1"))).isFalse();
+        assertThat(HttpProxy.mayReach(InetAddress.getByName("192.0.2.1"))).isTrue();
+    }
+
+    @Test
+    void takesAReducersOtherRequestsStraightToTheirServer() throws IOException {
+        start(false);
+        String rest = "/file HTTP/1.1\r\n%sContent-Length: 4\r\n\r\nbody";
+        try (Socket client = ask("PUT http://localhost:" + server.getLocalPort()
+                        + rest.formatted("Proxy-Connection: keep-alive\r\n"));
+                Socket served = server.accept()) {
+            expect(served, "PUT " + rest.formatted("Connection: close\r\n"));
+            send(served, "stored");
+            expect(client, "stored");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"H1", "h1.dc.test", "127.0.1.2"})
+    void knowsAHostByItsOtherNames(String name) throws IOException {
+        start(true);
+        try (Socket client = ask("GET http://" + name + ":1" + REST);
+                Socket served = server.accept()) {
+            expect(served, "GET " + REST);
+        }
     }
 
     @ParameterizedTest
@@ -112,7 +135,7 @@ class HttpProxyTest {
     private void expectRefusal(String request) throws IOException {
         try (Socket client = ask(request)) {
             assertThat(new String(client.getInputStream().readAllBytes(), ISO_8859_1))
-                    .startsWith("HTTP/1.1 403 ");
+                    .startsWith("HTTP/1.1 400 ");
         }
     }
 

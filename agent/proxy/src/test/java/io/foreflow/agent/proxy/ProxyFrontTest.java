@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ProxyFrontTest {
     private static final String FRONT = "127.0.9.9";
+    private static final byte[] FETCH = "GET http://h1:1/ HTTP/1.1\r\n\r\n".getBytes(UTF_8);
 
     @Test
     void asksAgainUntilAReplyBeginsAndNeverAfter() throws IOException {
@@ -25,17 +26,18 @@ class ProxyFrontTest {
         int port = first.getLocalPort();
         try (ProxyFront front = start(port, Duration.ofSeconds(20));
                 Socket client = new Socket(FRONT, port)) {
-            client.getOutputStream().write(1);
+            client.getOutputStream().write(FETCH);
             try (first;
                     Socket dying = first.accept()) {
-                assertThat(dying.getInputStream().read()).isEqualTo(1);
+                assertThat(dying.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
             }
             try (ServerSocket second = listen(port)) {
                 try (Socket resetting = second.accept()) {
                     resetting.setSoLinger(true, 0);
                 }
                 try (Socket serving = second.accept()) {
-                    assertThat(serving.getInputStream().read()).isEqualTo(1);
+                    assertThat(serving.getInputStream().readNBytes(FETCH.length))
+                            .isEqualTo(FETCH);
                     serving.getOutputStream().write(2);
                     assertThat(client.getInputStream().read()).isEqualTo(2);
                     serving.setSoLinger(true, 0);
@@ -47,21 +49,20 @@ class ProxyFrontTest {
 
     @Test
     void asksAgainForALaterRequestOfAKeptConnection() throws IOException {
-        byte[] request = "GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8);
         byte[] reply = "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\nx".getBytes(UTF_8);
         try (ServerSocket proxy = listen(0);
                 ProxyFront front = start(proxy.getLocalPort(), Duration.ofSeconds(20));
                 Socket client = new Socket(FRONT, proxy.getLocalPort())) {
-            client.getOutputStream().write(request);
+            client.getOutputStream().write(FETCH);
             try (Socket dying = proxy.accept()) {
-                assertThat(dying.getInputStream().readNBytes(request.length)).isEqualTo(request);
+                assertThat(dying.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
                 dying.getOutputStream().write(reply);
                 assertThat(client.getInputStream().readNBytes(reply.length)).isEqualTo(reply);
-                client.getOutputStream().write(request);
-                assertThat(dying.getInputStream().readNBytes(request.length)).isEqualTo(request);
+                client.getOutputStream().write(FETCH);
+                assertThat(dying.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
             }
             try (Socket next = proxy.accept()) {
-                assertThat(next.getInputStream().readNBytes(request.length)).isEqualTo(request);
+                assertThat(next.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
                 next.getOutputStream().write(reply);
             }
             assertThat(client.getInputStream().readAllBytes()).isEqualTo(reply);
@@ -73,10 +74,10 @@ class ProxyFrontTest {
         try (ServerSocket proxy = listen(0);
                 ProxyFront front = start(proxy.getLocalPort(), Duration.ofMillis(300));
                 Socket client = new Socket(FRONT, proxy.getLocalPort())) {
-            client.getOutputStream().write(1);
+            client.getOutputStream().write(FETCH);
             for (int heldMillis : new int[] {0, 400, 0}) {
                 try (Socket dying = proxy.accept()) {
-                    assertThat(dying.getInputStream().read()).isEqualTo(1);
+                    assertThat(dying.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
                     Thread.sleep(heldMillis);
                 }
             }
@@ -88,9 +89,27 @@ class ProxyFrontTest {
         ServerSocket proxy = listen(0);
         try (ProxyFront front = start(proxy.getLocalPort(), Duration.ofMillis(300));
                 Socket client = new Socket(FRONT, proxy.getLocalPort())) {
-            client.getOutputStream().write(1);
+            client.getOutputStream().write(FETCH);
             proxy.close();
             assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(SocketException.class);
+        }
+    }
+
+    @Test
+    void whatIsNoFetchNeedsNoAgent() throws IOException {
+        try (ServerSocket store = listen(0);
+                ServerSocket proxy = listen(0);
+                ProxyFront front = start(proxy.getLocalPort(), Duration.ofMillis(300));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream()
+                    .write("CONNECT localhost:%d HTTP/1.1\r\n\r\nx"
+                            .formatted(store.getLocalPort())
+                            .getBytes(UTF_8));
+            try (Socket served = store.accept()) {
+                assertThat(served.getInputStream().read()).isEqualTo('x');
+            }
+            assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 200 ");
         }
     }
 
@@ -99,7 +118,8 @@ class ProxyFrontTest {
     }
 
     private static ProxyFront start(int port, Duration patience) {
-        GatewayConfig config = SettingsFile.parse("{}", GatewayConfig.class);
-        return new ProxyFront(config, new Address(FRONT, port), Address.loopback(port), patience);
+        GatewayConfig config = SettingsFile.parse(
+                "proxy: {listen: %d, ports: [1], agent_port: 1}".formatted(port), GatewayConfig.class);
+        return new ProxyFront(config, ListeningSockets.bind(new Address(FRONT, port)), patience);
     }
 }

@@ -1,5 +1,6 @@
 package io.foreflow.agent.supervisor;
 
+import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.ProxyFront;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.ProgramFiles;
@@ -34,7 +35,7 @@ public final class SupervisorCommand implements Callable<Integer> {
         Spool.installForLog();
         ProgramFiles.keepCached(Supervisor::classPath);
         Optional<ProxyFront> front = config.gateway().proxy().flatMap(proxy -> proxy.front()
-                .map(address -> new ProxyFront(config.gateway(), address, proxy.listen(), FRONT_PATIENCE)));
+                .map(address -> new ProxyFront(config.gateway(), ListeningSockets.bind(address), FRONT_PATIENCE)));
         try {
             return new Supervisor(file, HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host()))
                     .run();

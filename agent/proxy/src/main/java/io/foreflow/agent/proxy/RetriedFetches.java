@@ -1,0 +1,142 @@
+package io.foreflow.agent.proxy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's way to a shuffle server, over as many connections as it takes. Until a request has had its first byte of
+ * reply, it is made again by each of the ways in turn, for as long as the server's outage may last.
+ */
+final class RetriedFetches extends Layer {
+    private static final long PAUSE_MILLIS = 250;
+
+    /** Makes one attempt to connect, and calls back once, with null if it failed. */
+    interface Way {
+        void open(Consumer<@Nullable Duplex> then);
+
+        static Way of(Sockets sockets, Supplier<ChannelFuture> connect) {
+            return then -> {
+                ChannelFuture connecting = connect.get();
+                connecting.addListener(done -> then.accept(done.isSuccess() ? sockets.on(connecting.channel()) : null));
+            };
+        }
+    }
+
+    private final EventLoop loop;
+    private final String server;
+    private final List<Way> ways;
+    private final Outages outages;
+    private final Optional<String> lastReply;
+    private final UnansweredRequests unanswered = new UnansweredRequests();
+    private int way;
+    private boolean outputEnded;
+
+    /** @param lastReply what the client is told when the patience ends; without one it sees a reset */
+    RetriedFetches(EventLoop loop, String server, List<Way> ways, Outages outages, Optional<String> lastReply) {
+        this.loop = loop;
+        this.server = server;
+        this.ways = ways;
+        this.outages = outages;
+        this.lastReply = lastReply;
+    }
+
+    @Override
+    public void start(Listener relay) {
+        listener = relay;
+        connect();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !unanswered.isFull() && super.isWritable();
+    }
+
+    @Override
+    public void write(ByteBuf bytes) {
+        unanswered.sent(bytes);
+        super.write(bytes);
+    }
+
+    @Override
+    public void endOutput() {
+        outputEnded = true;
+        if (socket == null) {
+            super.closed();
+        } else {
+            socket.endOutput();
+        }
+    }
+
+    @Override
+    public void received(ByteBuf bytes) {
+        if (unanswered.isRepeatable()) {
+            outages.answered(server);
+        }
+        unanswered.received(bytes);
+        super.received(bytes);
+    }
+
+    @Override
+    public void inputEnded() {
+        if (mayAskAgain()) {
+            retry();
+        } else {
+            super.inputEnded();
+        }
+    }
+
+    @Override
+    public void closed() {
+        if (mayAskAgain()) {
+            retry();
+        } else {
+            super.closed();
+        }
+    }
+
+    private boolean mayAskAgain() {
+        return unanswered.isRepeatable() && !outputEnded;
+    }
+
+    private void connect() {
+        ways.get(way).open(opened -> {
+            if (opened == null) {
+                retry();
+            } else if (listener == null) {
+                opened.abort();
+            } else {
+                socket = opened;
+                opened.start(this);
+                opened.write(Unpooled.wrappedBuffer(unanswered.bytes()));
+            }
+        });
+    }
+
+    private void retry() {
+        if (socket != null) {
+            socket.abort();
+            socket = null;
+        }
+        way = (way + 1) % ways.size();
+        if (listener == null) {
+            return;
+        }
+        if (way > 0 || !outages.failed(server, System.nanoTime())) {
+            loop.schedule(this::connect, way > 0 ? 0 : PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        } else if (lastReply.isPresent()) {
+            super.received(Unpooled.copiedBuffer(lastReply.get(), StandardCharsets.ISO_8859_1));
+            super.inputEnded();
+        } else {
+            super.closed();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.foreflow.agent.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.SettingsFile;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Java's own HTTP client, as a reducer uses it, on a host whose address is no longer the topology's. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FetchRoutesTest {
+    private static final String TOPOLOGY =
+            "{uplink: 1Gbit/s, hosts: [{name: a, address: 192.0.2.1, rack: 0}, {name: localhost, address: 127.0.0.1, rack: 0}]}";
+
+    private final EventLoop loop = Network.nativeLoop("test");
+    private final ExecutorService thread = Executors.newSingleThreadExecutor();
+    private ServerSocket agent;
+    private ServerSocket server;
+    private Proxy proxy;
+
+    @BeforeEach
+    void start() throws IOException {
+        agent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        Sockets sockets = new Sockets(SettingsFile.parse("{}", GatewayConfig.class), BytesInTransit.unlimited(), loop);
+        FetchRoutes routes =
+                new FetchRoutes(sockets, SettingsFile.parse(TOPOLOGY, Topology.class), 0, Duration.ofMillis(600));
+        HttpProxy.Fetches fetches =
+                (client, first) -> new Relay(client, routes.overNetwork(first, agent.getLocalPort())).start(() -> {});
+        Channel listener = sockets.listen(
+                ListeningSockets.bind(Address.loopback(0)),
+                channel -> HttpProxy.serve(
+                        channel, sockets.on(channel), sockets, List.of(server.getLocalPort()), fetches));
+        proxy = new Proxy(Proxy.Type.HTTP, listener.localAddress());
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        agent.close();
+        server.close();
+        thread.shutdownNow();
+        Network.stop(loop);
+    }
+
+    @Test
+    void reachesTheAgentWithoutTheListedSourceAddress() throws IOException {
+        thread.submit(() -> answer(agent));
+        assertThat(fetch()).isEqualTo(200);
+    }
+
+    @Test
+    void goesAroundAnAgentThatDiesWithTheRequest() throws IOException {
+        thread.submit(() -> {
+            agent.accept().close();
+            return answer(server);
+        });
+        assertThat(fetch()).isEqualTo(200);
+    }
+
+    @Test
+    void aDeadServerIsARefusedConnectionAsItIsWithoutAProxy() throws IOException {
+        agent.close();
+        server.close();
+        assertThatThrownBy(this::fetch).isInstanceOf(ConnectException.class);
+    }
+
+    private int fetch() throws IOException {
+        URI uri = URI.create("http://localhost:" + server.getLocalPort() + "/mapOutput");
+        return ((HttpURLConnection) uri.toURL().openConnection(proxy)).getResponseCode();
+    }
+
+    private static boolean answer(ServerSocket listener) throws IOException {
+        try (Socket served = listener.accept()) {
+            served.getInputStream().read();
+            served.getOutputStream()
+                    .write("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            served.shutdownOutput();
+            return served.getInputStream().readAllBytes().length > 0;
+        }
+    }
+}
