@@ -2,6 +2,7 @@ package io.foreflow.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -9,8 +10,11 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.foreflow.common.history.HistoryFiles;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundariesTest {
     private static final JavaClasses ALL = new ClassFileImporter()
@@ -69,6 +73,20 @@ class BoundariesTest {
                 .should()
                 .dependOnClassesThat(oursOutside(packages("lab.checker", "common")))
                 .check(ALL);
+    }
+
+    /** The harness starts workloads by name, which no compiler sees. They are not on this class path, so read their builds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"replay", "spark", "hadoop"})
+    void noWorkloadDependsOnTheHarnessThatStartsIt(String workload) {
+        assertThat(Path.of("../lab/workloads", workload, "pom.xml"))
+                .content()
+                .doesNotContain("foreflow-harness", "foreflow-cli");
+    }
+
+    @Test
+    void theLabsPartsFormNoCycle() {
+        slices().matching("io.foreflow.lab.(*)..").should().beFreeOfCycles().check(ALL);
     }
 
     @Test

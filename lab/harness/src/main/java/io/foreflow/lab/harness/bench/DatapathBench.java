@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.bench;
 
+import io.foreflow.lab.contract.FetchLoad;
 import io.foreflow.common.Json;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;

@@ -27,6 +27,9 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
         }
 
         public Jvm jvm(Path config) {
+            if (this == AGENT || this == FORWARDER) {
+                return Jvm.asShippedAgent(command, "--config", config);
+            }
             Jvm jvm = Jvm.foreflow(command, "--config", config).options("-XX:MaxDirectMemorySize=2g");
             return this == CONTROLLER ? jvm.heapMegabytes(1024).options("-XX:ActiveProcessorCount=4", "-Xms256m") : jvm;
         }

@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.launch;
 
+import io.foreflow.common.FileTrees;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;

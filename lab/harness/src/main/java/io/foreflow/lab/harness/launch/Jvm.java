@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 
 /** How to start one Java process. A lab runs dozens on one machine, so the defaults are lean. */
 public final class Jvm {
+    private static final String MAIN = "io.foreflow.cli.Main";
     private static final List<String> LEAN = List.of(
             "-XX:+UseSerialGC",
             // Dozens of optimising compilers at once would take the cores from the run that they are meant to speed up.
@@ -32,7 +33,7 @@ public final class Jvm {
 
     private final String classPath;
     private final String mainClass;
-    private final List<String> options = new ArrayList<>(LEAN);
+    private final List<String> options = new ArrayList<>();
     private final List<String> arguments = new ArrayList<>();
     private final Map<String, String> environment = new HashMap<>();
 
@@ -42,13 +43,18 @@ public final class Jvm {
     }
 
     public static Jvm of(String classPath, String mainClass) {
-        return new Jvm(classPath, mainClass);
+        return new Jvm(classPath, mainClass).options(LEAN.toArray(String[]::new));
     }
 
     /** A subcommand of {@code foreflow}. */
     public static Jvm foreflow(Object... arguments) {
-        return of(ownClassPath(), "io.foreflow.cli.Main")
-                .options("-Dforeflow.home=" + home())
+        return of(ownClassPath(), MAIN).options("-Dforeflow.home=" + home()).arguments(arguments);
+    }
+
+    /** A subcommand with the options that an installed agent has, and no others, so that the lab hides no fault of theirs. */
+    public static Jvm asShippedAgent(Object... arguments) {
+        return new Jvm(ownClassPath(), MAIN)
+                .options("@" + home().resolve("agent/jvm.options"), "-Dforeflow.home=" + home())
                 .arguments(arguments);
     }
 

@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.launch;
 
+import io.foreflow.common.FileTrees;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
 import java.io.File;

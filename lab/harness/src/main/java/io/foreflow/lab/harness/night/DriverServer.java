@@ -1,5 +1,8 @@
 package io.foreflow.lab.harness.night;
 
+import io.foreflow.lab.contract.Script;
+import io.foreflow.lab.contract.MessageCodec;
+import io.foreflow.lab.contract.Message;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
@@ -21,9 +24,6 @@ import java.util.function.Supplier;
 
 /** The {@link ReplayDriver} on a thread of its own, with its hosts' connections. Safe from any other thread. */
 public final class DriverServer implements AutoCloseable {
-    /** Whose certificate the driver shows. A replay host shows its agent's. */
-    public static final NodeId IDENTITY = NodeId.OPERATOR;
-
     private static final long TICK_MILLIS = 5;
 
     private final EventLoopGroup loop = Network.eventLoops("driver", 1);

@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.night;
 
+import io.foreflow.lab.contract.ReplayConfig;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
 import io.foreflow.lab.harness.cluster.HostLayout;

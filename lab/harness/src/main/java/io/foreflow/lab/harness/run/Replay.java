@@ -10,7 +10,7 @@ import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.harness.night.DriverServer;
 import io.foreflow.lab.harness.night.NightOutcome;
 import io.foreflow.lab.harness.night.ReplayHosts;
-import io.foreflow.lab.harness.night.Script;
+import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Bound;
 import io.foreflow.lab.scenario.Policy;

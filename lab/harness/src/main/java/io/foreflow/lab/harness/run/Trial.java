@@ -10,7 +10,7 @@ import io.foreflow.lab.harness.faults.Events;
 import io.foreflow.lab.harness.faults.Relays;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.CoreWait;
-import io.foreflow.lab.harness.launch.FileTrees;
+import io.foreflow.common.FileTrees;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.report.RunReport.Delivery;

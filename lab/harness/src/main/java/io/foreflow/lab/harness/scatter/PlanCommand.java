@@ -11,7 +11,7 @@ import io.foreflow.lab.harness.cluster.Blueprint;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.cluster.Wiring;
-import io.foreflow.lab.harness.night.DriverServer;
+import io.foreflow.lab.contract.Message;
 import io.foreflow.lab.harness.night.ReplayHosts;
 import io.foreflow.lab.harness.scatter.MachineConfig.Member;
 import io.foreflow.lab.report.ReportFiles;
@@ -105,7 +105,7 @@ final class PlanCommand implements Callable<Integer> {
         MachineConfig.Driving driving = new MachineConfig.Driving(
                 policy,
                 new Address(driver, machines.port()),
-                machines.tls(DriverServer.IDENTITY).orElseThrow(),
+                machines.tls(Message.DRIVER).orElseThrow(),
                 blueprint.nodes().stream()
                         .filter(node -> node.kind() != Node.Kind.DISKS)
                         .map(Member::of)
@@ -150,7 +150,7 @@ final class PlanCommand implements Callable<Integer> {
         }
         boolean drives = machine.equals(driver);
         if (drives) {
-            folder.addCertificate(DriverServer.IDENTITY);
+            folder.addCertificate(Message.DRIVER);
         }
         SettingsWriter.write(
                 folder.path.resolve(MachineConfig.FILE),

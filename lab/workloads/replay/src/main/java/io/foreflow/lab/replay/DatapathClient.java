@@ -2,7 +2,7 @@ package io.foreflow.lab.replay;
 
 import io.foreflow.common.Json;
 import io.foreflow.common.settings.Address;
-import io.foreflow.lab.harness.bench.FetchLoad;
+import io.foreflow.lab.contract.FetchLoad;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

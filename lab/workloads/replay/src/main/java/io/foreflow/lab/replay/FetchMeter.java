@@ -1,6 +1,6 @@
 package io.foreflow.lab.replay;
 
-import io.foreflow.lab.harness.night.Message.Pulse;
+import io.foreflow.lab.contract.Message.Pulse;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What a host's tasks have seen since it last told the driver. Safe from any thread. */

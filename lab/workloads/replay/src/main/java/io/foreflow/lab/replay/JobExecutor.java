@@ -2,8 +2,8 @@ package io.foreflow.lab.replay;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Shuffle;
-import io.foreflow.lab.harness.night.Message;
-import io.foreflow.lab.harness.night.Message.Output;
+import io.foreflow.lab.contract.Message;
+import io.foreflow.lab.contract.Message.Output;
 import io.foreflow.lab.replay.ExecutorLogWriter.Task;
 import io.foreflow.lab.scenario.FetchPattern;
 import io.foreflow.lab.scenario.Job;

@@ -3,34 +3,34 @@ package io.foreflow.lab.replay;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
 
-/** Sees a block's bytes as they arrive on a connection. Spark's client shows only whole blocks. */
+/** Notes when bytes arrive on a connection. Spark's client shows only whole blocks. The connection's thread owns it. */
 final class PayloadWatch extends ChannelInboundHandlerAdapter {
-    /** The answer that opens a stream, and the header of its chunk. */
-    private static final int PREAMBLE_BYTES = 34 + 21;
+    private record Arrival(int bytes, long nanos) {}
 
-    private @Nullable Runnable onPayload;
-    private long receivedBytes;
-
-    /** Call before each request. */
-    synchronized void watch(Runnable listener) {
-        onPayload = listener;
-        receivedBytes = 0;
-    }
+    /** Since the last block was complete. */
+    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof ByteBuf bytes) {
-            count(bytes.readableBytes());
+            arrivals.add(new Arrival(bytes.readableBytes(), System.nanoTime()));
         }
         context.fireChannelRead(message);
     }
 
-    private synchronized void count(int bytes) {
-        receivedBytes += bytes;
-        if (receivedBytes > PREAMBLE_BYTES && onPayload != null) {
-            onPayload.run();
+    /** Blocks come one after another, so one that is now complete was the last bytes to arrive. */
+    long longestWaitNanos(long sizeBytes, long askedNanos) {
+        long longestNanos = 0;
+        long laterNanos = System.nanoTime();
+        for (long leftBytes = sizeBytes; leftBytes > 0 && !arrivals.isEmpty(); ) {
+            Arrival arrival = arrivals.removeLast();
+            longestNanos = Math.max(longestNanos, laterNanos - arrival.nanos);
+            laterNanos = arrival.nanos;
+            leftBytes -= arrival.bytes;
         }
+        arrivals.clear();
+        return Math.max(longestNanos, laterNanos - askedNanos);
     }
 }

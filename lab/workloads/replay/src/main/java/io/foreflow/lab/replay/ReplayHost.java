@@ -4,11 +4,10 @@ import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsFile;
-import io.foreflow.lab.harness.night.DriverServer;
-import io.foreflow.lab.harness.night.Message;
-import io.foreflow.lab.harness.night.MessageCodec;
-import io.foreflow.lab.harness.night.ReplayConfig;
-import io.foreflow.lab.harness.night.Script;
+import io.foreflow.lab.contract.Message;
+import io.foreflow.lab.contract.MessageCodec;
+import io.foreflow.lab.contract.ReplayConfig;
+import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.Scenario;
 import io.netty.channel.Channel;
@@ -47,6 +46,7 @@ public final class ReplayHost {
     private final Threads threads = new Threads();
     private final FetchMeter meter = new FetchMeter();
     private final ShuffleService service;
+    private final ShuffleClient client;
     private final JobExecutor.Services services;
     private final Map<Integer, JobExecutor> executors = new HashMap<>();
     private volatile @Nullable Channel driver;
@@ -56,10 +56,11 @@ public final class ReplayHost {
         this.script = Script.of(Scenario.read(config.scenario()));
         TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(SPARK_SETTINGS));
         this.service = new ShuffleService(conf);
+        this.client = new ShuffleClient(conf, config.routes(), meter, threads);
         this.services = new JobExecutor.Services(
                 script.scenario().framework(),
                 threads,
-                new ShuffleClient(conf, config.routes(), meter, threads),
+                client,
                 meter,
                 HistoryFiles.open(config.history(), "host" + config.host()),
                 this::tellDriver);
@@ -123,6 +124,7 @@ public final class ReplayHost {
         if (executor != null) {
             executor.close();
         }
+        client.close(Script.application(job));
         service.forget(Script.application(job));
         threads.onFiles(filesOf(job)::delete);
     }
@@ -152,7 +154,7 @@ public final class ReplayHost {
     private final class Orders extends SimpleChannelInboundHandler<Message> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, Message message) {
-            if (Network.isFrom(context.channel(), DriverServer.IDENTITY)) {
+            if (Network.isFrom(context.channel(), Message.DRIVER)) {
                 threads.onMain(0, () -> obey(message));
             } else {
                 context.close();

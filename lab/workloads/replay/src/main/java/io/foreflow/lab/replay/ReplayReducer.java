@@ -1,8 +1,8 @@
 package io.foreflow.lab.replay;
 
-import io.foreflow.lab.harness.night.Message;
-import io.foreflow.lab.harness.night.Message.Output;
-import io.foreflow.lab.harness.night.Script;
+import io.foreflow.lab.contract.Message;
+import io.foreflow.lab.contract.Message.Output;
+import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.scenario.Job;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -2,14 +2,15 @@ package io.foreflow.lab.replay;
 
 import io.foreflow.common.settings.Address;
 import java.io.IOException;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.apache.spark.network.TransportContext;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.client.TransportClient;
@@ -21,12 +22,11 @@ import org.apache.spark.network.util.TransportConf;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Fetches blocks with Spark's own client, with Spark's retries. Each open fetch has a connection to itself, which goes
- * back to a pool afterwards: a new one each time would use up the machine's ports on a night of small blocks.
- */
+/** Fetches blocks with Spark's own client and retries. As in Spark, an executor has one connection to each host. */
 final class ShuffleClient implements BlockSource {
     private static final Logger LOG = LoggerFactory.getLogger(ShuffleClient.class);
+
+    private record Peer(String application, int host) {}
 
     private record Connection(TransportClient client, PayloadWatch watch) {}
 
@@ -35,7 +35,8 @@ final class ShuffleClient implements BlockSource {
     private final FetchMeter meter;
     private final Threads threads;
     private final TransportClientFactory factory;
-    private final List<Deque<Connection>> idleByHost;
+    /** Kept here because Spark's own pool takes a factory, and so threads, for each executor. */
+    private final Map<Peer, CompletableFuture<Connection>> connections = new ConcurrentHashMap<>();
 
     /** Spark's factory blocks while it connects. There is at most a thread for each open fetch. */
     private final Executor connector = Executors.newCachedThreadPool();
@@ -46,60 +47,71 @@ final class ShuffleClient implements BlockSource {
         this.meter = meter;
         this.threads = threads;
         this.factory = new TransportContext(conf, new NoOpRpcHandler(), true, true).createClientFactory();
-        this.idleByHost = Stream.<Deque<Connection>>generate(ConcurrentLinkedDeque::new)
-                .limit(routes.size())
-                .toList();
     }
 
     @Override
     public void fetch(int host, String application, String blockId, long sizeBytes, Receiver receiver) {
-        new Fetch(host, application, blockId, sizeBytes, receiver).attempt();
+        new Fetch(new Peer(application, host), blockId, sizeBytes, receiver).attempt();
+    }
+
+    /** The application's executor has ended. */
+    void close(String application) {
+        for (int host = 0; host < routes.size(); host++) {
+            CompletableFuture<Connection> last = connections.remove(new Peer(application, host));
+            if (last != null) {
+                last.thenAccept(connection -> connection.client().getChannel().close());
+            }
+        }
+    }
+
+    private CompletableFuture<Connection> connectionTo(Peer peer) {
+        return connections.compute(
+                peer,
+                (key, last) -> last != null && isUsable(last)
+                        ? last
+                        : CompletableFuture.supplyAsync(() -> connect(routes.get(peer.host())), connector));
+    }
+
+    private static boolean isUsable(CompletableFuture<Connection> connection) {
+        return !connection.isDone()
+                || (!connection.isCompletedExceptionally()
+                        && connection.join().client().isActive());
+    }
+
+    private Connection connect(Address route) {
+        try {
+            TransportClient client = factory.createUnmanagedClient(route.host(), route.port());
+            PayloadWatch watch = new PayloadWatch();
+            client.getChannel().pipeline().addFirst(watch);
+            return new Connection(client, watch);
+        } catch (IOException | InterruptedException e) {
+            throw new CompletionException(e);
+        }
     }
 
     private final class Fetch {
-        private final int host;
-        private final String application;
+        private final Peer peer;
         private final String blockId;
         private final long sizeBytes;
         private final Receiver receiver;
         private final long startedNanos = System.nanoTime();
-        private volatile long payloadNanos = startedNanos;
         private int retries;
 
-        Fetch(int host, String application, String blockId, long sizeBytes, Receiver receiver) {
-            this.host = host;
-            this.application = application;
+        Fetch(Peer peer, String blockId, long sizeBytes, Receiver receiver) {
+            this.peer = peer;
             this.blockId = blockId;
             this.sizeBytes = sizeBytes;
             this.receiver = receiver;
         }
 
         void attempt() {
-            Connection idle = idleByHost.get(host).pollFirst();
-            while (idle != null && !idle.client().isActive()) {
-                idle = idleByHost.get(host).pollFirst();
-            }
-            if (idle == null) {
-                connector.execute(this::connect);
-            } else {
-                request(idle);
-            }
-        }
-
-        private void connect() {
-            try {
-                Address route = routes.get(host);
-                TransportClient client = factory.createUnmanagedClient(route.host(), route.port());
-                PayloadWatch watch = new PayloadWatch();
-                client.getChannel().pipeline().addFirst(watch);
-                request(new Connection(client, watch));
-            } catch (IOException | InterruptedException e) {
-                retry(e);
-            }
+            connectionTo(peer).thenAccept(this::request).exceptionally(cause -> {
+                retry(cause);
+                return null;
+            });
         }
 
         private void request(Connection connection) {
-            connection.watch().watch(this::endWait);
             // Spark reports a request twice if its connection resets while it is being sent. Only the first word
             // counts.
             AtomicBoolean settled = new AtomicBoolean();
@@ -109,8 +121,8 @@ final class ShuffleClient implements BlockSource {
                     if (settled.getAndSet(true)) {
                         return;
                     }
+                    meter.wentWithoutPayload(connection.watch().longestWaitNanos(sizeBytes, startedNanos));
                     meter.fetched(sizeBytes, System.nanoTime() - startedNanos);
-                    idleByHost.get(host).addFirst(connection);
                     try {
                         receiver.received(data.nioByteBuffer());
                     } catch (IOException e) {
@@ -120,32 +132,24 @@ final class ShuffleClient implements BlockSource {
 
                 @Override
                 public void onBlockFetchFailure(String id, Throwable cause) {
-                    if (settled.getAndSet(true)) {
-                        return;
+                    if (!settled.getAndSet(true)) {
+                        retry(cause);
                     }
-                    connection.client().getChannel().close();
-                    retry(cause);
                 }
             };
             String[] blockIds = {blockId};
-            new OneForOneBlockFetcher(
-                            connection.client(), application, Integer.toString(host), blockIds, listener, conf)
+            String executor = Integer.toString(peer.host());
+            new OneForOneBlockFetcher(connection.client(), peer.application(), executor, blockIds, listener, conf)
                     .start();
         }
 
-        private void endWait() {
-            long nowNanos = System.nanoTime();
-            meter.wentWithoutPayload(nowNanos - payloadNanos);
-            payloadNanos = nowNanos;
-        }
-
         private void retry(Throwable cause) {
-            LOG.warn("Attempt {} at {} of {} on host {} failed: {}", retries, blockId, application, host, "" + cause);
+            LOG.warn("Attempt {} at {} of {} failed: {}", retries, blockId, peer, "" + cause);
             if (retries++ < conf.maxIORetries()) {
                 meter.retried();
                 threads.onMain(TimeUnit.MILLISECONDS.toNanos(conf.ioRetryWaitTimeMs()), this::attempt);
             } else {
-                endWait();
+                meter.wentWithoutPayload(System.nanoTime() - startedNanos);
                 receiver.failed();
             }
         }

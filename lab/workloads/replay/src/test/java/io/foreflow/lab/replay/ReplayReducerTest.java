@@ -3,7 +3,7 @@ package io.foreflow.lab.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.settings.SettingsFile;
-import io.foreflow.lab.harness.night.Message;
+import io.foreflow.lab.contract.Message;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.scenario.Workload;

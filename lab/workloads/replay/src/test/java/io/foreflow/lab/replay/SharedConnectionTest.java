@@ -12,8 +12,9 @@ import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.status.StatusClient;
-import io.foreflow.lab.harness.launch.Ports;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,7 +40,6 @@ import org.apache.spark.network.shuffle.protocol.OpenBlocks;
 import org.apache.spark.network.shuffle.protocol.StreamHandle;
 import org.apache.spark.network.util.MapConfigProvider;
 import org.apache.spark.network.util.TransportConf;
-import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,10 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SharedConnectionTest {
     private static final long BLOCK_BYTES = 8 << 20;
 
-    @AutoClose
-    private final Ports freePorts = new Ports();
-
-    private final int statusPort = freePorts.next();
+    private final int statusPort = freePort();
     private final TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(Map.of()));
 
     @TempDir
@@ -58,7 +55,7 @@ class SharedConnectionTest {
 
     @Test
     void aDownloadThatTheAgentCannotLabelDoesNotTakeTheBlockOfOneThatItHolds() throws Exception {
-        int servicePort = freePorts.next();
+        int servicePort = freePort();
         ShuffleService service = new ShuffleService(conf);
         service.register(writeOutput(0, directory.resolve("managed")));
         service.register(writeOutput(1, directory.resolve("unmanaged")));
@@ -83,7 +80,7 @@ class SharedConnectionTest {
 
     @Test
     void aRequestWhoseShuffleHasBeenDeletedIsRefusedWithoutClosingTheConnection() throws Exception {
-        int servicePort = freePorts.next();
+        int servicePort = freePort();
         ShuffleService service = new ShuffleService(conf);
         Path disk = directory.resolve("managed");
         ExecutorFiles files = writeOutput(0, disk);
@@ -112,6 +109,14 @@ class SharedConnectionTest {
             // As when Spark retries.
             assertRefused(client, open(client));
             assertThat(client.isActive()).isTrue();
+        }
+    }
+
+    private static int freePort() {
+        try (ServerSocket probe = new ServerSocket(0)) {
+            return probe.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -156,7 +161,7 @@ class SharedConnectionTest {
     }
 
     private int startAgent(int servicePort) throws IOException {
-        int port = freePorts.next();
+        int port = freePort();
         SettingsWriter.write(
                 directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
         Path config =

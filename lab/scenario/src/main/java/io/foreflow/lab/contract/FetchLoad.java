@@ -1,4 +1,4 @@
-package io.foreflow.lab.harness.bench;
+package io.foreflow.lab.contract;
 
 /** A way to fetch from a shuffle server as fast as it answers. Block sizes vary from half to one and a half the mean. */
 public enum FetchLoad {

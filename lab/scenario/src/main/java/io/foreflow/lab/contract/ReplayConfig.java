@@ -1,4 +1,4 @@
-package io.foreflow.lab.harness.night;
+package io.foreflow.lab.contract;
 
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;

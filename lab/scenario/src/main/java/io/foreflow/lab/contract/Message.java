@@ -1,7 +1,8 @@
-package io.foreflow.lab.harness.night;
+package io.foreflow.lab.contract;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.foreflow.common.model.NodeId;
 
 /** What the replay's driver and hosts say to each other, as Spark's driver and executors would. No agent sees it. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -18,6 +19,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(Message.Pulse.class)
 })
 public sealed interface Message {
+    /** Whose certificate the driver shows. A replay host shows its agent's. */
+    NodeId DRIVER = NodeId.OPERATOR;
+
     /** A host's first words after each start. */
     record Hello(int host) implements Message {}
 
@@ -51,9 +55,9 @@ public sealed interface Message {
     /** A host's heartbeat, with what its tasks have seen since the last one. */
     record Pulse(long fetchedBytes, long retries, long waitMaxNanos, long fetchMaxNanos, long mapLateMaxNanos)
             implements Message {
-        static final Pulse ZERO = new Pulse(0, 0, 0, 0, 0);
+        public static final Pulse ZERO = new Pulse(0, 0, 0, 0, 0);
 
-        Pulse plus(Pulse other) {
+        public Pulse plus(Pulse other) {
             return new Pulse(
                     fetchedBytes + other.fetchedBytes,
                     retries + other.retries,

@@ -1,4 +1,4 @@
-package io.foreflow.lab.harness.night;
+package io.foreflow.lab.contract;
 
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.lab.scenario.Job;

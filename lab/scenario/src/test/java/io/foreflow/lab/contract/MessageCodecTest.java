@@ -1,4 +1,4 @@
-package io.foreflow.lab.harness.night;
+package io.foreflow.lab.contract;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

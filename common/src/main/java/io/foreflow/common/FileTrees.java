@@ -1,4 +1,4 @@
-package io.foreflow.lab.harness.launch;
+package io.foreflow.common;
 
 import java.io.IOException;
 import java.nio.file.FileVisitResult;

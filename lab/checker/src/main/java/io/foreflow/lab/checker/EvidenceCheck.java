@@ -1,0 +1,79 @@
+package io.foreflow.lab.checker;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * The other checks look for a bad event, and so pass a history that has lost its events. This one looks for events
+ * whose presence proves that others should be there.
+ */
+record EvidenceCheck(Recording recording, List<Fault> faults, VerdictBuilder findings) {
+    void run() {
+        if (recording.isEmpty()) {
+            findings.violation(Promise.EVIDENCE, "the history has no events");
+        }
+        require("night_began", "night_ended");
+        require("night_ended", "night_began");
+        for (HistoryEvent night : recording.all("night_began")) {
+            if (night.text("policy").equals("foreflow")) {
+                require("night_began", "took_office");
+                require("night_began", "lease_began");
+            }
+        }
+        require("took_office", "leader_knows", "term", HistoryEvent::term);
+        require("acknowledged", "took_office", "term", HistoryEvent::term);
+        require("lease_began", "epoch_accepted", "node", HistoryEvent::node);
+        require("epoch_accepted", "receiver_started", "node", HistoryEvent::node);
+        require("acknowledged", "announced", "node", HistoryEvent::node);
+        require("fault_ended", "fault_began", "fault", event -> event.number("fault"));
+        require("map_output", "job_started", "shuffle", event -> event.number("shuffle"));
+        recording.all("saw_marks").forEach(this::requireSteered);
+        requireAFinishedJob();
+    }
+
+    private void require(String present, String implied) {
+        if (!recording.all(present).isEmpty() && recording.all(implied).isEmpty()) {
+            findings.violation(
+                    Promise.EVIDENCE, recording.all(present).get(0), "there is " + present + " but no " + implied);
+        }
+    }
+
+    private void require(String present, String implied, String key, Function<HistoryEvent, Object> keyOf) {
+        Set<Object> covered = recording.all(implied).stream().map(keyOf).collect(Collectors.toSet());
+        for (HistoryEvent event : recording.all(present)) {
+            if (covered.add(keyOf.apply(event))) {
+                findings.violation(
+                        Promise.EVIDENCE,
+                        event,
+                        "%s %s has %s but no %s".formatted(key, keyOf.apply(event), present, implied));
+            }
+        }
+    }
+
+    /** An agent that was killed may not have had time to write. */
+    private void requireSteered(HistoryEvent sighting) {
+        String agent = "agent" + sighting.number("host");
+        if (recording.of(agent, "steered").isEmpty()
+                && faults.stream().noneMatch(fault -> fault.nodes().contains(agent))) {
+            findings.violation(
+                    Promise.EVIDENCE,
+                    sighting,
+                    sighting.node() + " carried steered packets from " + agent + ", which has no steered event");
+        }
+    }
+
+    /** The warm-up job ends before the night begins, and so does not count. */
+    private void requireAFinishedJob() {
+        for (HistoryEvent failed : recording.all("job_failed").stream().limit(1).toList()) {
+            long nightUs = recording.all("night_began").stream()
+                    .mapToLong(HistoryEvent::atUs)
+                    .findFirst()
+                    .orElse(Long.MIN_VALUE);
+            if (recording.all("job_finished").stream().noneMatch(job -> job.atUs() > nightUs)) {
+                findings.violation(Promise.EVIDENCE, failed, "every job failed");
+            }
+        }
+    }
+}
