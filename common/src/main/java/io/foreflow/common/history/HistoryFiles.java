@@ -35,6 +35,11 @@ public final class HistoryFiles {
         return open(directory, node, true);
     }
 
+    /** An earlier moment, on the clock that events are stamped by. */
+    public static long wallMicrosAgo(long nanos) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minusNanos(nanos));
+    }
+
     private static History open(Optional<Path> directory, String node, boolean mustNotWait) {
         if (directory.isEmpty()) {
             return History.NONE;
@@ -53,7 +58,7 @@ public final class HistoryFiles {
 
     private static void append(OutputStream out, String node, String event, Object[] fields) {
         Map<Object, Object> line = new LinkedHashMap<>();
-        line.put("at_us", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        line.put("at_us", wallMicrosAgo(0));
         line.put("node", node);
         line.put("event", event);
         for (int i = 0; i < fields.length; i += 2) {

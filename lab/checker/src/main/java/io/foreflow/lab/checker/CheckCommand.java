@@ -31,6 +31,9 @@ public final class CheckCommand implements Callable<Integer> {
             Verdict verdict = Checker.judge(history, skew);
             System.out.println(history + ": " + (verdict.violations().isEmpty() ? "no promise was broken" : "BROKEN"));
             verdict.violations().forEach(violation -> System.out.println("  " + violation));
+            if (verdict.evidence().containsKey("placement_lost_ms")) {
+                System.out.println("  placement never resumed");
+            }
             verdict.evidence().forEach(CheckCommand::print);
             if (verdict.fallbackMaxMs() != null) {
                 print("fallback_max_ms", verdict.fallbackMaxMs());

@@ -2,6 +2,7 @@ package io.foreflow.lab.checker;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** Judges a run from what its nodes recorded at their edges. It shares no logic with the nodes. */
 public final class Checker {
@@ -18,10 +19,14 @@ public final class Checker {
         VerdictBuilder findings = new VerdictBuilder();
         long skewUs = skew.toNanos() / 1000;
         Transfers transfers = new Transfers(recording);
+        List<Fault> faults = Fault.allIn(recording);
+        new EvidenceCheck(recording, faults, findings).run();
         new DurabilityCheck(recording, transfers, skewUs, findings).run();
         new EpochCheck(recording, skewUs, findings).run();
         new BytesCheck(recording, findings).run();
-        new FallbackCheck(recording, transfers, skewUs, findings).run();
+        new FallbackCheck(recording, transfers, faults, skewUs, findings).run();
+        new ProgressCheck(recording, faults, findings).run();
+        new ResumptionCheck(recording, faults, skewUs, findings).run();
         new PredictionCheck(recording, transfers, findings).run();
         return findings.verdict();
     }

@@ -63,9 +63,8 @@ record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
         recording
                 .all("epoch_accepted")
                 .forEach(event -> checkCurrent(event, event.atUs(), "accepted a message", termByTime));
-        recording
-                .all("steered")
-                .forEach(event -> checkCurrent(event, event.number("last_us"), "steered a chunk", termByTime));
+        FallbackCheck.DEEDS.forEach((name, deed) ->
+                recording.all(name).forEach(event -> checkCurrent(event, event.number("last_us"), deed, termByTime)));
     }
 
     private void checkCurrent(HistoryEvent event, long atUs, String deed, NavigableMap<Long, Long> termByTime) {

@@ -4,15 +4,22 @@ import io.foreflow.lab.checker.Transfers.Source;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Looks for a steered chunk more than 200 ms after its agent lost a prompt controller, and for a job left waiting. */
+/** Looks for an agent that still obeys a controller more than 200 ms after it ceased to be prompt. */
 final class FallbackCheck {
-    private static final long LIMIT_US = 200_000;
+    static final long LIMIT_US = 200_000;
     /** How long an agent leaves a leader alone after a refusal. */
     private static final long RETRY_US = 75_000;
+
+    /** The events in which an agent acts on a leader's word, from {@code first_us} to {@code last_us}. */
+    static final Map<String, String> DEEDS = new TreeMap<>(Map.of(
+            "steered", "steered a chunk",
+            "capped", "capped a fetch's rate",
+            "ordered", "ordered fetches by a plan"));
 
     private final Recording recording;
     private final Transfers transfers;
@@ -20,12 +27,12 @@ final class FallbackCheck {
     private final VerdictBuilder findings;
     private final List<Fault> faults;
 
-    FallbackCheck(Recording recording, Transfers transfers, long skewUs, VerdictBuilder findings) {
+    FallbackCheck(Recording recording, Transfers transfers, List<Fault> faults, long skewUs, VerdictBuilder findings) {
         this.recording = recording;
         this.transfers = transfers;
         this.skewUs = skewUs;
         this.findings = findings;
-        this.faults = Fault.allIn(recording);
+        this.faults = faults;
     }
 
     void run() {
@@ -36,23 +43,21 @@ final class FallbackCheck {
                         .mapToLong(steered -> steered.number("chunks"))
                         .sum());
         faults.stream().filter(Fault::removesController).forEach(fault -> {
-            checkFault(fault);
-            measureResumption(fault);
+            findings.fellBackAfter(0);
+            DEEDS.keySet().forEach(deed -> checkFault(fault, deed));
         });
-        recording.all("steered").forEach(this::checkHeardLately);
+        DEEDS.keySet().forEach(deed -> recording.all(deed).forEach(this::checkHeardLately));
         recording.all("announced").forEach(this::checkAnswered);
         recording.all("lease_began").forEach(this::checkRulesCleared);
-        checkJobsEnded();
     }
 
     /** The figure counts from the earliest that the fault can have struck, and a violation from the latest. */
-    private void checkFault(Fault fault) {
-        findings.fellBackAfter(0);
+    private void checkFault(Fault fault, String deed) {
         boolean everyone = fault.strikesControllers();
         long endUs = healedUs(fault);
-        for (String agent : everyone ? recording.nodesWith("steered") : fault.nodes()) {
+        for (String agent : everyone ? recording.nodesWith(deed) : fault.nodes()) {
             long leaderTerm = everyone ? fault.began().term() : Long.MAX_VALUE;
-            for (HistoryEvent steered : recording.between(agent, "steered", fault.earliestUs(), Long.MAX_VALUE)) {
+            for (HistoryEvent steered : recording.between(agent, deed, fault.earliestUs(), Long.MAX_VALUE)) {
                 if (steered.term() > leaderTerm || steered.number("first_us") >= endUs - skewUs) {
                     break;
                 }
@@ -88,7 +93,7 @@ final class FallbackCheck {
             List<HistoryEvent> heard = recording.between(steered.node(), "epoch_accepted", Long.MIN_VALUE, atUs);
             if (heard.isEmpty()) {
                 findings.violation(
-                        Promise.FALLBACK, steered, steered.node() + " steered a chunk before it had heard a leader");
+                        Promise.FALLBACK, steered, describe(steered) + " before it had heard a leader");
                 return;
             }
             HistoryEvent last = heard.get(heard.size() - 1);
@@ -127,9 +132,11 @@ final class FallbackCheck {
     }
 
     private void checkWait(String agent, long sinceUs, long untilUs) {
-        for (HistoryEvent steered : recording.between(agent, "steered", sinceUs + LIMIT_US, untilUs)) {
-            if (isLate(steered, sinceUs, steered.number("last_us"), "an announcement that had no answer")) {
-                return;
+        for (String deed : DEEDS.keySet()) {
+            for (HistoryEvent steered : recording.between(agent, deed, sinceUs + LIMIT_US, untilUs)) {
+                if (isLate(steered, sinceUs, steered.number("last_us"), "an announcement that had no answer")) {
+                    return;
+                }
             }
         }
     }
@@ -146,50 +153,19 @@ final class FallbackCheck {
         }
     }
 
-    /** Until the last agent that lost its lease has another, leaving out those that were struck themselves. */
-    private void measureResumption(Fault fault) {
-        boolean leaderAlone = fault.nodes().equals(List.of(fault.began().text("leader")))
-                && faults.stream()
-                                .filter(Fault::strikesControllers)
-                                .filter(other -> other.overlapUs(fault.earliestUs(), fault.endUs()) > 0)
-                                .count()
-                        == 1;
-        if (!leaderAlone) {
-            return;
-        }
-        for (String agent : recording.nodesWith("announced")) {
-            recording.between(agent, "lease_ended", fault.earliestUs(), fault.latestUs() + LIMIT_US + skewUs).stream()
-                    .flatMap(lapse -> recording.between(agent, "lease_began", lapse.atUs(), Long.MAX_VALUE).stream())
-                    .filter(lease -> lease.term() > fault.began().term() || lease.atUs() > fault.latestUs())
-                    .mapToLong(HistoryEvent::atUs)
-                    .findFirst()
-                    .stream()
-                    .filter(leasedUs -> faults.stream()
-                            .noneMatch(other ->
-                                    other.nodes().contains(agent) && other.overlapUs(fault.earliestUs(), leasedUs) > 0))
-                    .forEach(leasedUs -> findings.longest("placement_gap_max_ms", leasedUs - fault.earliestUs()));
-        }
-    }
-
-    private void checkJobsEnded() {
-        Set<Long> ended = Stream.of("job_finished", "job_failed")
-                .flatMap(name -> recording.all(name).stream())
-                .map(job -> job.number("shuffle"))
-                .collect(Collectors.toSet());
-        recording.all("job_started").stream()
-                .filter(job -> !ended.contains(job.number("shuffle")))
-                .forEach(job -> findings.violation(Promise.FALLBACK, job, "job " + job.text("job") + " never ended"));
-    }
-
     private boolean isLate(HistoryEvent steered, long sinceUs, long sentUs, String since) {
         long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered.node(), sinceUs, sentUs);
         if (lateUs > LIMIT_US) {
             findings.violation(
                     Promise.FALLBACK,
                     steered,
-                    "%s steered a chunk %d ms after %s".formatted(steered.node(), lateUs / 1000, since));
+                    "%s %d ms after %s".formatted(describe(steered), lateUs / 1000, since));
         }
         return lateUs > LIMIT_US;
+    }
+
+    static String describe(HistoryEvent deed) {
+        return deed.node() + " " + DEEDS.get(deed.name());
     }
 
     /** The time between two instants, less the sender's own pauses. */

@@ -2,7 +2,7 @@ package io.foreflow.lab.checker;
 
 import io.foreflow.common.settings.Scalars;
 
-/** The four promises. Each violation's text starts with the name of the one that it breaks. */
+/** The four promises, and the means to check them. Each violation's text starts with the name of the one that it breaks. */
 public enum Promise {
     /** An acknowledged transfer is known to every later leader until it completes or is cancelled. */
     DURABILITY,
@@ -11,7 +11,9 @@ public enum Promise {
     /** Reducers get exactly the bytes that maps wrote. */
     BYTES,
     /** Without a prompt controller, transfers take default routing within 200 ms, and jobs go on. */
-    FALLBACK;
+    FALLBACK,
+    /** The history holds what it takes to judge the others. */
+    EVIDENCE;
 
     @Override
     public String toString() {

@@ -39,6 +39,10 @@ final class Recording {
         }
     }
 
+    boolean isEmpty() {
+        return byName.isEmpty();
+    }
+
     List<HistoryEvent> all(String name) {
         return byName.getOrDefault(name, List.of());
     }

@@ -13,7 +13,31 @@ record ResumptionCheck(Recording recording, List<Fault> faults, long skewUs, Ver
         recording.all("night_ended").forEach(night -> measureLoss(night.atUs()));
     }
 
-RESUME
+    /** Until the last agent that lost its lease has another, leaving out those that were struck themselves. */
+    private void measureResumption(Fault fault) {
+        boolean leaderAlone = fault.nodes().equals(List.of(fault.began().text("leader")))
+                && faults.stream()
+                                .filter(Fault::strikesControllers)
+                                .filter(other -> other.overlapUs(fault.earliestUs(), fault.endUs()) > 0)
+                                .count()
+                        == 1;
+        if (!leaderAlone) {
+            return;
+        }
+        for (String agent : recording.nodesWith("announced")) {
+            recording.between(agent, "lease_ended", fault.earliestUs(), fault.latestUs() + FallbackCheck.LIMIT_US + skewUs).stream()
+                    .flatMap(lapse -> recording.between(agent, "lease_began", lapse.atUs(), Long.MAX_VALUE).stream())
+                    .filter(lease -> lease.term() > fault.began().term() || lease.atUs() > fault.latestUs())
+                    .mapToLong(HistoryEvent::atUs)
+                    .findFirst()
+                    .stream()
+                    .filter(leasedUs -> faults.stream()
+                            .noneMatch(other ->
+                                    other.nodes().contains(agent) && other.overlapUs(fault.earliestUs(), leasedUs) > 0))
+                    .forEach(leasedUs -> findings.longest("placement_gap_max_ms", leasedUs - fault.earliestUs()));
+        }
+    }
+
     /** Placement is lost if no agent holds a lease at the end. An agent that was killed holds none. */
     private void measureLoss(long endUs) {
         OptionalLong lastLeasedUs = recording.nodesWith("lease_began").stream()

@@ -17,8 +17,12 @@ final class VerdictBuilder {
     private @Nullable Double fallbackMaxMs;
 
     void violation(Promise promise, HistoryEvent where, String what) {
+        violation(promise, what + " (" + where + ")");
+    }
+
+    void violation(Promise promise, String what) {
         if (broken.merge(promise, 1, Integer::sum) <= LISTED_PER_PROMISE_MAX) {
-            violations.add(promise + ": " + what + " (" + where + ")");
+            violations.add(promise + ": " + what);
         }
     }
 

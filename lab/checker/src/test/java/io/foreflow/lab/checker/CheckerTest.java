@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spoils a clean history in one place at a time. */
 class CheckerTest {
@@ -40,6 +41,8 @@ class CheckerTest {
             1620 controller1 cancelled 'cause':'agent_restarted','book':{'host':0,'incarnation':5,'sequences':[[1,3]]}
             2000 host1 fetched 'shuffle':7,'partition':0,'whole':true,'maps':[1,0],'sizes':[20,10],'checksums':[222,111]
             800 leaf0 rules 'held':2
+            700 leaf0 receiver_started 'incarnation':1
+            1510 leaf0 epoch_accepted 'term':2,'sequence':2,'nonce_age_us':4000
             1150 leaf0 rules 'held':0
             1510 leaf0 lease_began 'term':2
             2100 lab job_finished 'job':'j','shuffle':7,'maps':2,'reducers':1
@@ -79,10 +82,80 @@ class CheckerTest {
             8,'nonce_age_us':5000 | 8,'nonce_age_us':161000 | epochs: agent0 accepted a nonce 161 ms old
             'held':0 | 'held':2 | fallback: leaf0 kept rules
             lab job_finished | lab something_else | fallback: job j never ended
+            lab job_finished | lab job_failed | fallback: job j failed, and no machine or link was out
+            lab job_finished | lab job_failed | evidence: every job failed
+            steered 'term':1,'first_us':1100000,'last_us':1140000 | capped 'term':1,'first_us':1100000,'last_us':1201000 | fallback: agent0 capped a fetch's rate 201 ms after fault 0
+            steered 'term':1,'first_us':1100000,'last_us':1140000 | ordered 'term':1,'first_us':1100000,'last_us':1201000 | fallback: agent0 ordered fetches by a plan 201 ms after fault 0
             """)
     void eachFlawIsFound(String good, String bad, String violation) throws IOException {
         assertThat(CLEAN).containsOnlyOnce(good);
         assertThat(judge(CLEAN.replace(good, bad)).violations()).anyMatch(found -> found.startsWith(violation));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "leader_knows",
+                "took_office",
+                "steered",
+                "epoch_accepted",
+                "receiver_started",
+                "announced",
+                "fault_began",
+                "job_started",
+                "job_finished",
+                "map_output",
+                "fetched",
+                "night_began",
+                "night_ended",
+                "lease_began",
+                ".*"
+            })
+    void aHistoryThatHasLostOneKindOfEventFails(String event) throws IOException {
+        String night = CLEAN + """
+                5 lab night_began 'policy':'foreflow'
+                1101 leaf0 saw_marks 'host':0
+                1900 lab fault_ended 'fault':0
+                2200 lab night_ended 'x':0
+                """;
+        assertThat(judge(night).violations()).isEmpty();
+        assertThat(judge(night.replaceAll("(?m)^\\d+ \\S+ " + event + " .*\n", "")).violations())
+                .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"host, 15000, false", "host, 14000, true", "controller, 60000, true"})
+    void onlyALongOutageExcusesAFailedJob(String struck, int millis, boolean broken) throws IOException {
+        String failure = """
+                3000 lab job_started 'job':'k','shuffle':8
+                3000 lab fault_began 'fault':1,'kind':'kill','nodes':['%s1'],'from_us':3000000,'removes_controller':false
+                %d lab job_failed 'job':'k','shuffle':8
+                """.formatted(struck.replace("host", "agent"), 3000 + millis);
+        assertThat(judge(CLEAN + failure).breaks(Promise.FALLBACK)).isEqualTo(broken);
+    }
+
+    /** A fetch that needs disks 0 and 1 has waited from 3 s to 12 s. Disk 0 has been idle throughout. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            true  | 11900 disks0 disk_idle 'disk':1,'since_us':6000000
+            false | 11900 disks0 disk_idle 'disk':1,'since_us':7000000
+            false | 11900 disks0 disk_idle 'disk':2,'since_us':0
+            false | 11900 disks1 disk_idle 'disk':1,'since_us':0
+            """)
+    void aFetchMayNotWaitLongAtIdleDisks(boolean broken, String other) throws IOException {
+        String wait = """
+                11900 disks0 disk_idle 'disk':0,'since_us':0
+                12000 agent0 waiting 'disks':[0,1],'since_us':3000000
+                """;
+        assertThat(judge(CLEAN + wait + other).breaks(Promise.FALLBACK)).isEqualTo(broken);
+    }
+
+    @Test
+    void placementThatNeverResumedIsReported() throws IOException {
+        String night = CLEAN + "5 lab night_began 'policy':'foreflow'\n%d lab night_ended 'x':0\n";
+
+        assertThat(judge(night.formatted(2200)).evidence()).doesNotContainKey("placement_lost_ms");
+        assertThat(judge(night.formatted(9610)).evidence()).containsEntry("placement_lost_ms", 8000.0);
     }
 
     @ParameterizedTest

@@ -35,7 +35,7 @@ public final class Comparison {
                     seconds(run.makespanS()),
                     gain(run, "stock", runs),
                     gain(run, "local", runs),
-                    boundS == null ? "-" : times(run.makespanS() / boundS),
+                    boundS == null || !run.succeeded() ? "-" : times(run.makespanS() / boundS),
                     seconds(run.jobMeanS()),
                     seconds(run.jobP95S()),
                     new Size(run.delivery().bytesVerified()).rounded()));
@@ -70,6 +70,11 @@ public final class Comparison {
                     "fell back to default routing within %.0f ms",
                     run.placement().fallbackMaxMs()));
         }
+        Number lostMs = run.counts().get("placement_lost_ms");
+        if (lostMs != null) {
+            remarks.add("placement never resumed: the last " + seconds(lostMs.doubleValue() / 1000)
+                    + " ran without a controller");
+        }
         run.jobs().stream().filter(RunReport.JobSpan::failed).forEach(job -> remarks.add("FAILED: job " + job.name()));
         if (run.delivery().bytesVerified() != run.delivery().bytesExpected()) {
             remarks.add("FAILED: verified " + run.delivery().bytesVerified() + " of "
@@ -84,7 +89,7 @@ public final class Comparison {
 
     private static String gain(RunReport run, String baseline, List<RunReport> runs) {
         return runs.stream()
-                .filter(other -> other.policy().equals(baseline))
+                .filter(other -> other.policy().equals(baseline) && other.succeeded() && run.succeeded())
                 .findFirst()
                 .map(other -> times(other.makespanS() / run.makespanS()))
                 .orElse("-");

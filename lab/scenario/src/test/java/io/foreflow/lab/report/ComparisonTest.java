@@ -73,6 +73,15 @@ class ComparisonTest {
     }
 
     @Test
+    void aFailedRunNeitherShowsAGainNorGivesOne() {
+        publish(run("stock", "a", 30, 100), run("local", "a", 6, 99), run("foreflow", "a", 12, 100));
+
+        assertThat(printed.toString(UTF_8))
+                .containsPattern("local +6.0 s +- +- +- ")
+                .containsPattern("foreflow +12.0 s +2.50x +- +1.20x");
+    }
+
+    @Test
     void repeatedRunsGiveMediansAndKeepEveryRun() throws IOException {
         publish(
                 run("stock", "a", 12, 100),

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,11 @@ final class Mishaps {
     @Nullable
     Double fallbackMs() {
         return quorum.isPresent() ? quorum.get().fallbackMs() : null;
+    }
+
+    /** Present if placement has stopped and is not about to resume. */
+    OptionalDouble placementLostMs() {
+        return quorum.map(Quorum::lostMs).orElse(OptionalDouble.empty());
     }
 
     /** A supervisor replaces a dead agent unless the event holds it back, and a hung one in any case. */

@@ -4,6 +4,7 @@ import io.foreflow.lab.scenario.Target;
 import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.clock.Timer;
 import io.foreflow.lab.simulator.policy.CentralPolicy;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class Quorum {
     private final Timer election;
     private int leader;
     private boolean leaderWasLost;
+    private long lostNanos;
 
     Quorum(Clock clock, CentralPolicy controller, int replicas) {
         this.clock = clock;
@@ -50,6 +52,13 @@ final class Quorum {
         return leaderWasLost ? Double.valueOf(LEASE_NANOS / 1e6) : null;
     }
 
+    /** How long there has been no leader, if none is about to be elected. */
+    OptionalDouble lostMs() {
+        return leader == NOBODY && !election.isSet()
+                ? OptionalDouble.of((double) (clock.nowNanos() - lostNanos) / 1e6)
+                : OptionalDouble.empty();
+    }
+
     private IntStream healthy() {
         return IntStream.range(0, faults.length).filter(replica -> faults[replica] == 0);
     }
@@ -62,6 +71,7 @@ final class Quorum {
         if (leader != NOBODY && (faults[leader] > 0 || !majority)) {
             leader = NOBODY;
             leaderWasLost = true;
+            lostNanos = clock.nowNanos();
             clock.after(LEASE_NANOS, () -> controller.setInOffice(false));
         }
         if (!majority) {

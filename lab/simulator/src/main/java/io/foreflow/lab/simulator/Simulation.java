@@ -123,6 +123,7 @@ public final class Simulation {
         counts.put("read_ahead_unused_bytes", racks.sumOverCaches(SimulatedCache::unusedBytes));
         counts.put("fetch_timeouts", racks.timeouts());
         counts.put("fetch_retries", night.retries());
+        mishaps.placementLostMs().ifPresent(millis -> counts.put("placement_lost_ms", millis));
         return counts;
     }
 }

@@ -151,6 +151,16 @@ class SimulationTest {
     }
 
     @Test
+    void theReportSaysWhenPlacementNeverResumed() {
+        RunReport lost = run(NIGHT + "events: [{at: 1s, kill: follower}, {at: 2s, kill: leader}]", Policy.FOREFLOW);
+
+        assertThat(lost.counts().get("placement_lost_ms").doubleValue())
+                .isCloseTo(1000 * (lost.makespanS() - 2), within(1.0));
+        assertThat(run(NIGHT + "events: [{at: 2s, kill: leader}]", Policy.FOREFLOW).counts())
+                .doesNotContainKey("placement_lost_ms");
+    }
+
+    @Test
     void theProductIsPlacedOnlyAsFastAsItsControllerAnswers() {
         Tuning slow = new Tuning(Duration.ofSeconds(4), Tuning.DEFAULT.planner(), Tuning.DEFAULT.scheduler());
 

@@ -86,6 +86,11 @@ final class DiskArm {
         return reading == null ? NEVER : pacer.debtNanos();
     }
 
+    /** Whether any stream would take bytes, however slowly the disk gives them. */
+    boolean isWanted() {
+        return reading != null || !streams.stream().allMatch(Stream::isHeld);
+    }
+
     /** Returns the use since the last call. */
     Reading.Usage takeUsage() {
         double loadSeconds = (double) unmeteredBytes / model.rate().bytesPerSecond();

@@ -33,4 +33,7 @@ public record DiskConfig(
         Size socketBuffer,
 
         @Setting("The directory through which a lab sets disk capacities and collects meter readings.")
-        Optional<Path> lab) {}
+        Optional<Path> lab,
+
+        @Setting("A directory to record when disks stood idle.")
+        Optional<Path> history) {}

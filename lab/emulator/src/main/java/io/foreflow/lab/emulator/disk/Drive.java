@@ -9,6 +9,8 @@ final class Drive {
 
     private final EventLoop loop;
     private boolean runPending;
+    private boolean wanted;
+    private long idleSinceNanos = System.nanoTime();
 
     Drive(DiskArm disk, EventLoop loop) {
         this.disk = disk;
@@ -36,8 +38,18 @@ final class Drive {
         wake();
     }
 
+    /** 0 while a stream wants bytes. */
+    long idleNanos() {
+        return wanted ? 0 : System.nanoTime() - idleSinceNanos;
+    }
+
     private void run() {
-        long delayNanos = disk.advance(System.nanoTime());
+        long nowNanos = System.nanoTime();
+        if (wanted || disk.isWanted()) {
+            idleSinceNanos = nowNanos;
+        }
+        long delayNanos = disk.advance(nowNanos);
+        wanted = disk.isWanted();
         runPending = delayNanos != DiskArm.NEVER;
         if (runPending) {
             loop.schedule(this::run, delayNanos, TimeUnit.NANOSECONDS);

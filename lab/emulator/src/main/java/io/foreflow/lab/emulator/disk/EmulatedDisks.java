@@ -2,6 +2,8 @@ package io.foreflow.lab.emulator.disk;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Adapters;
+import io.foreflow.common.history.History;
+import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -43,6 +46,8 @@ public final class EmulatedDisks implements AutoCloseable {
                 .toList();
         cache = new EmulatedCache(config.cacheMemory().bytes());
         lab = new LabLink(config.lab(), new NodeId(NodeId.Role.AGENT, config.host()), loop, new Hardware());
+        History history = HistoryFiles.open(config.history(), "disks" + config.host());
+        loop.scheduleWithFixedDelay(() -> recordIdleness(history), 1, 1, TimeUnit.SECONDS);
     }
 
     /** Blocks until it listens. */
@@ -91,6 +96,15 @@ public final class EmulatedDisks implements AutoCloseable {
                         .childHandler(Network.initializer(client -> FetchProxy.serve(host, client))),
                 config.listen());
         port = ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    private void recordIdleness(History history) {
+        for (int disk = 0; disk < drives.size(); disk++) {
+            long idleNanos = drives.get(disk).idleNanos();
+            if (idleNanos >= TimeUnit.SECONDS.toNanos(1)) {
+                history.record("disk_idle", "disk", disk, "since_us", HistoryFiles.wallMicrosAgo(idleNanos));
+            }
+        }
     }
 
     private Optional<Drive> driveOf(Path file) {

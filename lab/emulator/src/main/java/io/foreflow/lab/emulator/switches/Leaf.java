@@ -1,5 +1,6 @@
 package io.foreflow.lab.emulator.switches;
 
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.model.Steering;
@@ -21,11 +22,13 @@ final class Leaf extends Switch {
     private final int rack;
     private final NodeId self;
     private final long bufferBytes;
+    private final History history;
     private final Int2ObjectMap<Nic> nics = new Int2ObjectLinkedOpenHashMap<>();
     private final long[] largeBytesByBasis = new long[Steering.Basis.values().length];
 
-    Leaf(Topology topology, int rack, long bufferBytes, long nowNanos) {
+    Leaf(Topology topology, int rack, long bufferBytes, History history, long nowNanos) {
         super(topology);
+        this.history = history;
         this.rack = rack;
         this.bufferBytes = bufferBytes;
         self = new NodeId(Role.LEAF, rack);
@@ -126,6 +129,9 @@ final class Leaf extends Switch {
             Steering.Basis basis = ruled ? Packet.basis(packet) : Steering.Basis.DEFAULT;
             largeBytesByBasis[basis.ordinal()] += packet.readableBytes() - Packet.HEADER_BYTES;
         }
+        if (ruled && pinned == RuleTable.MISS) {
+            nic(Packet.source(packet)).noteMark();
+        }
         if (ruled) {
             sendUp(packet, spine, nowNanos);
         } else {
@@ -165,12 +171,21 @@ final class Leaf extends Switch {
         final Port fromHost;
         final Port toHost;
         boolean cutFromHost;
+        private boolean sentMarks;
 
         Nic(NodeId host, long nowNanos) {
             this.host = host;
             long rate = topology.nic().bytesPerSecond();
             fromHost = new Port(Kind.NIC, Conditions.directionName(host, self), rate, Long.MAX_VALUE, this, nowNanos);
             toHost = new Port(Kind.NIC, Conditions.directionName(self, host), rate, bufferBytes, wire, nowNanos);
+        }
+
+        /** So that the checker can tell an agent that steered nothing from one whose record is lost. */
+        void noteMark() {
+            if (!sentMarks) {
+                sentMarks = true;
+                history.record("saw_marks", "host", host.index());
+            }
         }
 
         void receive(ByteBuf packet, long nowNanos) {

@@ -55,7 +55,7 @@ public final class SwitchNode implements AutoCloseable {
         history = HistoryFiles.open(config.history(), config.node().toString());
         long bufferBytes = config.portBuffer().bytes();
         plane = config.tier() == SwitchConfig.Tier.LEAF
-                ? new Leaf(topology, config.index(), bufferBytes, System.nanoTime())
+                ? new Leaf(topology, config.index(), bufferBytes, history, System.nanoTime())
                 : new Spine(topology, config.index(), bufferBytes, System.nanoTime());
         view = new SwitchStatus(config.node(), plane, status.metrics());
         controller = new SwitchClient(

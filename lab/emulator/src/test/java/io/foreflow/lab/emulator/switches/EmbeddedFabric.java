@@ -1,5 +1,6 @@
 package io.foreflow.lab.emulator.switches;
 
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Packet;
@@ -26,8 +27,8 @@ final class EmbeddedFabric {
     private long nowMillis;
 
     EmbeddedFabric() {
-        switches.add(new Leaf(TOPOLOGY, 0, BUFFER_BYTES, 0));
-        switches.add(new Leaf(TOPOLOGY, 1, BUFFER_BYTES, 0));
+        switches.add(new Leaf(TOPOLOGY, 0, BUFFER_BYTES, History.NONE, 0));
+        switches.add(new Leaf(TOPOLOGY, 1, BUFFER_BYTES, History.NONE, 0));
         for (int spine = 0; spine < TOPOLOGY.spines(); spine++) {
             Spine plane = new Spine(TOPOLOGY, spine, BUFFER_BYTES, 0);
             switches.add(plane);

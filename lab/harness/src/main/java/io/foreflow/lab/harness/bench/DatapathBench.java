@@ -96,9 +96,7 @@ final class DatapathBench {
                         "status", sandbox.address()));
         Child agent = sandbox.start(
                 "agent",
-                Jvm.foreflow("agent", "--config", config)
-                        .optimising()
-                        .options("@" + Jvm.home().resolve("agent/jvm.options")));
+                Jvm.asShippedAgent("agent", "--config", config));
         agent.awaitListening(gateway);
         return agent;
     }

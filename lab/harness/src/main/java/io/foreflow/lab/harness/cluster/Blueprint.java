@@ -165,6 +165,7 @@ public final class Blueprint {
         settings.put("cache_memory", scaled(hardware.agentMemory().bytes(), 1));
         settings.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
         settings.put("lab", files.fabric());
+        settings.put("history", files.history());
         nodes.add(new Node(disksOf(host), Node.Kind.DISKS, settings, local(host, "disks")));
     }
 

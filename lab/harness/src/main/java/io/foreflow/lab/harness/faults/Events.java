@@ -103,7 +103,12 @@ public final class Events implements AutoCloseable {
     private void schedule(int number, Event event, HardwareFaults conditions) {
         Effect effect = event.effect();
         if (!(effect instanceof Fault fault)) {
-            timeline.add(event.at(), event.lasting(), () -> conditions.impose(effect));
+            timeline.add(event.at(), event.lasting(), () -> {
+                if (effect instanceof Effect.Capacity capacity && capacity.share() == 0) {
+                    history.record("hardware_died", "target", effect.target().toString());
+                }
+                return conditions.impose(effect);
+            });
             return;
         }
         if (fault.kind() == Fault.Kind.REWIND) {
