@@ -17,6 +17,7 @@ record EvidenceCheck(Recording recording, List<Fault> faults, VerdictBuilder fin
         require("night_began", "night_ended");
         require("night_ended", "night_began");
         for (HistoryEvent night : recording.all("night_began")) {
+            require("map_output", "job_started", "shuffle", event -> event.number("shuffle"));
             if (night.text("policy").equals("foreflow")) {
                 require("night_began", "took_office");
                 require("night_began", "lease_began");
@@ -28,7 +29,6 @@ record EvidenceCheck(Recording recording, List<Fault> faults, VerdictBuilder fin
         require("epoch_accepted", "receiver_started", "node", HistoryEvent::node);
         require("acknowledged", "announced", "node", HistoryEvent::node);
         require("fault_ended", "fault_began", "fault", event -> event.number("fault"));
-        require("map_output", "job_started", "shuffle", event -> event.number("shuffle"));
         recording.all("saw_marks").forEach(this::requireSteered);
         requireAFinishedJob();
     }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Looks for an agent that still obeys a controller more than 200 ms after it ceased to be prompt. */
@@ -92,8 +91,7 @@ final class FallbackCheck {
         for (long atUs : new long[] {steered.number("first_us"), steered.number("last_us")}) {
             List<HistoryEvent> heard = recording.between(steered.node(), "epoch_accepted", Long.MIN_VALUE, atUs);
             if (heard.isEmpty()) {
-                findings.violation(
-                        Promise.FALLBACK, steered, describe(steered) + " before it had heard a leader");
+                findings.violation(Promise.FALLBACK, steered, describe(steered) + " before it had heard a leader");
                 return;
             }
             HistoryEvent last = heard.get(heard.size() - 1);
@@ -157,9 +155,7 @@ final class FallbackCheck {
         long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered.node(), sinceUs, sentUs);
         if (lateUs > LIMIT_US) {
             findings.violation(
-                    Promise.FALLBACK,
-                    steered,
-                    "%s %d ms after %s".formatted(describe(steered), lateUs / 1000, since));
+                    Promise.FALLBACK, steered, "%s %d ms after %s".formatted(describe(steered), lateUs / 1000, since));
         }
         return lateUs > LIMIT_US;
     }

@@ -33,9 +33,12 @@ record ProgressCheck(Recording recording, List<Fault> faults, VerdictBuilder fin
     private void checkExcused(HistoryEvent job) {
         boolean outage = faults.stream()
                 .anyMatch(fault -> !fault.strikesControllers() && fault.overlapUs(0, job.atUs()) >= OUTAGE_US);
-        if (!outage && recording.between(job.node(), "hardware_died", 0, job.atUs()).isEmpty()) {
+        if (!outage
+                && recording.between(job.node(), "hardware_died", 0, job.atUs()).isEmpty()) {
             findings.violation(
-                    Promise.FALLBACK, job, "job " + job.text("job") + " failed, and no machine or link was out for long");
+                    Promise.FALLBACK,
+                    job,
+                    "job " + job.text("job") + " failed, and no machine or link was out for long");
         }
     }
 

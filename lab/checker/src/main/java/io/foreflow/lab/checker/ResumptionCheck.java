@@ -25,7 +25,13 @@ record ResumptionCheck(Recording recording, List<Fault> faults, long skewUs, Ver
             return;
         }
         for (String agent : recording.nodesWith("announced")) {
-            recording.between(agent, "lease_ended", fault.earliestUs(), fault.latestUs() + FallbackCheck.LIMIT_US + skewUs).stream()
+            recording
+                    .between(
+                            agent,
+                            "lease_ended",
+                            fault.earliestUs(),
+                            fault.latestUs() + FallbackCheck.LIMIT_US + skewUs)
+                    .stream()
                     .flatMap(lapse -> recording.between(agent, "lease_began", lapse.atUs(), Long.MAX_VALUE).stream())
                     .filter(lease -> lease.term() > fault.began().term() || lease.atUs() > fault.latestUs())
                     .mapToLong(HistoryEvent::atUs)

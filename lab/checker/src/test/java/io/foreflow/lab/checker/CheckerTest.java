@@ -119,7 +119,8 @@ class CheckerTest {
                 2200 lab night_ended 'x':0
                 """;
         assertThat(judge(night).violations()).isEmpty();
-        assertThat(judge(night.replaceAll("(?m)^\\d+ \\S+ " + event + " .*\n", "")).violations())
+        assertThat(judge(night.replaceAll("(?m)^\\d+ \\S+ " + event + " .*\n", ""))
+                        .violations())
                 .isNotEmpty();
     }
 

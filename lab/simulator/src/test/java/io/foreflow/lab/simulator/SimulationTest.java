@@ -156,7 +156,8 @@ class SimulationTest {
 
         assertThat(lost.counts().get("placement_lost_ms").doubleValue())
                 .isCloseTo(1000 * (lost.makespanS() - 2), within(1.0));
-        assertThat(run(NIGHT + "events: [{at: 2s, kill: leader}]", Policy.FOREFLOW).counts())
+        assertThat(run(NIGHT + "events: [{at: 2s, kill: leader}]", Policy.FOREFLOW)
+                        .counts())
                 .doesNotContainKey("placement_lost_ms");
     }
 

@@ -49,7 +49,8 @@ final class DiskRig implements AutoCloseable {
                 Optional.empty(),
                 new Size(0),
                 new Size(socketBufferBytes),
-                Optional.of(lab), Optional.empty());
+                Optional.of(lab),
+                Optional.empty());
         disks = EmulatedDisks.start(config, loop -> protocol);
     }
 

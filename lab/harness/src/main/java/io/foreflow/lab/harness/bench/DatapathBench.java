@@ -1,11 +1,11 @@
 package io.foreflow.lab.harness.bench;
 
-import io.foreflow.lab.contract.FetchLoad;
 import io.foreflow.common.Json;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.lab.contract.FetchLoad;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.LabFailure;
@@ -94,9 +94,7 @@ final class DatapathBench {
                         "framework", Map.of("disks", disks, "logs", List.of(logs)),
                         "scheduler", Map.of("read_ahead", false),
                         "status", sandbox.address()));
-        Child agent = sandbox.start(
-                "agent",
-                Jvm.asShippedAgent("agent", "--config", config));
+        Child agent = sandbox.start("agent", Jvm.asShippedAgent("agent", "--config", config));
         agent.awaitListening(gateway);
         return agent;
     }

@@ -1,7 +1,7 @@
 package io.foreflow.lab.harness.bench;
 
-import io.foreflow.lab.contract.FetchLoad;
 import io.foreflow.common.BadInputException;
+import io.foreflow.lab.contract.FetchLoad;
 import io.foreflow.lab.harness.bench.DatapathBench.Round;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.report.ReportFiles;

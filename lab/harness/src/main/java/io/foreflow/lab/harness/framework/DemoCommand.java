@@ -1,11 +1,11 @@
 package io.foreflow.lab.harness.framework;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.FileTrees;
 import io.foreflow.lab.harness.cluster.Blueprint;
 import io.foreflow.lab.harness.cluster.Figures;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.cluster.LabCluster;
-import io.foreflow.common.FileTrees;
 import io.foreflow.lab.harness.launch.LabFailure;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.harness.run.Progress;

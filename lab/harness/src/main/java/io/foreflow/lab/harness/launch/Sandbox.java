@@ -1,7 +1,7 @@
 package io.foreflow.lab.harness.launch;
 
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.FileTrees;
 import io.foreflow.common.settings.Address;
 import java.io.File;
 import java.io.IOException;

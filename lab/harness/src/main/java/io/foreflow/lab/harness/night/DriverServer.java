@@ -1,13 +1,13 @@
 package io.foreflow.lab.harness.night;
 
-import io.foreflow.lab.contract.Script;
-import io.foreflow.lab.contract.MessageCodec;
-import io.foreflow.lab.contract.Message;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.lab.contract.Message;
+import io.foreflow.lab.contract.MessageCodec;
+import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.harness.launch.LabFailure;
 import io.foreflow.lab.harness.night.JobRun.State;
 import io.foreflow.lab.scenario.Job;

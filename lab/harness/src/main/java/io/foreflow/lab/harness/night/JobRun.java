@@ -1,6 +1,5 @@
 package io.foreflow.lab.harness.night;
 
-import io.foreflow.lab.contract.Message;
 import io.foreflow.lab.contract.Message.Output;
 import io.foreflow.lab.scenario.Job;
 import java.util.Arrays;

@@ -1,15 +1,15 @@
 package io.foreflow.lab.harness.night;
 
-import io.foreflow.lab.contract.Script;
-import io.foreflow.lab.contract.Message;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Shuffle;
-import io.foreflow.lab.harness.night.JobRun.State;
+import io.foreflow.lab.contract.Message;
 import io.foreflow.lab.contract.Message.FetchFailed;
 import io.foreflow.lab.contract.Message.Output;
 import io.foreflow.lab.contract.Message.Pulse;
 import io.foreflow.lab.contract.Message.Reduced;
 import io.foreflow.lab.contract.Message.WrongBytes;
+import io.foreflow.lab.contract.Script;
+import io.foreflow.lab.harness.night.JobRun.State;
 import io.foreflow.lab.harness.night.Slots.Task;
 import io.foreflow.lab.report.RunReport.Delivery;
 import io.foreflow.lab.report.RunReport.JobSpan;

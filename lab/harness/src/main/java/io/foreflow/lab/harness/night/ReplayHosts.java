@@ -1,8 +1,8 @@
 package io.foreflow.lab.harness.night;
 
-import io.foreflow.lab.contract.ReplayConfig;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
+import io.foreflow.lab.contract.ReplayConfig;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.scenario.Job;

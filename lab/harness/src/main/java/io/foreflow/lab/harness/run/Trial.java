@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.run;
 
+import io.foreflow.common.FileTrees;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.lab.harness.cluster.Figures;
@@ -10,7 +11,6 @@ import io.foreflow.lab.harness.faults.Events;
 import io.foreflow.lab.harness.faults.Relays;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.CoreWait;
-import io.foreflow.common.FileTrees;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.report.RunReport.Delivery;

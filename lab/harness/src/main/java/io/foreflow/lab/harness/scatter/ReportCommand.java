@@ -1,11 +1,11 @@
 package io.foreflow.lab.harness.scatter;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.FileTrees;
 import io.foreflow.common.Json;
 import io.foreflow.lab.emulator.admin.FabricAdmin;
 import io.foreflow.lab.emulator.admin.FabricReport;
 import io.foreflow.lab.harness.cluster.Figures;
-import io.foreflow.common.FileTrees;
 import io.foreflow.lab.harness.night.NightOutcome;
 import io.foreflow.lab.harness.run.Audit;
 import io.foreflow.lab.report.Comparison;

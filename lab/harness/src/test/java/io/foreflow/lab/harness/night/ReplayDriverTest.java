@@ -1,16 +1,16 @@
 package io.foreflow.lab.harness.night;
 
-import io.foreflow.lab.contract.Script;
-import io.foreflow.lab.contract.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.lab.contract.Message;
 import io.foreflow.lab.contract.Message.FetchFailed;
 import io.foreflow.lab.contract.Message.Output;
 import io.foreflow.lab.contract.Message.Reduced;
 import io.foreflow.lab.contract.Message.RunMap;
 import io.foreflow.lab.contract.Message.RunReducer;
+import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.report.RunReport.JobSpan;
 import io.foreflow.lab.scenario.Scenario;
 import java.util.ArrayList;
