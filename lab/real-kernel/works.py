@@ -30,6 +30,13 @@ WORKS = {
     "join-aggregate-sort-defaults": Work(["join-aggregate-sort:192:200:9600"]),
     "skewed-join": Work(["skewed-join:192:200:9600"], TUNED_SQL),
     "skewed-join-defaults": Work(["skewed-join:192:200:9600"]),
+    "window": Work(["window:240:300:8000"]),
+    "two-joins": Work(["two-joins:144:400:5000"]),
+    "read-twice": Work(["read-twice:300:256:7000"]),
+    "tiny-blocks": Work(["repartition:900:800:8000"], TUNED_RDD, "reduce"),
+    "mixed": Work(["window:120:240:4000", "repartition:24:48:3000", "skewed-join:96:300:3000"], stagger_s=4),
+    "roomy": Work(["repartition:720:400:20000"], TUNED_RDD, "reduce", memory_mb=2000),
+    "short-queries": Work(["session:24:200:100"], memory_mb=None),
     "cached": Work(["repartition:480:200:9600"], TUNED_RDD, memory_mb=None),
     "cached-sql": Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL, memory_mb=None),
 }

@@ -24,7 +24,11 @@ interface BenchmarkJob {
             case "repartition" -> new Repartition(shape, false);
             case "out-of-order" -> new Repartition(shape, true);
             case "join-aggregate-sort" -> new JoinAggregateSort(shape);
-            case "skewed-join" -> new SkewedJoin(shape);
+            case "skewed-join" -> SumQuery.skewedJoin(shape);
+            case "window" -> SumQuery.window(shape);
+            case "two-joins" -> SumQuery.twoJoins(shape);
+            case "read-twice" -> SumQuery.readTwice(shape);
+            case "session" -> new Session(SumQuery.twoJoins(shape), 25);
             default -> throw new IllegalArgumentException("No job is called " + fields[0]);
         };
     }
