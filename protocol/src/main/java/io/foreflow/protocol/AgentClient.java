@@ -1,10 +1,8 @@
 package io.foreflow.protocol;
 
 import io.foreflow.common.history.History;
-import io.foreflow.common.net.Network;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Reports;
-import io.foreflow.common.settings.Address;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Transfers;
@@ -12,7 +10,6 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
-import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +27,8 @@ public final class AgentClient implements Reports, AutoCloseable {
     private final MeterRegistry registry;
     private @Nullable AgentReceiver receiver;
 
-    /** {@code controllers} has every replica, in order of number. With none, there is never a lease. */
-    public AgentClient(
-            EventLoop loop,
-            Network network,
-            List<Address> controllers,
-            int host,
-            History history,
-            MeterRegistry registry) {
-        this.connections = new Connections(loop, network, controllers);
+    public AgentClient(EventLoop loop, ControllerAccess access, int host, History history, MeterRegistry registry) {
+        this.connections = new Connections(loop, access);
         this.host = host;
         this.history = history;
         this.registry = registry;
@@ -66,6 +56,10 @@ public final class AgentClient implements Reports, AutoCloseable {
         FunctionCounter.builder(
                         "foreflow.reports.refused", agent, it -> it.counts().refusals())
                 .description("Reports that an overloaded leader refused")
+                .register(registry);
+        FunctionCounter.builder("foreflow.transfers.announced.again", agent, it -> it.counts()
+                        .announcedAgain())
+                .description("Live transfers that a leader no longer held, and that were announced again")
                 .register(registry);
         Gauge.builder("foreflow.transfers.backlog", agent, it -> it.counts().backlog())
                 .description("Transfers that await acknowledgement")

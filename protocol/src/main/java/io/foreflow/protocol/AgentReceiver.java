@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An agent's end of the protocol. It has one report in flight at a time, and whatever is said meanwhile goes into the
@@ -23,6 +25,9 @@ public final class AgentReceiver extends Receiver implements Reports {
     /** Longer than a renewal's period, so that a report of endings alone gets through between two refusals. */
     private static final long RETRY_NANOS = Protocol.RENEWAL_MAX_NANOS;
 
+    private static final int OBSERVATION_MAX_BYTES = Protocol.TO_CONTROLLER_MAX_BYTES / 2;
+    private static final Logger LOG = LoggerFactory.getLogger(AgentReceiver.class);
+
     /**
      * Counts since the start.
      *
@@ -30,11 +35,16 @@ public final class AgentReceiver extends Receiver implements Reports {
      * @param acknowledgedEnd every transfer below this sequence number is durable, has ended or was dropped
      * @param backlog transfers that await acknowledgement
      * @param dropped transfers that overflowed the backlog
+     * @param announcedAgain live transfers that were announced again, because a leader had cancelled or lost some
      */
-    public record Counts(long acknowledged, long acknowledgedEnd, int backlog, long dropped, long refusals) {}
+    public record Counts(
+            long acknowledged, long acknowledgedEnd, int backlog, long dropped, long refusals, long announcedAgain) {}
 
-    private final UnacknowledgedReports backlog = new UnacknowledgedReports();
+    /** Acknowledged or not. Beyond the backlog's limit the oldest are forgotten here too. */
+    private final TransferTable live = new TransferTable();
+
     private final Guidance guidance;
+    private UnacknowledgedReports backlog = new UnacknowledgedReports();
 
     private UnacknowledgedReports.@Nullable Offer inFlight;
     private LongConsumer acknowledgements = end -> {};
@@ -47,6 +57,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     private long acknowledged;
     private long acknowledgedEnd;
     private long refusals;
+    private long announcedAgain;
 
     public AgentReceiver(int host, Guidance guidance, ReceiverIo surroundings, long nowNanos) {
         super(new NodeId(NodeId.Role.AGENT, host), surroundings, nowNanos);
@@ -57,6 +68,12 @@ public final class AgentReceiver extends Receiver implements Reports {
     /** Sent by the next {@link #flush}, so that announcements made together travel together. */
     @Override
     public void announce(Transfers transfers) {
+        live.add(transfers);
+        live.trimTo(UnacknowledgedReports.TRANSFERS_MAX);
+        enqueue(transfers);
+    }
+
+    private void enqueue(Transfers transfers) {
         backlog.add(transfers);
         announcedSinceFlush = true;
         long first = transfers.getFirstSequence();
@@ -66,18 +83,36 @@ public final class AgentReceiver extends Receiver implements Reports {
     /** Nothing waits for an ending, so it travels with the next announcement or renewal. */
     @Override
     public void ended(Endings endings) {
+        live.remove(endings.getSequenceCount(), endings::getSequence);
         backlog.add(endings);
         if (history.isKept()) {
             Object sequences = SequenceRanges.of(endings.getSequenceList()).pairs();
             String cause = lowerCase(endings.getCause());
-            history.record("ended", "incarnation", incarnation, "cause", cause, "sequences", sequences);
+            history.record("ended", "incarnation", incarnation(), "cause", cause, "sequences", sequences);
         }
     }
 
     @Override
     public void observed(Observation observation) {
-        if (status().leased()) {
+        if (!status().leased()) {
+            return;
+        }
+        int demands = observation.getDemandsCount();
+        int reducers = observation.getReducersCount();
+        if (observation.getSerializedSize() <= OBSERVATION_MAX_BYTES) {
             send(ToController.newBuilder().setObservation(observation));
+        } else if (demands > 1 || reducers > 1) {
+            // A frame beyond the controller's limit would cost the session, and again in each next one.
+            observed(observation.toBuilder()
+                    .clearDemands()
+                    .clearReducers()
+                    .addAllDemands(observation.getDemandsList().subList(0, demands / 2))
+                    .addAllReducers(observation.getReducersList().subList(0, reducers / 2))
+                    .build());
+            observed(Observation.newBuilder()
+                    .addAllDemands(observation.getDemandsList().subList(demands / 2, demands))
+                    .addAllReducers(observation.getReducersList().subList(reducers / 2, reducers))
+                    .build());
         }
     }
 
@@ -99,7 +134,25 @@ public final class AgentReceiver extends Receiver implements Reports {
     }
 
     public Counts counts() {
-        return new Counts(acknowledged, acknowledgedEnd, backlog.transfers().size(), backlog.dropped(), refusals);
+        return new Counts(
+                acknowledged, acknowledgedEnd, backlog.transfers().size(), backlog.dropped(), refusals, announcedAgain);
+    }
+
+    @Override
+    boolean agreesWith(Resume resume) {
+        return !live.hasAnyBetween(0, resume.getOldestLiveSequence())
+                && !live.hasAnyBetween(resume.getNextSequence(), acknowledgedEnd);
+    }
+
+    @Override
+    void reincarnated() {
+        LOG.warn(
+                "The controllers no longer hold this host's transfers, as after a long silence. Announcing {} again",
+                live.size());
+        announcedAgain += live.size();
+        acknowledgedEnd = 0;
+        backlog = backlog.emptied();
+        live.all().forEach(this::enqueue);
     }
 
     @Override
@@ -201,7 +254,7 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     private void recordRuns(String event, List<List<Long>> sequences) {
         if (!sequences.isEmpty()) {
-            history.record(event, "incarnation", incarnation, "term", heldTerm(), "sequences", sequences);
+            history.record(event, "incarnation", incarnation(), "term", heldTerm(), "sequences", sequences);
         }
     }
 }

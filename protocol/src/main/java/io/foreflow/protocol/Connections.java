@@ -9,6 +9,7 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,6 +38,7 @@ final class Connections implements ControllerLinks {
 
     private final EventLoop loop;
     private final Network network;
+    private final TopologySummary topology;
     private final List<Address> addresses;
     private final @Nullable MessageWriter[] writers;
     private final long[] retryMillis;
@@ -45,18 +47,19 @@ final class Connections implements ControllerLinks {
     private boolean flushScheduled;
     private volatile boolean closed;
 
-    Connections(EventLoop loop, Network network, List<Address> addresses) {
-        addresses.forEach(network::requireAllowed);
+    Connections(EventLoop loop, ControllerAccess access) {
         this.loop = loop;
-        this.network = network;
-        this.addresses = List.copyOf(addresses);
+        this.network = access.network();
+        this.addresses = List.copyOf(access.controllers());
+        this.topology = access.topology();
+        addresses.forEach(network::requireAllowed);
         this.writers = new MessageWriter[addresses.size()];
         this.retryMillis = new long[addresses.size()];
     }
 
     ReceiverIo surroundings(History history) {
         return new ReceiverIo(
-                addresses.size(), this, new SplittableRandom(SEEDS.nextLong()), history, Safeguards.STANDARD);
+                addresses.size(), this, new SplittableRandom(SEEDS.nextLong()), history, Safeguards.STANDARD, topology);
     }
 
     void start(Receiver receiver, MeterRegistry registry) {
@@ -229,7 +232,9 @@ final class Connections implements ControllerLinks {
                         expected + " speaks protocol version " + version + ", and this node " + Protocol.VERSION);
             }
             trusted = true;
-            retryMillis[controller] = 0;
+            if (first.getStanding().getObjection().isEmpty()) {
+                retryMillis[controller] = 0;
+            }
         }
     }
 }

@@ -29,7 +29,8 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         SUPERSEDED,
         CLOSED,
         MESSAGE_LOST,
-        STALE
+        STALE,
+        TRANSFERS_CANCELLED
     }
 
     /**
@@ -58,10 +59,11 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     }
 
     final History history;
-    final long incarnation;
+
     final Safeguards safeguards;
 
     private final ControllerLinks wire;
+    private final RandomGenerator random;
 
     private final Replicas replicas;
     private final Backoff backoff;
@@ -71,6 +73,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private Epoch held = Epoch.NONE;
 
     private @Nullable Session session;
+    private long incarnation;
     private long lastSessionId;
     private long triedTerm;
     private long lapses;
@@ -80,15 +83,21 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         this.history = surroundings.history();
         this.safeguards = surroundings.safeguards();
         this.wire = surroundings.wire();
-        RandomGenerator random = surroundings.random();
+        this.random = surroundings.random();
         this.backoff = new Backoff(surroundings.random(), nowNanos);
-        this.replicas = new Replicas(self, surroundings.controllers(), wire);
-        // 53 bits, so that every reader of a history's JSON sees the same number.
-        this.incarnation = random.nextLong(1, 1L << 53);
+        this.replicas = new Replicas(self, surroundings.controllers(), surroundings.topology(), wire);
+        beginIncarnation();
         this.lastSessionId = random.nextLong(Long.MAX_VALUE / 2);
         this.renewals = new Renewals(random, nowNanos);
-        history.record("receiver_started", "incarnation", incarnation);
     }
+
+    /** Whether the leader's ledger holds all that this incarnation believes to be durable. */
+    boolean agreesWith(Resume resume) {
+        return true;
+    }
+
+    /** Called with no session, when this process has begun a new incarnation, of which the ledger knows nothing. */
+    void reincarnated() {}
 
     abstract void resumed(Resume resume, long nowNanos);
 
@@ -155,7 +164,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         replicas.heard(controller);
         Session current = session;
         if (message.hasStanding()) {
-            standing(controller, message.getStanding().getLeadingTerm(), nowNanos);
+            standing(controller, replicas.claims(controller, message.getStanding()), nowNanos);
         } else if (current == null || current.controller != controller || current.id != message.getSession()) {
             refuse(controller, message, "no_session");
         } else if (message.hasClose()) {
@@ -187,8 +196,18 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         }
     }
 
+    final long incarnation() {
+        return incarnation;
+    }
+
     final long heldTerm() {
         return held.term();
+    }
+
+    private void beginIncarnation() {
+        // 53 bits, so that every reader of a history's JSON sees the same number.
+        incarnation = random.nextLong(1, 1L << 53);
+        history.record("receiver_started", "incarnation", incarnation);
     }
 
     private void probe(long nowNanos) {
@@ -199,7 +218,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     }
 
     private void standing(int controller, long leadingTerm, long nowNanos) {
-        replicas.claims(controller, leadingTerm);
+
         if (session != null
                 && (leadingTerm > session.claimedTerm || (controller == session.controller && leadingTerm == 0))) {
             end(Lapse.SUPERSEDED, nowNanos);
@@ -243,6 +262,11 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
                             .setIncarnation(incarnation)));
         } else if (current.resumed) {
             guided(message, nowNanos);
+        } else if (message.hasResume() && !agreesWith(message.getResume())) {
+            // The ledger takes each sequence number once, so the transfers can only come back under another name.
+            end(Lapse.TRANSFERS_CANCELLED, nowNanos);
+            beginIncarnation();
+            reincarnated();
         } else if (message.hasResume()) {
             current.resumed = true;
             renewals.setPeriod(TimeUnit.MILLISECONDS.toNanos(message.getResume().getRenewalMillis()));

@@ -1,6 +1,7 @@
 package io.foreflow.protocol;
 
 import io.foreflow.common.history.History;
+import io.foreflow.wire.TopologySummary;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,4 +11,9 @@ import java.util.random.RandomGenerator;
  * @param random must give other numbers after a restart, because it names incarnations and sessions
  */
 public record ReceiverIo(
-        int controllers, ControllerLinks wire, RandomGenerator random, History history, Safeguards safeguards) {}
+        int controllers,
+        ControllerLinks wire,
+        RandomGenerator random,
+        History history,
+        Safeguards safeguards,
+        TopologySummary topology) {}

@@ -2,13 +2,18 @@ package io.foreflow.protocol;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.wire.Hello;
+import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a receiver has heard of who leads. It stays connected to every replica, and a new leader speaks first, so a
  * failover costs no polling, no connecting and no TLS handshake.
  */
 final class Replicas {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
     private static final int UNANSWERED_PROBES_MAX = 2;
 
     private static final class Replica {
@@ -21,12 +26,17 @@ final class Replicas {
     private final Replica[] replicas;
     private final ControllerLinks wire;
     private final ToController hello;
+    private final String[] complaints;
 
-    Replicas(NodeId self, int count, ControllerLinks wire) {
+    Replicas(NodeId self, int count, TopologySummary topology, ControllerLinks wire) {
+        this.complaints = new String[count];
         this.replicas = new Replica[count];
         this.wire = wire;
         this.hello = ToController.newBuilder()
-                .setHello(Hello.newBuilder().setVersion(Protocol.VERSION).setNode(self.toString()))
+                .setHello(Hello.newBuilder()
+                        .setVersion(Protocol.VERSION)
+                        .setNode(self.toString())
+                        .setTopology(topology))
                 .build();
         for (int controller = 0; controller < count; controller++) {
             disconnected(controller);
@@ -51,8 +61,20 @@ final class Replicas {
         replicas[controller].probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
     }
 
-    void claims(int controller, long leadingTerm) {
-        replicas[controller].leadingTerm = leadingTerm;
+    /** Returns the term that the controller is believed to lead, or 0. */
+    long claims(int controller, Standing standing) {
+        // What a minority acknowledges is unknown to the rest, who may have a leader of their own.
+        boolean minority = standing.getReplicas() > 0 && 2 * standing.getReplicas() <= replicas.length;
+        String complaint = minority
+                ? "it leads a cluster of " + standing.getReplicas() + ", and 'controllers' lists " + replicas.length
+                        + ", so it is not followed"
+                : standing.getObjection();
+        if (!complaint.isEmpty() && !complaint.equals(complaints[controller])) {
+            LOG.warn("controller{}: {}", controller, complaint);
+        }
+        complaints[controller] = complaint;
+        replicas[controller].leadingTerm = minority ? 0 : standing.getLeadingTerm();
+        return termOf(controller);
     }
 
     /** 0 if it does not claim to lead. */

@@ -2,13 +2,10 @@ package io.foreflow.protocol;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Network;
-import io.foreflow.common.settings.Address;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Rules;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** A switch's link to the controllers. It is called, and calls back, only on the given event loop. */
@@ -19,18 +16,17 @@ public final class SwitchClient implements AutoCloseable {
     /**
      * Starts connecting at once.
      *
-     * @param controllers every replica, in order of number; with none, there is never a lease
+     *
      * @param table gets each whole rule table, and an empty one when the lease ends
      */
     public SwitchClient(
             EventLoop loop,
-            Network network,
-            List<Address> controllers,
+            ControllerAccess access,
             NodeId self,
             History history,
             MeterRegistry registry,
             Consumer<Rules> table) {
-        this.connections = new Connections(loop, network, controllers);
+        this.connections = new Connections(loop, access);
         this.receiver = new SwitchReceiver(self, table, connections.surroundings(history), System.nanoTime());
         connections.start(receiver, registry);
     }

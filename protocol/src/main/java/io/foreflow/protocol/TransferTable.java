@@ -25,6 +25,23 @@ public final class TransferTable {
         return size;
     }
 
+    /** The first live sequence number from {@code from} on, or {@link #nextSequence} if there is none. */
+    public long firstLiveFrom(long from) {
+        for (TransferPage page : pages) {
+            long slots = from <= page.base()
+                    ? page.live()
+                    : from - page.base() >= TransferPage.SLOTS ? 0 : page.live() & -1L << (from - page.base());
+            if (slots != 0) {
+                return page.base() + Long.numberOfTrailingZeros(slots);
+            }
+        }
+        return nextSequence;
+    }
+
+    boolean hasAnyBetween(long from, long end) {
+        return firstLiveFrom(from) < Math.min(end, nextSequence);
+    }
+
     /** Takes the rows that are new and are not holes. Destinations and disks must fit in 16 bits. */
     public void add(Transfers batch) {
         long first = batch.getFirstSequence();

@@ -36,6 +36,13 @@ final class UnacknowledgedReports {
         return dropped;
     }
 
+    /** Keeps only the count of what was dropped. */
+    UnacknowledgedReports emptied() {
+        UnacknowledgedReports empty = new UnacknowledgedReports();
+        empty.dropped = dropped;
+        return empty;
+    }
+
     boolean hasEndings() {
         return !endings.isEmpty();
     }

@@ -11,6 +11,7 @@ import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -32,7 +33,8 @@ class ReceiverTest implements ControllerLinks {
     private final Receiver leaf = new SwitchReceiver(
             new NodeId(NodeId.Role.LEAF, 0),
             tables::add,
-            new ReceiverIo(3, this, new Random(1), History.NONE, Safeguards.STANDARD),
+            new ReceiverIo(
+                    3, this, new Random(1), History.NONE, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
             nowNanos);
     private long index;
 

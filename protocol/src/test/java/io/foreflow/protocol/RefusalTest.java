@@ -13,6 +13,7 @@ import io.foreflow.wire.FromController;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
 import io.foreflow.wire.Transfers;
 import java.util.List;
 import java.util.Random;
@@ -20,8 +21,12 @@ import org.junit.jupiter.api.Test;
 
 /** An agent under a leader that renews every lease at once, and is slow to answer. */
 class RefusalTest implements ControllerLinks, Guidance {
-    private final AgentReceiver agent =
-            new AgentReceiver(0, this, new ReceiverIo(1, this, new Random(1), History.NONE, Safeguards.STANDARD), 0);
+    private final AgentReceiver agent = new AgentReceiver(
+            0,
+            this,
+            new ReceiverIo(
+                    1, this, new Random(1), History.NONE, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
+            0);
     private ToController lastNonce = ToController.getDefaultInstance();
     private long nowNanos;
     private long index;
@@ -61,6 +66,30 @@ class RefusalTest implements ControllerLinks, Guidance {
 
         pass(10);
         assertThat(lapses).as("a lease after the retry was due, at 75 ms").isOne();
+    }
+
+    @Test
+    void aControllerThatLeadsOnlyAMinorityOfTheListIsNotFollowed() {
+        AgentReceiver ofThree = new AgentReceiver(
+                0,
+                this,
+                new ReceiverIo(
+                        3,
+                        this,
+                        new Random(1),
+                        History.NONE,
+                        Safeguards.STANDARD,
+                        TopologySummary.getDefaultInstance()),
+                0);
+        for (int replicas : List.of(1, 3)) {
+            ofThree.received(
+                    0,
+                    FromController.newBuilder()
+                            .setStanding(Standing.newBuilder().setLeadingTerm(9).setReplicas(replicas))
+                            .build(),
+                    0);
+            assertThat(ofThree.status().controller()).isEqualTo(replicas == 1 ? -1 : 0);
+        }
     }
 
     private void pass(int millis) {

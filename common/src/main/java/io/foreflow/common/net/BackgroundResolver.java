@@ -13,27 +13,39 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 
 /** Looks host names up as the system does, but not on the event loop, where Netty would wait for a slow name server. */
 final class BackgroundResolver extends InetNameResolver {
-    static final AddressResolverGroup<InetSocketAddress> GROUP = new AddressResolverGroup<>() {
-        @Override
-        protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
-            return new BackgroundResolver(loop).asAddressResolver();
-        }
-    };
+    static final AddressResolverGroup<InetSocketAddress> FIRST = choosing(all -> all.get(0));
+
+    /** Draws one of a name's addresses, so that a caller who keeps trying reaches each. */
+    static final AddressResolverGroup<InetSocketAddress> ANY =
+            choosing(all -> all.get(ThreadLocalRandom.current().nextInt(all.size())));
 
     /** At most one thread for each connection that is being made. */
     private static final Executor THREADS = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
-    private BackgroundResolver(EventExecutor loop) {
+    private final Function<List<InetAddress>, InetAddress> choice;
+
+    private BackgroundResolver(EventExecutor loop, Function<List<InetAddress>, InetAddress> choice) {
         super(loop);
+        this.choice = choice;
+    }
+
+    private static AddressResolverGroup<InetSocketAddress> choosing(Function<List<InetAddress>, InetAddress> choice) {
+        return new AddressResolverGroup<>() {
+            @Override
+            protected AddressResolver<InetSocketAddress> newResolver(EventExecutor loop) {
+                return new BackgroundResolver(loop, choice).asAddressResolver();
+            }
+        };
     }
 
     @Override
     protected void doResolve(String host, Promise<InetAddress> promise) {
-        lookUp(host, promise, all -> all.get(0));
+        lookUp(host, promise, choice);
     }
 
     @Override

@@ -52,6 +52,9 @@ public final class Network {
     /** So that reconnecting from an event loop looks nothing up. */
     private final Set<String> loopbackHosts = ConcurrentHashMap.newKeySet();
 
+    /** A name may have several addresses, of which only some answer. These have failed at their first. */
+    private final Set<Address> doubted = ConcurrentHashMap.newKeySet();
+
     private Network(Optional<Contexts> tls) {
         this.tls = tls;
     }
@@ -106,13 +109,13 @@ public final class Network {
         return new Bootstrap()
                 .group(loops)
                 .channel(isNative(loops) ? EpollSocketChannel.class : NioSocketChannel.class)
-                .resolver(BackgroundResolver.GROUP)
+                .resolver(BackgroundResolver.FIRST)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     }
 
     /** Looks a name up without blocking the loop, which hears the result. */
     public static Future<InetSocketAddress> resolve(EventLoop loop, String host, int port) {
-        return BackgroundResolver.GROUP.getResolver(loop).resolve(InetSocketAddress.createUnresolved(host, port));
+        return BackgroundResolver.FIRST.getResolver(loop).resolve(InetSocketAddress.createUnresolved(host, port));
     }
 
     /** A server with no TLS and no limit on its address, for a framework's own traffic. */
@@ -152,7 +155,15 @@ public final class Network {
 
     public ChannelFuture connect(EventLoopGroup loops, Address address, Consumer<Channel> setUp) {
         requireAllowed(address);
-        return client(loops).handler(secured(tls.map(Contexts::client), setUp)).connect(address.host(), address.port());
+        return client(loops)
+                .resolver(doubted.contains(address) ? BackgroundResolver.ANY : BackgroundResolver.FIRST)
+                .handler(secured(tls.map(Contexts::client), setUp))
+                .connect(address.host(), address.port())
+                .addListener(connected -> {
+                    if (!connected.isSuccess()) {
+                        doubted.add(address);
+                    }
+                });
     }
 
     /** Refuses an address beyond loopback unless there are certificates. */
@@ -160,8 +171,7 @@ public final class Network {
         if (tls.isPresent() || loopbackHosts.contains(address.host())) {
             return;
         }
-        InetSocketAddress resolved = address.resolve();
-        if (resolved.isUnresolved() || !resolved.getAddress().isLoopbackAddress()) {
+        if (!address.isLoopback()) {
             throw new BadInputException(address + " is not a loopback address, so it needs mutual TLS: "
                     + "make certificates with 'foreflow certs' and add the 'tls' section");
         }

@@ -26,6 +26,12 @@ public record Address(String host, int port) {
         return new InetSocketAddress(host, port);
     }
 
+    /** Looks the name up, and so may block. False for a name that is unknown. */
+    public boolean isLoopback() {
+        InetSocketAddress resolved = resolve();
+        return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+    }
+
     @Override
     public String toString() {
         return host + ":" + port;

@@ -20,6 +20,7 @@ import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.netty.buffer.ByteBuf;
@@ -79,8 +80,13 @@ public final class Agent {
         Cache cache = config.cache()
                 .<Cache>map(address -> new RemoteCache(loop, address))
                 .orElseGet(PageCache::new);
-        this.control =
-                new AgentClient(loop, network, config.controllers(), config.host(), history, statusServer.metrics());
+        this.control = new AgentClient(
+                loop,
+                ControllerAccess.of(network, config.controllers(), topology)
+                        .from(topology.hosts().get(config.host())),
+                config.host(),
+                history,
+                statusServer.metrics());
         this.dispatcher = new Dispatcher(
                 timers,
                 new Dispatcher.Limits(

@@ -90,8 +90,7 @@ public final class ClusterPlanner implements Planner {
     @Override
     public void joined(NodeId node, long nowNanos) {
         if (node.role() == NodeId.Role.AGENT && layout.isHost(node.index())) {
-            shuffles.forget(node.index());
-            ledger.forget(node.index(), nowNanos);
+            forget(node.index(), nowNanos);
             agents.set(node.index());
             agentsWithoutPlan.set(node.index());
         } else if (node.role() == NodeId.Role.LEAF && node.index() < layout.racks) {
@@ -108,6 +107,17 @@ public final class ClusterPlanner implements Planner {
         } else if (node.role() == NodeId.Role.LEAF) {
             leaves.clear(node.index());
         }
+    }
+
+    @Override
+    public void gaveUpOn(int host, long nowNanos) {
+        forget(host, nowNanos);
+        disks.observed(host, List.of());
+    }
+
+    private void forget(int host, long nowNanos) {
+        shuffles.forget(host);
+        ledger.forget(host, nowNanos);
     }
 
     @Override

@@ -33,6 +33,9 @@ public interface Planner {
     /** The node's lease has lapsed. */
     void left(NodeId node, long nowNanos);
 
+    /** The host has been silent for so long that its transfers are cancelled. Its work leaves the plan. */
+    void gaveUpOn(int host, long nowNanos);
+
     void observed(int host, Observation observation, long nowNanos);
 
     /**

@@ -22,6 +22,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /** A running replica: {@link ReplicaLogic} with real threads, sockets and files. */
 public final class Replica implements ReplicatedLog {
@@ -62,7 +63,7 @@ public final class Replica implements ReplicatedLog {
             PeerServer server =
                     new PeerServer(config.id(), config.peers().size(), new Inbox(config, network, logic, links, moves));
             closers.push(server::close);
-            server.listen(network, config.peers().get(config.id()));
+            server.listen(network, listenAddress(config));
             storage.prepare();
             links.start();
             logic.start();
@@ -73,6 +74,19 @@ public final class Replica implements ReplicatedLog {
         }
     }
 
+    /** Installers often map a machine's own name to loopback, where peers on other machines could never connect. */
+    private static Address listenAddress(ReplicaConfig config) {
+        Address own = config.peers().get(config.id());
+        if (!own.isLoopback() || config.peers().stream().allMatch(Address::isLoopback)) {
+            return own;
+        }
+        LoggerFactory.getLogger(Replica.class)
+                .warn(
+                        "{} is a loopback address on this machine, and other replicas are not, so this one listens on every address",
+                        own);
+        return new Address("0.0.0.0", own.port());
+    }
+
     @Override
     public CompletableFuture<Void> append(long term, byte[] entry) {
         return logic.append(term, entry);
@@ -81,6 +95,11 @@ public final class Replica implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> confirmLeadership(long term) {
         return logic.confirmLeadership(term);
+    }
+
+    @Override
+    public int replicaCount() {
+        return logic.replicaCount();
     }
 
     @Override

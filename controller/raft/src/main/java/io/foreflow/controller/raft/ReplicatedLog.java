@@ -26,6 +26,8 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     CompletableFuture<Void> confirmLeadership(long term);
 
+    int replicaCount();
+
     ReplicaStatus status();
 
     @Override

@@ -3,6 +3,7 @@ package io.foreflow.controller.raft;
 import static io.foreflow.controller.raft.LocalCluster.soon;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,6 +128,47 @@ class OperationsTest {
             Member restarted = cluster.start(torn);
 
             soon().until(() -> restarted.notebook().numbers().contains(1));
+        }
+    }
+
+    @Test
+    void aDirectoryRefusesAnyOtherListOfReplicasUntilTheLossIsAccepted() {
+        try (LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            cluster.commit(1, 4);
+            soon().until(() -> cluster.member(0).notebook().numbers().contains(1));
+            cluster.close();
+            List<Address> alone = cluster.addresses().subList(0, 1);
+
+            assertThatThrownBy(() -> cluster.start(0, alone)).hasMessageContaining("belongs to replica 0 of 3");
+
+            assertThat(replica("recover", cluster.directory(0).toString(), "--accept-loss"))
+                    .isZero();
+            cluster.start(0, alone);
+            assertThat(cluster.leader().notebook().numbers()).contains(1);
+            cluster.stop(0);
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("belongs to replica 0 of 1");
+        }
+    }
+
+    @Test
+    void anotherClustersLogNeverReplacesTheMajoritys() throws IOException {
+        try (LocalCluster other = new LocalCluster(root.resolve("other"), 3, id -> Network.PLAIN).startAll();
+                LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            other.commit(7, 4);
+            cluster.commit(1, 4);
+            soon().until(() -> other.member(0).notebook().numbers().contains(7));
+            other.close();
+            // With a far higher term, it would win any election.
+            assertThat(replica("recover", other.directory(0).toString(), "--accept-loss"))
+                    .isZero();
+            cluster.loseDisk(0);
+            Files.move(other.directory(0), cluster.directory(0));
+
+            Member stranger = cluster.start(0);
+            soon().during(Duration.ofSeconds(1))
+                    .until(() -> stranger.replica().status().role() == Role.RECOVERING);
+            cluster.commit(2, 4);
+            assertThat(cluster.leader().notebook().numbers()).contains(1, 2).doesNotContain(7);
         }
     }
 }

@@ -84,8 +84,9 @@ public final class Controller implements StateMachine {
         this.ledger = new Ledger(parts.history());
         this.meters = new Meters(parts.registry());
         Roster roster = Roster.of(parts.topology());
+        TopologyCheck topologyCheck = new TopologyCheck(parts.topology());
         this.shards = parts.shards().stream()
-                .map(thread -> new IoShard(thread, roster, meters, parts.wakeLeader()))
+                .map(thread -> new IoShard(thread, roster, topologyCheck, meters, parts.wakeLeader()))
                 .toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
@@ -205,7 +206,8 @@ public final class Controller implements StateMachine {
 
     private Tenure begin(long number, ReplicatedLog log) {
         Admission admission = new Admission(() -> ledger.size() >= parts.transfersMax());
-        Term term = new Term(number, admission, parts.planners().get());
+        Term term =
+                new Term(number, log.replicaCount(), admission, parts.planners().get());
         long nowNanos = parts.clockNanos().getAsLong();
         PlannerFeed feed = new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), meters, nowNanos);
         Proposals proposals = new Proposals(log, number, meters, parts.wakeLeader());

@@ -26,6 +26,7 @@ public final class IoShard {
     private record Ask(Session session, long nonce, long round) {}
 
     final Roster roster;
+    final TopologyCheck topologyCheck;
     final Meters meters;
 
     private final Executor thread;
@@ -36,7 +37,8 @@ public final class IoShard {
     private @Nullable Term term;
     private int sparePackets = SPARE_PACKETS_MIN;
 
-    IoShard(Executor thread, Roster roster, Meters meters, Runnable wakeLeader) {
+    IoShard(Executor thread, Roster roster, TopologyCheck topologyCheck, Meters meters, Runnable wakeLeader) {
+        this.topologyCheck = topologyCheck;
         this.thread = thread;
         this.roster = roster;
         this.meters = meters;

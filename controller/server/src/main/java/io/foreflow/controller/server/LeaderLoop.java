@@ -153,6 +153,7 @@ final class LeaderLoop {
         if (sessionTable.isCurrent(resumed.session())) {
             Resume.Builder resume = Resume.newBuilder()
                     .setNextSequence(resumed.live().nextSequence())
+                    .setOldestLiveSequence(resumed.live().firstLiveFrom(0))
                     .setRenewalMillis(renewalMillis);
             outbox.send(resumed.session(), FromController.newBuilder().setResume(resume));
             forPlanner.add(resumed);
@@ -161,13 +162,14 @@ final class LeaderLoop {
 
     private void end(Session session) {
         if (sessionTable.isCurrent(session)) {
-            sessionTable.vacate(session.slot);
+
             session.ended = true;
             forPlanner.add(new PeerEvent.Left(session));
         }
     }
 
     private void giveUpOn(int host, long nowNanos) {
+        sessionTable.latestAt(host).ifPresent(last -> forPlanner.add(new PeerEvent.GivenUp(last)));
         Ledger.Book book = ledger.bookOf(host);
         if (book.transfers().size() > 0) {
             LOG.warn(

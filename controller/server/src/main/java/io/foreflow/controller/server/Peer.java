@@ -13,10 +13,14 @@ import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The controller's end of one connection: who is on it, its session, and the stamp on all that goes out. */
 public final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
     private static final int UNCONFIRMED_NONCES_MAX = 4;
     private static final long SESSION_SILENCE_NANOS = 2 * Protocol.LEASE_NANOS;
     private static final long CONNECTION_SILENCE_NANOS = 10 * Protocol.PROBE_NANOS;
@@ -30,6 +34,7 @@ public final class Peer {
     private long lastSessionId = Long.MIN_VALUE;
     private long heardNanos;
     private boolean unflushed;
+    private String objection = "";
 
     Peer(IoShard shard, PeerChannel connection, long nowNanos) {
         this.shard = shard;
@@ -113,9 +118,9 @@ public final class Peer {
 
     private void greeted(Hello hello) throws BadMessageException {
         if (node == null) {
-            NodeId claimed = NodeId.parse(hello.getNode())
-                    .filter(named -> shard.roster.slotOf(named) >= 0)
-                    .orElseThrow(() -> new BadMessageException("it names no agent or switch of this topology"));
+            NodeId claimed =
+                    NodeId.parse(hello.getNode()).orElseThrow(() -> new BadMessageException("it names no node"));
+
             if (!connection.isFrom(claimed)) {
                 throw new BadMessageException("it speaks for " + claimed + " without that node's certificate");
             }
@@ -125,9 +130,28 @@ public final class Peer {
                 throw new BadMessageException(claimed + " speaks protocol version " + hello.getVersion()
                         + ", and this controller " + Protocol.VERSION);
             }
+            checkTopology(claimed, hello);
             node = claimed;
         }
         sendStanding();
+    }
+
+    private void checkTopology(NodeId claimed, Hello hello) throws BadMessageException {
+        Optional<TopologyCheck.Objection> found = shard.topologyCheck.judge(claimed, hello.getTopology());
+        if (found.isEmpty()) {
+            return;
+        }
+        objection = found.get().text();
+        if (!found.get().refused()) {
+            LOG.warn("{}", objection);
+            return;
+        }
+        if (hello.hasTopology()) {
+            write(FromController.newBuilder()
+                    .setStanding(
+                            Standing.newBuilder().setVersion(Protocol.VERSION).setObjection(objection)));
+        }
+        throw new BadMessageException(objection);
     }
 
     private void route(NodeId from, ToController message, long nowNanos) throws BadMessageException {
@@ -191,7 +215,7 @@ public final class Peer {
             return;
         }
         try {
-            List<Transfers> batches = ReportReader.read(report, current.nextSequence, shard.roster.hosts());
+            List<Transfers> batches = ReportReader.read(report, current.nextSequence);
             List<Assignments> assignments = new ArrayList<>(batches.size());
             for (Transfers batch : batches) {
                 Assignments chosen = current.term.planner.choose(current.slot, batch);
@@ -241,7 +265,9 @@ public final class Peer {
         write(FromController.newBuilder()
                 .setStanding(Standing.newBuilder()
                         .setVersion(Protocol.VERSION)
-                        .setLeadingTerm(term == null ? 0 : term.number)));
+                        .setLeadingTerm(term == null ? 0 : term.number)
+                        .setReplicas(term == null ? 0 : term.replicaCount)
+                        .setObjection(objection)));
     }
 
     private void write(FromController.Builder message) {

@@ -26,6 +26,9 @@ sealed interface PeerEvent {
 
     record Left(Session session) implements PeerEvent {}
 
+    /** From the leader loop: the host has been silent for too long since this, its last session. */
+    record GivenUp(Session session) implements PeerEvent {}
+
     /**
      * Its assignments, one for each batch, are on their way.
      *

@@ -91,6 +91,8 @@ final class PlannerFeed {
             return guidedSessions.contains(session) ? tell(admitted, nowNanos) : 0;
         } else if (request instanceof PeerEvent.Resumed resumed) {
             return resume(session, resumed.live(), nowNanos);
+        } else if (request instanceof PeerEvent.GivenUp) {
+            term.planner.gaveUpOn(session.slot, nowNanos);
         } else if (guidedSessions.contains(session)) {
             remove(session, nowNanos);
         }

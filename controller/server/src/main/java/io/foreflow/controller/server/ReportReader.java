@@ -14,17 +14,20 @@ final class ReportReader {
     private static final long SIZE_LIMIT_BYTES = 1L << 50;
     private static final int DISK_LIMIT = 1 << 10;
 
+    /** What the ledger can store. A host that only the agent knows yet gets default routing. */
+    private static final int HOST_LIMIT = 1 << 16;
+
     private ReportReader() {}
 
     /** Its batches must come in order, from {@code nextSequence} or later. */
-    static List<Transfers> read(Report report, long nextSequence, int hosts) throws BadMessageException {
+    static List<Transfers> read(Report report, long nextSequence) throws BadMessageException {
         List<Transfers> batches = new ArrayList<>(report.getTransfersCount());
         long next = nextSequence;
         for (ByteString encoded : report.getTransfersList()) {
             Transfers batch = parse(encoded);
             long first = batch.getFirstSequence();
             require(first >= next && first < SEQUENCE_LIMIT, "sequence numbers out of order");
-            checkRows(batch, hosts);
+            checkRows(batch);
             batches.add(batch);
             next = first + batch.getSizeBytesCount();
         }
@@ -49,7 +52,7 @@ final class ReportReader {
         }
     }
 
-    private static void checkRows(Transfers batch, int hosts) throws BadMessageException {
+    private static void checkRows(Transfers batch) throws BadMessageException {
         int rows = batch.getSizeBytesCount();
         require(
                 batch.getShuffleCount() == rows
@@ -61,7 +64,7 @@ final class ReportReader {
             require(
                     isBelow(batch.getShuffle(row), batch.getShufflesCount())
                             && batch.getPartition(row) >= 0
-                            && isBelow(batch.getDestination(row), hosts)
+                            && isBelow(batch.getDestination(row), HOST_LIMIT)
                             && isBelow(batch.getDisk(row), DISK_LIMIT)
                             && isBelow(batch.getSizeBytes(row), SIZE_LIMIT_BYTES),
                     "a shuffle, partition, destination, disk or size out of range");

@@ -1,6 +1,7 @@
 package io.foreflow.controller.server;
 
 import io.foreflow.wire.Join;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Which session speaks for each receiver in this term. The leader loop owns it. */
@@ -31,17 +32,19 @@ final class SessionTable {
         joinedSequences[session.slot] = join.getSequence();
     }
 
-    void vacate(int slot) {
-        sessions[slot] = null;
+    /** Whether or not it has ended. */
+    Optional<Session> latestAt(int slot) {
+        return Optional.ofNullable(sessions[slot]);
     }
 
     @Nullable
     Session at(int slot) {
-        return sessions[slot];
+        Session latest = sessions[slot];
+        return latest == null || latest.ended ? null : latest;
     }
 
     boolean isCurrent(Session session) {
-        return sessions[session.slot] == session;
+        return sessions[session.slot] == session && !session.ended;
     }
 
     long incarnationOf(Session session) {

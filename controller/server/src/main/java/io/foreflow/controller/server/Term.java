@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** All that a replica's threads share while this replica leads one term. It is dropped with the term. */
 final class Term {
     final long number;
+    final int replicaCount;
     final Admission admission;
 
     /** From the shards and the ledger to the leader loop. {@link #admission} bounds it. */
@@ -21,7 +22,8 @@ final class Term {
     private final AtomicLong sequence = new AtomicLong();
     private final AtomicLong rounds = new AtomicLong();
 
-    Term(long number, Admission admission, Planner planner) {
+    Term(long number, int replicaCount, Admission admission, Planner planner) {
+        this.replicaCount = replicaCount;
         this.planner = planner;
         this.number = number;
         this.admission = admission;

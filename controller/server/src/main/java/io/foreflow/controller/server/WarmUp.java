@@ -7,6 +7,7 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
@@ -39,14 +40,14 @@ final class WarmUp {
 
     private final Topology topology;
     private final long deadlineNanos;
-    private final List<Address> controllers;
+    private final ControllerAccess access;
     private final MeterRegistry noMeters = WarmUpController.noMeters();
     private final Semaphore acknowledged = new Semaphore(0);
     private final List<Runnable> reporters = new ArrayList<>();
 
     private WarmUp(Topology topology, Address controller, long deadlineNanos) {
         this.topology = topology;
-        this.controllers = List.of(controller);
+        this.access = ControllerAccess.of(Network.PLAIN, List.of(controller), topology);
         this.deadlineNanos = deadlineNanos;
     }
 
@@ -86,7 +87,8 @@ final class WarmUp {
     }
 
     private void addAgent(int host, EventLoop loop) {
-        AgentClient client = new AgentClient(loop, Network.PLAIN, controllers, host, History.NONE, noMeters);
+        AgentClient client =
+                new AgentClient(loop, access.from(topology.hosts().get(host)), host, History.NONE, noMeters);
         WarmUpAgent warmUpAgent = new WarmUpAgent(host, topology.hosts().size(), client);
         client.start(warmUpAgent, end -> acknowledged.release());
         reporters.add(() -> loop.execute(warmUpAgent::report));
@@ -94,8 +96,7 @@ final class WarmUp {
 
     private void addLeaf(EventLoop loop) {
         NodeId leaf = new NodeId(NodeId.Role.LEAF, 0);
-        SwitchClient client =
-                new SwitchClient(loop, Network.PLAIN, controllers, leaf, History.NONE, noMeters, rules -> {});
+        SwitchClient client = new SwitchClient(loop, access, leaf, History.NONE, noMeters, rules -> {});
         List<PortCounters> ports = Collections.nCopies(
                 topology.spines(), PortCounters.newBuilder().setUp(true).build());
         reporters.add(() -> loop.execute(() -> client.report(Counters.newBuilder()

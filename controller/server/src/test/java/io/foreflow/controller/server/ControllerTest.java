@@ -204,6 +204,31 @@ class ControllerTest {
     }
 
     @Test
+    void aHostThatWasGivenUpOnLeavesThePlanAndAnnouncesAgainWhenItIsBack() {
+        agent.announce(0, 100);
+        rig.pass(5);
+        agent.running = false;
+        rig.pass(125_000);
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isZero();
+
+        agent.receiver.ended(Fixtures.completed(0L));
+        agent.running = true;
+        rig.pass(2000);
+        assertThat(ledger.bookOf(0).transfers().all()).containsExactly(Fixtures.batch(1, 99));
+        assertThat(agent.assigned).hasSize(99);
+        assertThat(agent.receiver.counts().announcedAgain()).isEqualTo(99);
+    }
+
+    @Test
+    void aTransferToAHostThatOnlyTheAgentKnowsCostsNoLease() {
+        agent.receiver.announce(
+                Fixtures.batch(0, 1).toBuilder().setDestination(0, 500).build());
+        rig.pass(100);
+        assertThat(ledger.size()).isOne();
+        assertThat(agent.receiver.status().lapses()).isZero();
+    }
+
+    @Test
     void aFullLedgerRefusesAnnouncementsUntilEndingsMakeRoom() {
         agent.announce(0, 10);
         rig.pass(5);

@@ -62,6 +62,6 @@ class ReportReaderTest {
     }
 
     private static List<Transfers> read(Report.Builder report) throws BadMessageException {
-        return ReportReader.read(report.build(), 0, Fixtures.TOPOLOGY.hosts().size());
+        return ReportReader.read(report.build(), 0);
     }
 }

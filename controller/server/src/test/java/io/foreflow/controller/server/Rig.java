@@ -13,6 +13,7 @@ import io.foreflow.protocol.ReceiverIo;
 import io.foreflow.protocol.Safeguards;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -34,7 +35,11 @@ final class Rig implements ReplicatedLog {
 
         Agent(int host) {
             receiver = new AgentReceiver(
-                    host, this, new ReceiverIo(1, this, random, History.NONE, Safeguards.STANDARD), nowNanos);
+                    host,
+                    this,
+                    new ReceiverIo(
+                            1, this, random, History.NONE, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
+                    nowNanos);
             peer = controller.shards().get(0).accept(this, nowNanos);
             receiver.connected(0, nowNanos);
         }
@@ -136,6 +141,11 @@ final class Rig implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> confirmLeadership(long term) {
         return CompletableFuture.runAsync(() -> {}, confirmations::add);
+    }
+
+    @Override
+    public int replicaCount() {
+        return 1;
     }
 
     @Override

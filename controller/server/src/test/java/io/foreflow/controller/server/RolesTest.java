@@ -10,6 +10,7 @@ import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.wire.Hello;
 import io.foreflow.wire.ToController;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -96,7 +97,11 @@ class RolesTest {
     private AgentClient agent0(Address controller) throws IOException {
         EventLoop loop = loops.next();
         AgentClient client = new AgentClient(
-                loop, networkOf("agent0"), List.of(controller), 0, History.NONE, new SimpleMeterRegistry());
+                loop,
+                ControllerAccess.of(networkOf("agent0"), List.of(controller), Fixtures.TOPOLOGY),
+                0,
+                History.NONE,
+                new SimpleMeterRegistry());
         client.start(guidance);
         return client;
     }

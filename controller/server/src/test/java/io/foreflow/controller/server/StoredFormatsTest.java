@@ -1,6 +1,7 @@
 package io.foreflow.controller.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.history.History;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -54,6 +56,13 @@ class StoredFormatsTest {
             assertThat(ledger.bookOf(2).transfers().nextSequence()).isEqualTo(70);
             assertThat(ledger.size()).isEqualTo(355);
         }
+        List<Address> three = Collections.nCopies(3, Address.loopback(0));
+        assertThatThrownBy(() -> Replica.start(
+                        new ReplicaConfig(0, three, directory, Duration.ofMillis(300), Optional.empty()),
+                        Network.PLAIN,
+                        new Rig(Fixtures::planner, 1).controller,
+                        failure -> {}))
+                .hasMessageContaining("belongs to replica 0 of 1");
     }
 
     private Ledger leadUntil(long term) {

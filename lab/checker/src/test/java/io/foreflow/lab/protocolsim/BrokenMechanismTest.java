@@ -72,6 +72,22 @@ class BrokenMechanismTest {
     }
 
     @Test
+    void aDirectoryThatForgetsItsPeersLeadsBesideTheRealLeader() {
+        compare(Sabotage.NO_MEMBERSHIP, Promise.DURABILITY, 3, world -> {
+            ControllerMachine lone = world.controllers.get(0);
+            lone.kill(false);
+            world.time.runFor(SECOND);
+            submitJobs(world);
+            world.time.runFor(300 * MS);
+            // Each start raises its term, until it is past the real leader's.
+            for (int start = 0; start < 3; start++) {
+                lone.mislist(1, 10 * SECOND);
+                world.time.runFor(50 * MS);
+            }
+        });
+    }
+
+    @Test
     void withoutTheFenceADeposedLeaderGoesOnGuiding() {
         compare(Sabotage.NO_FENCE, Promise.EPOCHS, 3, world -> {
             ControllerMachine deposed = world.leader().orElseThrow();

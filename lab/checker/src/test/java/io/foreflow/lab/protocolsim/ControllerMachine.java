@@ -2,6 +2,7 @@ package io.foreflow.lab.protocolsim;
 
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.PlannerSettings;
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 
 /** The production controller and replica, on simulated threads and a simulated disk. */
@@ -27,6 +29,11 @@ final class ControllerMachine extends Node {
 
     final List<Line> lines = new ArrayList<>();
     MemoryDisk disk;
+
+    /** How many replicas its settings list, if they are wrong. */
+    private OptionalInt wrongCount = OptionalInt.empty();
+
+    private int listedCount;
     Controller controller;
     ReplicaLogic replica;
     List<Life.Strand> shardThreads;
@@ -63,11 +70,24 @@ final class ControllerMachine extends Node {
                 time::now,
                 history,
                 meters));
+        listedCount = wrongCount.orElse(peers.size());
+        try {
+            startReplica();
+        } catch (BadInputException refusal) {
+            if (wrongCount.isEmpty()) {
+                throw refusal;
+            }
+            world.tally.startsRefused++;
+            life.end();
+        }
+    }
+
+    private void startReplica() {
         replica = new ReplicaLogic(
-                id.index(),
-                peers.size(),
+                id.index() % listedCount,
+                listedCount,
                 TIMING,
-                disk.recover(),
+                world.sabotage.onRecovery(disk.recover()),
                 new Witness(controller, world.promises),
                 new ReplicaLogic.Environment(
                         life.newStrand(),
@@ -81,6 +101,21 @@ final class ControllerMachine extends Node {
         leaderLoop.every(Controller.ROUND_NANOS, () -> controller.runLeader(log));
         planning.every(Controller.ROUND_NANOS, this::plan);
         life.newStrand().every(Controller.ROUND_NANOS, controller::runLedger);
+    }
+
+    /** Restarts it with a wrong list of replicas, and puts the list right after a while. */
+    void mislist(int count, long spanNanos) {
+        kill(false);
+        wrongCount = OptionalInt.of(count);
+        start();
+        wrongCount = OptionalInt.empty();
+        Life mislisted = life;
+        time.after(spanNanos, () -> {
+            if (life == mislisted) {
+                kill(false);
+            }
+        });
+        world.startAfter(this, spanNanos);
     }
 
     @Override
@@ -110,8 +145,17 @@ final class ControllerMachine extends Node {
     }
 
     private void send(int to, PeerMessage message) {
+        if (to >= peers.size()) {
+            return;
+        }
         ControllerMachine peer = peers.get(to);
-        tell(peer, () -> peer.replica.receive(id.index(), world.sabotage.onPeerMessage(message)));
+        int count = listedCount;
+        tell(peer, () -> {
+            // Replicas that list different counts refuse each other's connections.
+            if (peer.listedCount == count) {
+                peer.replica.receive(id.index(), world.sabotage.onPeerMessage(message));
+            }
+        });
     }
 
     /** It reaches whichever process is there when it arrives. */

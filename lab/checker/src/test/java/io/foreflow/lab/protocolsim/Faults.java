@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /** Draws faults. Each ends by itself, within {@link #SPAN_MAX_NANOS}. */
 final class Faults {
@@ -36,7 +37,8 @@ final class Faults {
         FILL,
         WIPE,
         REWIND,
-        REPLACE
+        REPLACE,
+        WRONG_PEERS
     }
 
     private final World world;
@@ -95,6 +97,7 @@ final class Faults {
                 storm(time.chance(0.5) ? (from, to) -> true : (from, to) -> from == node || to == node, spanNanos);
             case RESTART_ALL -> world.controllers.forEach(each -> restart(each, time.random.nextLong(spanNanos)));
             case STUCK_DISK -> controller.disk.stuckUntilNanos = time.now() + spanNanos;
+            case WRONG_PEERS -> mislist(controller, spanNanos);
             case FILL -> fill(controller, spanNanos);
             case WIPE, REWIND, REPLACE -> loseDisk(kind, controller, spanNanos);
         }
@@ -103,6 +106,17 @@ final class Faults {
     private void restart(Node node, long spanNanos) {
         node.kill(time.chance(0.5));
         world.startAfter(node, spanNanos);
+    }
+
+    /** With an empty directory it would found a cluster of its own, which is another story. */
+    private void mislist(ControllerMachine controller, long spanNanos) {
+        if (controller.disk.recover().ballot().isPresent()) {
+            controller.mislist(
+                    any(Stream.of(1, 3, 5, 7)
+                            .filter(count -> count != world.controllers.size())
+                            .toList()),
+                    spanNanos);
+        }
     }
 
     private void cut(BiPredicate<Node, Node> hits, long spanNanos) {

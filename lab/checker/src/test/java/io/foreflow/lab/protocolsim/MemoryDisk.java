@@ -29,6 +29,7 @@ final class MemoryDisk {
     }
 
     private static final int PIECE_BYTES = 256;
+    private static final ByteString DAMAGE = ByteString.copyFrom(new byte[1]);
 
     private final Timeline time;
     private final List<LogRecord> records = new ArrayList<>();
@@ -37,6 +38,10 @@ final class MemoryDisk {
 
     private List<LogRecord> beingWritten = List.of();
     boolean full;
+
+    /** Its snapshots read back wrong, until the next is written. */
+    boolean snapshotsDamaged;
+
     long stuckUntilNanos;
 
     MemoryDisk(Timeline time) {
@@ -108,6 +113,7 @@ final class MemoryDisk {
                 snapshots.put(
                         position.getIndex(),
                         file.setData(body.toByteString()).build().toByteString());
+                snapshotsDamaged = false;
                 return (long) body.size();
             });
         }
@@ -125,7 +131,8 @@ final class MemoryDisk {
                     .map(file -> Piece.newBuilder()
                             .setIndex(request.getIndex())
                             .setOffset(offset)
-                            .setData(file.substring(offset, Math.min(file.size(), offset + PIECE_BYTES)))
+                            .setData((snapshotsDamaged ? DAMAGE.concat(file) : file)
+                                    .substring(offset, Math.min(file.size(), offset + PIECE_BYTES)))
                             .setLast(offset + PIECE_BYTES >= file.size())
                             .build()));
         }
@@ -136,6 +143,9 @@ final class MemoryDisk {
                 requireRoom();
                 fetched = fetched.substring(0, (int) piece.getOffset()).concat(piece.getData());
                 if (piece.getLast()) {
+                    if (fetched.startsWith(DAMAGE)) {
+                        return false;
+                    }
                     snapshots.put(piece.getIndex(), fetched);
                 }
                 return true;

@@ -3,6 +3,7 @@ package io.foreflow.lab.protocolsim;
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.ControllerLinks;
 import io.foreflow.protocol.Receiver;
 import io.foreflow.protocol.ReceiverIo;
@@ -39,7 +40,12 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
         lines = new Line[world.controllers.size()];
         unansweredReportNanos = NONE;
         receiver = newReceiver(new ReceiverIo(
-                lines.length, this, new Random(time.random.nextLong()), history, world.sabotage.safeguards()));
+                lines.length,
+                this,
+                new Random(time.random.nextLong()),
+                history,
+                world.sabotage.safeguards(),
+                ControllerAccess.summarise(World.TOPOLOGY)));
         loop.execute(this::tick);
         loop.every(100 * MS, this::connect);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.controller.raft.ReplicaStatus.Role;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,5 +148,19 @@ class RejoiningTest {
         assertThat(restart(followers.get(1), followers.get(1).disk)).isEqualTo(Role.FOLLOWER);
         assertThat(restart(followers.get(2), new MemoryDisk(world.time))).isEqualTo(Role.RECOVERING);
         assertThat(world.leader()).contains(leader);
+    }
+
+    @Test
+    void aLeaderWhoseSnapshotIsDamagedWritesAnotherForAnEmptyFollower() {
+        start(3);
+        IntStream.range(0, 5).forEach(job -> world.jobs.submit());
+        world.time.runFor(20 * SECOND);
+        leader.disk.snapshotsDamaged = true;
+
+        ControllerMachine follower = followers.get(0);
+        restart(follower, new MemoryDisk(world.time));
+        assertThat(follower.replica.status().caughtUp()).isFalse();
+        world.time.demand(
+                "it catches up", 5 * SECOND, () -> follower.replica.status().caughtUp());
     }
 }

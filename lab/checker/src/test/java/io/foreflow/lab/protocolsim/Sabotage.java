@@ -4,6 +4,7 @@ import io.foreflow.common.net.Packet;
 import io.foreflow.controller.raft.ReplicaStatus;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.logic.Positions;
+import io.foreflow.controller.raft.logic.StoredState;
 import io.foreflow.protocol.Safeguards;
 import io.foreflow.wire.replica.PeerMessage;
 import java.nio.ByteBuffer;
@@ -18,6 +19,8 @@ enum Sabotage {
     ACKNOWLEDGE_BEFORE_COMMIT,
     /** Every answer to a probe claims an empty log and no term, so a replica starts from its own disk alone. */
     NO_VOTE_GUARD,
+    /** A directory does not say which replicas it belongs to. */
+    NO_MEMBERSHIP,
     /** Epochs are not compared, and a leader renews leases without asking its quorum. */
     NO_FENCE,
     /** Chunks are numbered as they arrive. */
@@ -33,6 +36,17 @@ enum Sabotage {
         return new Safeguards(
                 this == NO_FENCE ? (offered, held) -> true : standard.fence(),
                 this == NO_LEASE ? 1000 * Timeline.SECOND : standard.leaseNanos());
+    }
+
+    StoredState onRecovery(StoredState stored) {
+        return this != NO_MEMBERSHIP
+                ? stored
+                : new StoredState(
+                        stored.ballot()
+                                .map(ballot -> ballot.toBuilder().clearMember().build()),
+                        stored.snapshot(),
+                        stored.entries(),
+                        false);
     }
 
     PeerMessage onPeerMessage(PeerMessage message) {
@@ -75,6 +89,11 @@ enum Sabotage {
             @Override
             public CompletableFuture<Void> confirmLeadership(long term) {
                 return unless(NO_FENCE, log.confirmLeadership(term));
+            }
+
+            @Override
+            public int replicaCount() {
+                return log.replicaCount();
             }
 
             @Override

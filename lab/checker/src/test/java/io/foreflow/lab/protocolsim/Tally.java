@@ -8,6 +8,7 @@ final class Tally {
     long faults;
     long terms;
     long restores;
+    long startsRefused;
     long acknowledged;
     long epochsRefused;
     long steeredPackets;
@@ -21,6 +22,7 @@ final class Tally {
         faults += other.faults;
         terms += other.terms;
         restores += other.restores;
+        startsRefused += other.startsRefused;
         acknowledged += other.acknowledged;
         epochsRefused += other.epochsRefused;
         steeredPackets += other.steeredPackets;
@@ -34,13 +36,14 @@ final class Tally {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%,d steps, %,d faults, %,d leaders, %,d snapshots restored, %,d transfers acknowledged, %,d epochs"
+                "%,d steps, %,d faults, %,d leaders, %,d snapshots restored, %,d wrong lists refused, %,d transfers acknowledged, %,d epochs"
                         + " refused, %,d packets steered and %,d ruled, %,d blocks verified; guidance was at most %d ms"
                         + " old, and placement resumed within %d ms of a leader's loss",
                 steps,
                 faults,
                 terms,
                 restores,
+                startsRefused,
                 acknowledged,
                 epochsRefused,
                 steeredPackets,

@@ -62,6 +62,7 @@ final class RecoverCommand implements Callable<Integer> {
             Ballot ballot = Ballot.newBuilder()
                     .setTerm(Math.addExact(stored.term(), TERMS_SKIPPED))
                     .setAcceptsLoss(true)
+                    .setMember(stored.ballot().get().getMember())
                     .build();
             storage.write(List.of(LogRecord.newBuilder().setBallot(ballot).build()))
                     .join();

@@ -15,9 +15,17 @@ record Directory(Path path) {
     /** Stored in every file. A release reads its own version and all earlier ones. */
     static final int FORMAT_VERSION = 1;
 
+    static final class UnknownFormatException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        UnknownFormatException(int version) {
+            super("it is in format " + version + ", and this release reads format " + FORMAT_VERSION);
+        }
+    }
+
     static void requireKnownFormat(int version) throws IOException {
         if (version != FORMAT_VERSION) {
-            throw new IOException("it is in format " + version + ", and this release reads format " + FORMAT_VERSION);
+            throw new UnknownFormatException(version);
         }
     }
 

@@ -109,7 +109,11 @@ final class SnapshotFiles {
             file.force(false);
         }
         if (piece.getLast()) {
-            if (verify(draft, piece.getIndex()).isEmpty()) {
+            try {
+                if (verify(draft, piece.getIndex()).isEmpty()) {
+                    return false;
+                }
+            } catch (Directory.UnknownFormatException damagedVersion) {
                 return false;
             }
             directory.rename(draft, directory.file(SNAPSHOT, piece.getIndex()));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.foreflow.controller.raft.ReplicaStatus.Role;
 import io.foreflow.wire.replica.Ballot;
 import io.foreflow.wire.replica.PeerMessage;
+import io.foreflow.wire.replica.PieceRequest;
 import io.foreflow.wire.replica.Position;
 import io.foreflow.wire.replica.Refused;
 import io.foreflow.wire.replica.SnapshotOffer;
@@ -77,7 +78,7 @@ final class Raft {
         timing = parts.timing();
         storage = parts.storage();
         loop = parts.loop();
-        store = new WriteBehind(storage, loop, heartbeats, floor);
+        store = new WriteBehind(storage, loop, heartbeats, floor, parts.membership());
         messages = new RaftMessages(incarnations.count(), timing.appendMaxBytes());
         snapshots = new Snapshots(stored.snapshot(), timing, applier, storage, store, messages, loop);
         fetch = new SnapshotFetch(incarnations, storage, loop, this::install);
@@ -171,6 +172,11 @@ final class Raft {
         return store.acceptsLoss();
     }
 
+    void storeMembership() {
+        store.rewriteBallot();
+        store.flush();
+    }
+
     /** Only for a leader. The outcome is whether the entry committed in this term. */
     void propose(ByteString data, Consumer<Boolean> outcome) {
         long lastIndex = state.log().lastLogOrSnapshotIndex();
@@ -187,6 +193,7 @@ final class Raft {
         }
         store.tick();
         snapshots.tick();
+        fetch.tick();
         ticksUntilMayStand = Math.max(0, ticksUntilMayStand - 1);
         if (heartbeats.tickFindsSilence()) {
             timeOut();
@@ -237,11 +244,9 @@ final class Raft {
             }
             case SNAPSHOT_OFFER -> onOffer(new SnapshotFetch.Offer(from, term, message.getSnapshotOffer()), false);
             case PIECE -> fetch.onPiece(from, message.getPiece());
-            case PIECE_REQUEST ->
-                loop.when(
-                        storage.readPiece(message.getPieceRequest()),
-                        piece -> piece.ifPresent(found ->
-                                incarnations.send(from, PeerMessage.newBuilder().setPiece(found))));
+            case PIECE_REQUEST -> servePiece(from, message.getPieceRequest());
+            case DAMAGED_SNAPSHOT ->
+                snapshots.replace(message.getDamagedSnapshot(), "reached replica " + from + " damaged");
             default -> {
                 // From a later version.
             }
@@ -268,6 +273,14 @@ final class Raft {
             follower.resetRequestBackoff();
             node.sendAppendEntriesRequest(new ReplicaEndpoint(from));
         }
+    }
+
+    private void servePiece(int to, PieceRequest request) {
+        loop.when(
+                storage.readPiece(request),
+                piece -> piece.ifPresentOrElse(
+                        found -> incarnations.send(to, PeerMessage.newBuilder().setPiece(found)),
+                        () -> snapshots.replace(request.getIndex(), "is missing or cut short")));
     }
 
     private void install(SnapshotFetch.Offer fetched) {

@@ -16,6 +16,7 @@ final class ReplicaIncarnations {
     private final int self;
     private final long incarnation;
     private final Peers peers;
+    private final Membership membership;
     private final AtomicLongArray holders;
     private final long[] oldestFreshNonce;
     private final boolean[] inDoubt;
@@ -23,7 +24,8 @@ final class ReplicaIncarnations {
     private long nextNonce;
     private long settledFromNonce;
 
-    ReplicaIncarnations(int self, int count, Peers peers, RandomGenerator random) {
+    ReplicaIncarnations(int self, int count, Membership membership, Peers peers, RandomGenerator random) {
+        this.membership = membership;
         this.self = self;
         this.peers = peers;
         incarnation = random.nextLong(1, Long.MAX_VALUE);
@@ -58,7 +60,11 @@ final class ReplicaIncarnations {
 
     /** Safe from any thread. */
     void send(int replica, PeerMessage.Builder message) {
-        peers.send(replica, message.setIncarnation(incarnation).build());
+        peers.send(
+                replica,
+                message.setIncarnation(incarnation)
+                        .setCluster(membership.cluster())
+                        .build());
     }
 
     /** Zero if unknown. Safe from any thread. */

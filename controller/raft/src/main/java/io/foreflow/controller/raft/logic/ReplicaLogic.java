@@ -46,6 +46,7 @@ public final class ReplicaLogic implements ReplicatedLog {
             Consumer<Throwable> onFailure) {}
 
     record Parts(
+            Membership membership,
             ReplicaIncarnations incarnations,
             VoteFloor floor,
             Heartbeats heartbeats,
@@ -66,6 +67,7 @@ public final class ReplicaLogic implements ReplicatedLog {
     private final ReplicaIncarnations incarnations;
     private final VoteFloor floor;
     private final Contact contact;
+    private final Membership membership;
     private final GuardedLoop loop;
     private final Consumer<Throwable> onFailure;
     private final Map<Integer, Voucher> vouchers = new HashMap<>();
@@ -79,6 +81,7 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     private volatile ReplicaStatus status;
 
+    /** Throws {@link BadInputException} if what is stored belongs to another list of replicas. */
     public ReplicaLogic(
             int self,
             int replicaCount,
@@ -89,10 +92,12 @@ public final class ReplicaLogic implements ReplicatedLog {
         this.stored = stored;
         onFailure = world.onFailure();
         loop = new GuardedLoop(world.loop(), this::settle, this::fail);
-        incarnations = new ReplicaIncarnations(self, replicaCount, world.peers(), world.random());
+        membership = new Membership(self, replicaCount, stored, world.random());
+        incarnations = new ReplicaIncarnations(self, replicaCount, membership, world.peers(), world.random());
         floor = new VoteFloor(self, replicaCount, stored);
         Applier applier = new Applier(machine, world.applyThread(), world.storage(), loop);
         parts = new Parts(
+                membership,
                 incarnations,
                 floor,
                 new Heartbeats(incarnations),
@@ -111,6 +116,9 @@ public final class ReplicaLogic implements ReplicatedLog {
 
     /** Takes a message from another replica. */
     public void receive(int from, PeerMessage message) {
+        if (!membership.admits(from, message.getCluster())) {
+            return;
+        }
         boolean fromHolder = incarnations.holder(from) == message.getIncarnation();
         contact.heard(from);
         if (fromHolder && message.hasPing()) {
@@ -157,6 +165,11 @@ public final class ReplicaLogic implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> confirmLeadership(long term) {
         return parts.heartbeats().confirm(term);
+    }
+
+    @Override
+    public int replicaCount() {
+        return incarnations.count();
     }
 
     @Override
@@ -216,7 +229,8 @@ public final class ReplicaLogic implements ReplicatedLog {
         if (incarnations.settledFromNonce() != settledBefore) {
             floor.startRoundOver();
         }
-        if (answer.getRecognised() == incarnations.incarnation()) {
+        if (answer.getRecognised() == incarnations.incarnation()
+                && !membership.strangers().contains(from)) {
             floor.recognisedBy(from, message.getTerm(), answer);
             if (answer.getNonce() >= incarnations.settledFromNonce()) {
                 floor.countInRound(from, answer, ownAnswer().build());
@@ -268,7 +282,8 @@ public final class ReplicaLogic implements ReplicatedLog {
                                         .setWantsVoucher(floor.wantsVoucher()))));
         if (raft != null) {
             raft.tick();
-        } else if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0) {
+        }
+        if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0) {
             complain();
         }
         contact.tick(parts.applier().appliedIndex());
@@ -276,19 +291,29 @@ public final class ReplicaLogic implements ReplicatedLog {
     }
 
     private void complain() {
-        if (floor.isOutnumbered()) {
+        if (!membership.strangers().isEmpty()) {
+            LOG.error(
+                    "Ignoring replicas {}, whose directories belong to another cluster than this one's or each other's."
+                            + " Check 'peers' and 'directory', and empty the directory that does not belong here",
+                    membership.strangers());
+        } else if (floor.isOutnumbered()) {
             LOG.error(
                     "Most replicas have lost their disks, so acknowledged transfers may be missing from the rest. Bring back"
                             + " a lost disk, or stop a surviving replica and run 'foreflow replica recover' on its directory");
-        } else {
-            LOG.warn("Waiting for replicas {}. For one that is gone, run 'foreflow replica replace'", floor.awaited());
+        } else if (raft == null) {
+            LOG.warn(
+                    "Waiting for replicas {}. Check that they run, and list the same peers. For one that is gone, run 'foreflow replica replace'",
+                    floor.awaited());
         }
     }
 
     private void settle() {
+        if (floor.isKnown() && membership.learnName(floor.hasHeardAll()) && raft != null) {
+            raft.storeMembership();
+        }
         if (raft == null && floor.isKnown()) {
             raft = new Raft(parts, stored);
-            stored = new StoredState(stored.ballot(), stored.snapshot(), List.of());
+            stored = new StoredState(stored.ballot(), stored.snapshot(), List.of(), stored.showsPeers());
             raft.start();
             LOG.info("Replica {} takes part from term {}", incarnations.self(), floor.term());
         }

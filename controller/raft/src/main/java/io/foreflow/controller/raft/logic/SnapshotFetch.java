@@ -6,6 +6,8 @@ import io.foreflow.wire.replica.PieceRequest;
 import io.foreflow.wire.replica.SnapshotOffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Pulls the snapshot that a leader offers onto this replica's disk, a piece at a time. Owned by the loop. */
 final class SnapshotFetch {
@@ -16,6 +18,11 @@ final class SnapshotFetch {
         }
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
+
+    /** After a damaged snapshot, so that fetching it over and over does not occupy both disks. */
+    private static final int PAUSE_TICKS = 10 * RaftTiming.TICKS_PER_TIMEOUT;
+
     private final ReplicaIncarnations incarnations;
     private final Storage storage;
     private final GuardedLoop loop;
@@ -23,6 +30,7 @@ final class SnapshotFetch {
     private @Nullable Offer offer;
     private long offset;
     private boolean writing;
+    private int pausedTicks;
 
     SnapshotFetch(ReplicaIncarnations incarnations, Storage storage, GuardedLoop loop, Consumer<Offer> onFetched) {
         this.incarnations = incarnations;
@@ -31,9 +39,13 @@ final class SnapshotFetch {
         this.onFetched = onFetched;
     }
 
+    void tick() {
+        pausedTicks = Math.max(0, pausedTicks - 1);
+    }
+
     /** Starts over for a new offer. For a repeated one it asks again, in case a message was lost. */
     void accept(Offer latest) {
-        if (writing) {
+        if (writing || pausedTicks > 0) {
             return;
         }
         if (offer == null || offer.term() != latest.term() || offer.index() != latest.index()) {
@@ -63,6 +75,10 @@ final class SnapshotFetch {
             offer = null;
             if (sound) {
                 onFetched.accept(current);
+            } else {
+                LOG.warn("snapshot-{} from replica {} fails its checksum; asking for a new one", current.index(), from);
+                incarnations.send(from, PeerMessage.newBuilder().setDamagedSnapshot(current.index()));
+                pausedTicks = PAUSE_TICKS;
             }
         });
     }

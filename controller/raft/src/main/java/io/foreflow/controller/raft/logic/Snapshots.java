@@ -4,12 +4,16 @@ import com.google.protobuf.ByteString;
 import io.foreflow.wire.replica.Position;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes snapshots and trims the log behind them. MicroRaft would take them on the loop, by count, and hold them in
  * memory; so to it a snapshot is only a position, and the real one is written in the background. Owned by the loop.
  */
 final class Snapshots {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+
     private final RaftTiming timing;
     private final Applier applier;
     private final Storage storage;
@@ -19,6 +23,7 @@ final class Snapshots {
     private Position saved;
     private long savedBytes;
     private long bytesSince;
+    private boolean damaged;
     /** Halved at each tick. */
     private long recentBytes;
     /** Snapshots being written or restored. */
@@ -60,6 +65,14 @@ final class Snapshots {
         recentBytes /= 2;
     }
 
+    /** The state in memory is whole, so a snapshot that has gone bad on the disk is simply taken again. */
+    void replace(long index, String fault) {
+        if (index == saved.getIndex() && busy == 0) {
+            LOG.error("snapshot-{} {}, so it is being written again. Check this replica's disk", index, fault);
+            damaged = true;
+        }
+    }
+
     void takeIfDue(RaftState state) {
         RaftLog log = state.log();
         long index = state.lastApplied();
@@ -67,7 +80,8 @@ final class Snapshots {
         long dueBytes = Math.max(timing.snapshotAfterBytes(), savedBytes);
         // The log grows in bursts, which are the worst time for one.
         boolean bursting = recentBytes > timing.snapshotAfterBytes() / 256;
-        boolean due = bytesSince >= (bursting ? dueBytes * 5 / 4 : dueBytes)
+        boolean due = damaged
+                || bytesSince >= (bursting ? dueBytes * 5 / 4 : dueBytes)
                 || index - saved.getIndex() >= timing.snapshotAfterEntries()
                 // Entries have been dropped, and a follower may need what takes their place.
                 || log.snapshotIndex() > saved.getIndex();
@@ -75,6 +89,7 @@ final class Snapshots {
             return;
         }
         busy++;
+        damaged = false;
         bytesSince = 0;
         Position position = Raft.positionAt(log, index);
         loop.when(applier.snapshot(position), sizeBytes -> {

@@ -13,8 +13,9 @@ import java.util.Optional;
  *
  * @param ballot empty if the disk has never been part of a cluster
  * @param entries those after the snapshot
+ * @param showsPeers whether some ballot could only have been cast beside other replicas
  */
-public record StoredState(Optional<Ballot> ballot, Position snapshot, List<Entry> entries) {
+public record StoredState(Optional<Ballot> ballot, Position snapshot, List<Entry> entries, boolean showsPeers) {
 
     /** Throws {@link IllegalArgumentException} if entries are missing between the snapshot and the log. */
     public static StoredState replay(Position snapshot, List<LogRecord> records) {
@@ -36,7 +37,16 @@ public record StoredState(Optional<Ballot> ballot, Position snapshot, List<Entry
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a record is of an unknown kind");
             }
         }
-        return new StoredState(ballot, snapshot, after(snapshot, log));
+        boolean showsPeers = records.stream()
+                .filter(LogRecord::hasBallot)
+                .map(LogRecord::getBallot)
+                .anyMatch(StoredState::showsPeers);
+        return new StoredState(ballot, snapshot, after(snapshot, log), showsPeers);
+    }
+
+    /** A replica that is alone is number 0, and votes for itself in every term. */
+    private static boolean showsPeers(Ballot ballot) {
+        return ballot.hasVotedFor() ? ballot.getVotedFor() != 0 : !ballot.getAcceptsLoss();
     }
 
     private static List<Entry> after(Position snapshot, List<Entry> log) {

@@ -25,6 +25,7 @@ final class VoteFloor {
     private final Set<Integer> recognisers = new HashSet<>();
     private boolean known;
     private boolean outnumbered;
+    private boolean heardAll;
     private int term;
     private Position position = Positions.START;
     private Position catchUpTo;
@@ -35,11 +36,17 @@ final class VoteFloor {
         startedJoined = stored.ballot().isPresent();
         term = stored.term();
         known = replicaCount == 1;
+        heardAll = known;
         catchUpTo = stored.ballot().map(Ballot::getCatchUpTo).orElse(Positions.START);
     }
 
     boolean isKnown() {
         return known;
+    }
+
+    /** Whether a round has ended, where a voucher would have needed no answer from some peers. */
+    boolean hasHeardAll() {
+        return heardAll;
     }
 
     /** The first floor of a disk that started empty, until its log reaches it. It is stored with every ballot. */
@@ -122,6 +129,7 @@ final class VoteFloor {
         if (outnumbered) {
             round.clear();
         } else {
+            heardAll = true;
             settleOn(highest);
         }
     }

@@ -24,14 +24,16 @@ final class WriteBehind implements RaftStore {
     private final GuardedLoop loop;
     private final Heartbeats heartbeats;
     private final VoteFloor floor;
+    private final Membership membership;
     private List<LogRecord> unwritten = new ArrayList<>();
     private List<Runnable> awaitingNextSync = new ArrayList<>();
     private List<Runnable> awaitingThisSync = new ArrayList<>();
     private boolean syncing;
     private int syncTicks;
-    private boolean acceptsLoss;
+    private Ballot ballot = Ballot.getDefaultInstance();
 
-    WriteBehind(Storage storage, GuardedLoop loop, Heartbeats heartbeats, VoteFloor floor) {
+    WriteBehind(Storage storage, GuardedLoop loop, Heartbeats heartbeats, VoteFloor floor, Membership membership) {
+        this.membership = membership;
         this.storage = storage;
         this.loop = loop;
         this.heartbeats = heartbeats;
@@ -62,14 +64,19 @@ final class WriteBehind implements RaftStore {
     }
 
     boolean acceptsLoss() {
-        return acceptsLoss;
+        return ballot.getAcceptsLoss();
     }
 
-    void persist(Ballot ballot) {
-        heartbeats.enter(ballot.getTerm(), false);
-        acceptsLoss = ballot.getAcceptsLoss();
+    void persist(Ballot cast) {
+        heartbeats.enter(cast.getTerm(), false);
+        ballot = cast;
+        rewriteBallot();
+    }
+
+    /** With what is now known of the floor and the cluster. */
+    void rewriteBallot() {
         unwritten.add(LogRecord.newBuilder()
-                .setBallot(ballot.toBuilder().setCatchUpTo(floor.catchUpTo()))
+                .setBallot(ballot.toBuilder().setCatchUpTo(floor.catchUpTo()).setMember(membership.member()))
                 .build());
     }
 
@@ -95,12 +102,12 @@ final class WriteBehind implements RaftStore {
 
     @Override
     public void persistAndFlushTerm(RaftTermPersistentState state) {
-        Ballot.Builder ballot = Ballot.newBuilder().setTerm(state.getTerm());
+        Ballot.Builder cast = Ballot.newBuilder().setTerm(state.getTerm());
         RaftEndpoint votedFor = state.getVotedFor();
         if (votedFor != null) {
-            ballot.setVotedFor(ReplicaEndpoint.numberOf(votedFor));
+            cast.setVotedFor(ReplicaEndpoint.numberOf(votedFor));
         }
-        persist(ballot.build());
+        persist(cast.build());
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.foreflow.lab.emulator.admin.Conditions;
 import io.foreflow.lab.emulator.admin.LabLink;
 import io.foreflow.lab.emulator.admin.Reading.Tally;
 import io.foreflow.lab.emulator.admin.Reading.Usage;
+import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Rules;
@@ -59,7 +60,12 @@ public final class SwitchNode implements AutoCloseable {
                 : new Spine(topology, config.index(), bufferBytes, System.nanoTime());
         view = new SwitchStatus(config.node(), plane, status.metrics());
         controller = new SwitchClient(
-                loop, network, config.controllers(), config.node(), history, status.metrics(), this::install);
+                loop,
+                ControllerAccess.of(network, config.controllers(), topology),
+                config.node(),
+                history,
+                status.metrics(),
+                this::install);
         lab = new LabLink(config.lab(), config.node(), loop, new Hardware());
     }
 

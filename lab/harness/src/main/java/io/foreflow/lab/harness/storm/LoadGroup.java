@@ -9,7 +9,9 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.controller.server.WarmUpController;
 import io.foreflow.lab.emulator.switches.RuleTable;
 import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
+import io.foreflow.wire.TopologySummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class LoadGroup {
     private final EventLoop loop;
     private final Topology topology;
     private final List<Address> controllers;
+    private final TopologySummary summary;
     private final Function<NodeId, Network> networks;
     private final MeterRegistry noMeters = WarmUpController.noMeters();
     private final List<LoadAgent> agents = new ArrayList<>();
@@ -48,14 +51,16 @@ final class LoadGroup {
         this.topology = topology;
         this.controllers = controllers;
         this.networks = networks;
+        this.summary = ControllerAccess.summarise(topology);
     }
 
     void addRack(int rack) {
         tableByRack.put(rack, addSwitch(new NodeId(Role.LEAF, rack), topology.spines()));
         for (int host = 0; host < topology.hosts().size(); host++) {
             if (topology.rackOf(host) == rack) {
-                Network network = networks.apply(new NodeId(Role.AGENT, host));
-                AgentClient client = new AgentClient(loop, network, controllers, host, History.NONE, noMeters);
+                ControllerAccess access = accessOf(new NodeId(Role.AGENT, host))
+                        .from(topology.hosts().get(host));
+                AgentClient client = new AgentClient(loop, access, host, History.NONE, noMeters);
                 LoadAgent agent = new LoadAgent(host, client);
                 agents.add(agent);
                 agent.start();
@@ -120,11 +125,14 @@ final class LoadGroup {
         loop.schedule(task, 1, TimeUnit.NANOSECONDS);
     }
 
+    private ControllerAccess accessOf(NodeId node) {
+        return new ControllerAccess(networks.apply(node), controllers, summary);
+    }
+
     private RuleTable addSwitch(NodeId node, int ports) {
         RuleTable table = new RuleTable(topology.ruleCapacity(), topology.spines());
         LoadSwitch added = new LoadSwitch(
-                new SwitchClient(loop, networks.apply(node), controllers, node, History.NONE, noMeters, table::install),
-                table);
+                new SwitchClient(loop, accessOf(node), node, History.NONE, noMeters, table::install), table);
         added.reportCounters(loop, ports);
         switches.add(added);
         return table;
