@@ -41,6 +41,21 @@ class BoundariesTest {
     }
 
     @Test
+    void onlyAProcessThatIsStartingNamesTheChunkTransport() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(PRODUCT)
+                .and()
+                .resideOutsideOfPackages(packages("agent.tunnel"))
+                .and()
+                .haveNameNotMatching(".*\\.(Agent|Worker)")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(packages("agent.tunnel"))
+                .check(ALL);
+    }
+
+    @Test
     void theProductImportsNoFramework() {
         noClasses()
                 .that()

@@ -38,16 +38,16 @@ public final class BytesInTransit {
         return heldBytes;
     }
 
-    void add(long bytes) {
+    public void add(long bytes) {
         heldBytes += bytes;
     }
 
-    void remove(long bytes) {
+    public void remove(long bytes) {
         heldBytes -= bytes;
     }
 
     /** Whether a connection that holds so much may take more. */
-    boolean admits(long ownBytes) {
+    public boolean admits(long ownBytes) {
         return ownBytes == 0 || ownBytes < Math.min(freeBytes(), shareBytes());
     }
 

@@ -16,9 +16,9 @@ public final class Forwarder implements AutoCloseable {
 
     private record Status(String mode, int host, int connections) {}
 
-    public Forwarder(GatewayConfig config, Topology topology, int host, Network network) {
+    public Forwarder(GatewayConfig config, Topology topology, int host, Network network, Fabric.Factory fabrics) {
         this.network = network;
-        this.gateway = new Gateway(config, topology, host, network, loop, Gateway.Interceptor.NONE);
+        this.gateway = new Gateway(config, topology, host, fabrics, loop, Gateway.Interceptor.NONE);
         gateway.bindTo(status.metrics());
         status.health(loop, gateway::isLinked)
                 .json("/api/status", loop, () -> new Status("forwarding", host, gateway.connections()));

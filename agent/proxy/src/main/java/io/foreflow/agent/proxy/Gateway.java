@@ -5,7 +5,6 @@ import io.foreflow.agent.proxy.GatewayConfig.Route;
 import io.foreflow.agent.proxy.GatewayConfig.Service;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Network;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -22,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +69,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private final EventLoop loop;
     private final Interceptor interceptor;
     private final Sockets sockets;
-    private final @Nullable LeafLink link;
+    private final @Nullable Fabric fabric;
     private final Map<Integer, Server> serversByPort = new HashMap<>();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
     private final FetchRoutes fetchRoutes;
@@ -82,7 +80,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
             GatewayConfig config,
             Topology topology,
             int host,
-            Network network,
+            Fabric.Factory fabrics,
             EventLoop loop,
             Interceptor interceptor) {
         check(config, topology, host);
@@ -92,8 +90,6 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         this.interceptor = interceptor;
         BytesInTransit transit = interceptor.transit();
         this.sockets = new Sockets(config, transit, loop);
-        int chunkBytes = (int) config.chunk().bytes();
-        int windowBytes = (int) config.window().bytes();
         for (Service service : config.services()) {
             serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
         }
@@ -102,23 +98,9 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         for (int i = 0; i < hosts.size(); i++) {
             hostsByAddress.put(hosts.get(i).address(), i);
         }
-        this.link = config.leaf()
-                .map(leaf -> new LeafLink(
-                        loop,
-                        network,
-                        leaf,
-                        host,
-                        topology.rackOf(host),
-                        windowBytes,
-                        wire -> new Tunnel(
-                                host,
-                                chunkBytes,
-                                windowBytes,
-                                transit,
-                                new SplittableRandom(),
-                                interceptor::isLeased,
-                                wire,
-                                this::serve)))
+        this.fabric = config.leaf()
+                .map(leaf -> fabrics.attach(new Fabric.Attachment(
+                        config, leaf, host, topology.rackOf(host), loop, transit, interceptor::isLeased, this::serve)))
                 .orElse(null);
     }
 
@@ -129,8 +111,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
 
     /** Blocks until every address is served, so never call it on the loop. */
     public void start(ListeningSockets ports) {
-        if (link != null) {
-            loop.execute(link::start);
+        if (fabric != null) {
+            loop.execute(fabric::start);
         }
         for (Service service : config.services()) {
             service.listen()
@@ -152,11 +134,11 @@ public final class Gateway implements AutoCloseable, MeterBinder {
 
     /** Whether the link to the leaf is up, if there should be one. Safe from any thread. */
     public boolean isLinked() {
-        return link == null || link.isUp();
+        return fabric == null || fabric.isUp();
     }
 
-    public Optional<Tunnel> tunnel() {
-        return Optional.ofNullable(link).map(LeafLink::tunnel);
+    public Optional<Fabric> fabric() {
+        return Optional.ofNullable(fabric);
     }
 
     public int connections() {
@@ -174,7 +156,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         Gauge.builder("foreflow_gateway_connections", this, Gateway::connections)
                 .description("Connections being carried, to and from this host.")
                 .register(registry);
-        tunnel().ifPresent(tunnel -> tunnel.counts().bindTo(registry));
+        fabric().ifPresent(present -> present.bindTo(registry));
     }
 
     /** Fails every connection. Blocks, so never call it on the loop. */
@@ -182,8 +164,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     public void close() {
         listeners.forEach(listener -> listener.close().awaitUninterruptibly());
         loop.submit(() -> List.copyOf(relays).forEach(Relay::abort)).awaitUninterruptibly();
-        if (link != null) {
-            loop.submit(link::close).awaitUninterruptibly();
+        if (fabric != null) {
+            loop.submit(fabric::close).awaitUninterruptibly();
         }
     }
 
@@ -218,15 +200,15 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     }
 
     private void depart(Duplex client, int serverHost, int port) {
-        if (serverHost == host || link == null) {
+        if (serverHost == host || fabric == null) {
             serve(client, host, port);
         } else {
-            run(new Relay(client, link.tunnel().open(serverHost, port, System.nanoTime())));
+            run(new Relay(client, fabric.open(serverHost, port)));
         }
     }
 
     private void fetch(Proxy proxy, Duplex client, ProxyRequest first) {
-        if (link == null) {
+        if (fabric == null) {
             run(new Relay(
                     client, fetchRoutes.overNetwork(first, proxy.agentPort().orElseThrow())));
             return;
@@ -238,8 +220,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         } else if (serverHost == host) {
             serve(client, host, first.port());
         } else {
-            Tunnel tunnel = link.tunnel();
-            RetriedFetches.Way way = then -> then.accept(tunnel.open(serverHost, first.port(), System.nanoTime()));
+            Fabric present = fabric;
+            RetriedFetches.Way way = then -> then.accept(present.open(serverHost, first.port()));
             run(new Relay(client, fetchRoutes.over(first, way)));
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
@@ -181,12 +182,13 @@ class GatewayTest {
         GatewayConfig config = SettingsFile.parse(
                 "{leaf: %d, chunk: 8kB, window: 32kB, socket_buffer: 16kB, %s}".formatted(hub.port(), keys),
                 GatewayConfig.class);
-        Gateway gateway = new Gateway(config, TOPOLOGY, host, Network.PLAIN, loop, new Gateway.Interceptor() {
-            @Override
-            public BytesInTransit transit() {
-                return transits.get(host);
-            }
-        });
+        Gateway gateway =
+                new Gateway(config, TOPOLOGY, host, LeafLink.over(Network.PLAIN), loop, new Gateway.Interceptor() {
+                    @Override
+                    public BytesInTransit transit() {
+                        return transits.get(host);
+                    }
+                });
         gateways.add(gateway);
         gateway.start();
     }
@@ -207,7 +209,7 @@ class GatewayTest {
     private void awaitNothingLeft() {
         await().until(() -> loop.submit(() -> gateways.stream()
                                 .allMatch(gateway -> gateway.connections() == 0
-                                        && gateway.tunnel().orElseThrow().connections() == 0)
+                                        && gateway.fabric().orElseThrow().connections() == 0)
                         && transits.stream().allMatch(transit -> transit.heldBytes() == 0))
                 .get());
     }

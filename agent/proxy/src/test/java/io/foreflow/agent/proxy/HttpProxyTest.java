@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Rate;
@@ -154,7 +155,8 @@ class HttpProxyTest {
 
     private void start(int host, String keys) {
         GatewayConfig config = SettingsFile.parse("{" + keys + "}", GatewayConfig.class);
-        Gateway gateway = new Gateway(config, TOPOLOGY, host, Network.PLAIN, loop, Gateway.Interceptor.NONE);
+        Gateway gateway =
+                new Gateway(config, TOPOLOGY, host, LeafLink.over(Network.PLAIN), loop, Gateway.Interceptor.NONE);
         gateways.add(gateway);
         gateway.start();
     }

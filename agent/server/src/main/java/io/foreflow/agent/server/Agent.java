@@ -4,10 +4,11 @@ import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Duplex;
+import io.foreflow.agent.proxy.Fabric;
 import io.foreflow.agent.proxy.Gateway;
 import io.foreflow.agent.proxy.Relay;
-import io.foreflow.agent.proxy.Tunnel;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
+import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
@@ -73,7 +74,8 @@ public final class Agent {
         this.state = config.state().map(StateDirectory::new);
         this.framework = config.findFramework();
         this.network = Network.of(config.tls());
-        this.gateway = new Gateway(config.gateway(), topology, config.host(), network, loop, new Interception());
+        this.gateway = new Gateway(
+                config.gateway(), topology, config.host(), LeafLink.over(network), loop, new Interception());
         this.drain = new Drain(timers, gateway::busyConnections, () -> stopped.complete(null));
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
@@ -197,8 +199,8 @@ public final class Agent {
     }
 
     private void recordSteered() {
-        gateway.tunnel()
-                .flatMap(tunnel -> tunnel.counts().takeSteered())
+        gateway.fabric()
+                .flatMap(Fabric::takeSteered)
                 .ifPresent(steered -> history.record(
                         "steered",
                         "term",
@@ -261,7 +263,7 @@ public final class Agent {
 
         @Override
         public void lapsed(long nowNanos) {
-            gateway.tunnel().ifPresent(Tunnel::unsteer);
+            gateway.fabric().ifPresent(Fabric::unsteer);
             dispatcher.lapsed(nowNanos);
             LOG.info("The lease has lapsed: on default routing");
             recordSteered();

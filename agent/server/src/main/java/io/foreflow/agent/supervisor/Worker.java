@@ -3,6 +3,7 @@ package io.foreflow.agent.supervisor;
 import io.foreflow.agent.proxy.Forwarder;
 import io.foreflow.agent.server.Agent;
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Spool;
 import io.foreflow.common.model.Topology;
@@ -57,7 +58,9 @@ public final class Worker {
         } else {
             Topology topology =
                     SettingsFile.read(config.topology(), Topology.class).value();
-            Forwarder forwarder = new Forwarder(config.gateway(), topology, config.host(), Network.of(config.tls()));
+            Network network = Network.of(config.tls());
+            Forwarder forwarder =
+                    new Forwarder(config.gateway(), topology, config.host(), network, LeafLink.over(network));
             awaitCue();
             forwarder.start(config.status());
             LOG.warn("Serving host {} by plain forwarding", config.host());

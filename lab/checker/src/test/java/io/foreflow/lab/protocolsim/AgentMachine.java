@@ -4,11 +4,11 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Deferred;
-import io.foreflow.agent.proxy.Tunnel;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.agent.tunnel.Tunnel;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Steering;

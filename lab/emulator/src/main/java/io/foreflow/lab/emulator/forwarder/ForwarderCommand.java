@@ -1,6 +1,7 @@
 package io.foreflow.lab.emulator.forwarder;
 
 import io.foreflow.agent.proxy.Forwarder;
+import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsFile;
@@ -19,7 +20,9 @@ public final class ForwarderCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         ForwarderConfig config = SettingsFile.read(file, ForwarderConfig.class).value();
         Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
-        try (Forwarder forwarder = new Forwarder(config.gateway(), topology, config.host(), Network.of(config.tls()))) {
+        Network network = Network.of(config.tls());
+        try (Forwarder forwarder =
+                new Forwarder(config.gateway(), topology, config.host(), network, LeafLink.over(network))) {
             forwarder.start(config.status());
             forwarder.loop().terminationFuture().await();
         }

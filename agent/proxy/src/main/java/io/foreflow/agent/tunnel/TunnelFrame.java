@@ -1,4 +1,4 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
 import io.foreflow.common.net.Packet;
 import io.netty.buffer.ByteBuf;

@@ -1,7 +1,7 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
-import static io.foreflow.agent.proxy.TwoHosts.PORT;
-import static io.foreflow.agent.proxy.TwoHosts.WINDOW_BYTES;
+import static io.foreflow.agent.tunnel.TwoHosts.PORT;
+import static io.foreflow.agent.tunnel.TwoHosts.WINDOW_BYTES;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,7 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
+import io.foreflow.agent.proxy.BytesInTransit;
+import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.common.net.Packet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

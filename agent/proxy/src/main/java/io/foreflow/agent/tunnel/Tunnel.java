@@ -1,5 +1,8 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
+import io.foreflow.agent.proxy.BytesInTransit;
+import io.foreflow.agent.proxy.Duplex;
+import io.foreflow.agent.proxy.Fabric;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.net.Packet;
 import io.netty.buffer.ByteBuf;
@@ -37,11 +40,6 @@ public final class Tunnel {
         void wake();
     }
 
-    /** Takes connections from other hosts, or refuses them by aborting. */
-    public interface Acceptor {
-        void accepted(Duplex client, int clientHost, int port);
-    }
-
     private final int host;
     private final int chunkBytes;
     private final int windowBytes;
@@ -49,7 +47,7 @@ public final class Tunnel {
     private final RandomGenerator random;
     private final LongPredicate leased;
     private final Wire wire;
-    private final Acceptor acceptor;
+    private final Fabric.Acceptor acceptor;
     private final TunnelCounts counts = new TunnelCounts();
     private final Long2ObjectMap<TunnelConnection> byEnd = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<TunnelConnection> acceptedByRemoteEnd = new Long2ObjectOpenHashMap<>();
@@ -67,7 +65,7 @@ public final class Tunnel {
             RandomGenerator random,
             LongPredicate leased,
             Wire wire,
-            Acceptor acceptor) {
+            Fabric.Acceptor acceptor) {
         this.host = host;
         this.chunkBytes = chunkBytes;
         this.windowBytes = windowBytes;

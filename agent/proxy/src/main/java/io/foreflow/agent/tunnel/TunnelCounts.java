@@ -1,5 +1,6 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
+import io.foreflow.agent.proxy.Fabric.Steered;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -8,9 +9,6 @@ import java.util.function.ToDoubleFunction;
 
 /** What a tunnel has done since it started. Its thread writes them; metrics may read a slightly old value. */
 public final class TunnelCounts implements MeterBinder {
-    /** A run of steered chunks, and when its first and last left. */
-    public record Steered(long chunks, long firstNanos, long lastNanos) {}
-
     long sentBytes;
     long resentBytes;
     long droppedChunks;

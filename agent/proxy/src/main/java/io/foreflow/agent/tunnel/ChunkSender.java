@@ -1,5 +1,6 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
+import io.foreflow.agent.proxy.BytesInTransit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;

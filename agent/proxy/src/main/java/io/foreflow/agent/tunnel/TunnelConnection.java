@@ -1,5 +1,6 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
+import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.common.model.Steering;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;

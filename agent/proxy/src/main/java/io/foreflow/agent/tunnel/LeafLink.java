@@ -1,23 +1,28 @@
-package io.foreflow.agent.proxy;
+package io.foreflow.agent.tunnel;
 
+import io.foreflow.agent.proxy.Deferred;
+import io.foreflow.agent.proxy.Duplex;
+import io.foreflow.agent.proxy.Fabric;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.Packet;
 import io.foreflow.common.settings.Address;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a {@link Tunnel} from one link to the host's leaf, which it keeps connected. Owned by the event loop. */
-final class LeafLink implements Tunnel.Wire {
+public final class LeafLink implements Fabric, Tunnel.Wire {
     private static final long RECONNECT_MILLIS = 100;
 
     private final EventLoop loop;
@@ -34,27 +39,33 @@ final class LeafLink implements Tunnel.Wire {
     private volatile @Nullable Channel channel;
     private boolean closed;
 
-    LeafLink(
-            EventLoop loop,
-            Network network,
-            Address address,
-            int host,
-            int rack,
-            int backlogBytes,
-            Function<Tunnel.Wire, Tunnel> newTunnel) {
-        network.requireAllowed(address);
-        this.loop = loop;
+    private LeafLink(Network network, Attachment gateway) {
+        network.requireAllowed(gateway.leaf());
+        this.loop = gateway.loop();
         this.network = network;
-        this.address = address;
-        this.host = host;
-        this.leaf = new NodeId(NodeId.Role.LEAF, rack);
-        this.backlogBytes = backlogBytes;
-        this.tunnel = newTunnel.apply(this);
+        this.address = gateway.leaf();
+        this.host = gateway.host();
+        this.leaf = new NodeId(NodeId.Role.LEAF, gateway.rack());
+        this.backlogBytes = (int) gateway.config().window().bytes();
+        this.tunnel = new Tunnel(
+                host,
+                (int) gateway.config().chunk().bytes(),
+                backlogBytes,
+                gateway.transit(),
+                new SplittableRandom(),
+                gateway.leased(),
+                this,
+                gateway.acceptor());
         this.advance = new Deferred(loop, () -> tunnel.advance(System.nanoTime()));
         this.flush = new Deferred(loop, this::flush);
     }
 
-    void start() {
+    public static Fabric.Factory over(Network network) {
+        return gateway -> new LeafLink(network, gateway);
+    }
+
+    @Override
+    public void start() {
         timers = loop.scheduleWithFixedDelay(
                 () -> tunnel.checkTimers(System.nanoTime()),
                 Tunnel.TICK_NANOS,
@@ -63,12 +74,33 @@ final class LeafLink implements Tunnel.Wire {
         connect();
     }
 
-    Tunnel tunnel() {
-        return tunnel;
+    @Override
+    public Duplex open(int remoteHost, int port) {
+        return tunnel.open(remoteHost, port, System.nanoTime());
     }
 
-    /** Safe from any thread. */
-    boolean isUp() {
+    @Override
+    public int connections() {
+        return tunnel.connections();
+    }
+
+    @Override
+    public void unsteer() {
+        tunnel.unsteer();
+    }
+
+    @Override
+    public Optional<Steered> takeSteered() {
+        return tunnel.counts().takeSteered();
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        tunnel.counts().bindTo(registry);
+    }
+
+    @Override
+    public boolean isUp() {
         return channel != null;
     }
 
@@ -94,7 +126,8 @@ final class LeafLink implements Tunnel.Wire {
         advance.request();
     }
 
-    void close() {
+    @Override
+    public void close() {
         closed = true;
         tunnel.close();
         if (timers != null) {
