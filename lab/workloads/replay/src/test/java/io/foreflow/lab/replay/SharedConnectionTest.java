@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.spark.network.TransportContext;
 import org.apache.spark.network.buffer.ManagedBuffer;
-import org.apache.spark.network.client.ChunkFetchFailureException;
 import org.apache.spark.network.client.ChunkReceivedCallback;
 import org.apache.spark.network.client.TransportClient;
 import org.apache.spark.network.client.TransportClientFactory;
@@ -79,12 +78,13 @@ class SharedConnectionTest {
     }
 
     @Test
-    void aRequestWhoseShuffleHasBeenDeletedIsRefusedWithoutClosingTheConnection() throws Exception {
+    void aRequestWhoseShuffleHasBeenDeletedFailsNoOtherTasksFetch() throws Exception {
         int servicePort = freePort();
         ShuffleService service = new ShuffleService(conf);
         Path disk = directory.resolve("managed");
         ExecutorFiles files = writeOutput(0, disk);
         service.register(files);
+        service.register(writeOutput(1, directory.resolve("unmanaged")));
         service.listen(Address.loopback(servicePort));
         int agentPort = startAgent(servicePort);
 
@@ -94,7 +94,7 @@ class SharedConnectionTest {
             // The service remembers the index, and so will fail only when it comes to send the data.
             assertThat(new Download(client, 0, 0).isRight.get(60, TimeUnit.SECONDS))
                     .isTrue();
-            long stream = open(client);
+            long stream = open(client, 0);
             // Only the watcher can find this one.
             MapOutputFiles another = new MapOutputFiles(files, 9, new long[] {BLOCK_BYTES});
             another.writeData(partition -> BlockContents.of(0, 9, partition));
@@ -105,10 +105,10 @@ class SharedConnectionTest {
             }
             awaitOutputs(0);
 
-            assertRefused(client, stream);
+            assertFailsAlone(client, stream);
             // As when Spark retries.
-            assertRefused(client, open(client));
-            assertThat(client.isActive()).isTrue();
+            TransportClient second = factory.createUnmanagedClient("127.0.0.1", agentPort);
+            assertFailsAlone(second, open(second, 0));
         }
     }
 
@@ -120,27 +120,39 @@ class SharedConnectionTest {
         }
     }
 
-    private static long open(TransportClient client) {
-        OpenBlocks open = new OpenBlocks("app", "0", new String[] {ExecutorFiles.blockId(0, 1)});
+    private static long open(TransportClient client, int executor) {
+        OpenBlocks open =
+                new OpenBlocks("app", Integer.toString(executor), new String[] {ExecutorFiles.blockId(executor, 1)});
         return ((StreamHandle)
                         BlockTransferMessage.Decoder.fromByteBuffer(client.sendRpcSync(open.toByteBuffer(), 60_000)))
                 .streamId;
     }
 
-    private static void assertRefused(TransportClient client, long stream) throws Exception {
-        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    /** Straight to the service, the first request would close the connection before the second had its answer. */
+    private static void assertFailsAlone(TransportClient client, long doomedStream) throws Exception {
+        long liveStream = open(client, 1);
+        List<CompletableFuture<Boolean>> served = client.getChannel()
+                .eventLoop()
+                .submit(() -> List.of(fetch(client, doomedStream), fetch(client, liveStream)))
+                .get();
+        assertThat(served.get(1).get(60, TimeUnit.SECONDS)).isTrue();
+        assertThat(served.get(0).get(60, TimeUnit.SECONDS)).isFalse();
+    }
+
+    private static CompletableFuture<Boolean> fetch(TransportClient client, long stream) {
+        CompletableFuture<Boolean> served = new CompletableFuture<>();
         client.fetchChunk(stream, 0, new ChunkReceivedCallback() {
             @Override
             public void onSuccess(int chunk, ManagedBuffer data) {
-                failure.cancel(false);
+                served.complete(true);
             }
 
             @Override
             public void onFailure(int chunk, Throwable cause) {
-                failure.complete(cause);
+                served.complete(false);
             }
         });
-        assertThat(failure.get(60, TimeUnit.SECONDS)).isInstanceOf(ChunkFetchFailureException.class);
+        return served;
     }
 
     private void awaitOutputs(int count) {
