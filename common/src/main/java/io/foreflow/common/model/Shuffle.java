@@ -16,7 +16,7 @@ public record Shuffle(long key, String name) {
     }
 
     public static Shuffle of(String application, int number) {
-        String name = application + "/" + number;
+        String name = Names.printable(application) + "/" + number;
         return new Shuffle(
                 UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits(), name);
     }

@@ -1,19 +1,16 @@
 package io.foreflow.agent.frameworks;
 
-import io.foreflow.agent.frameworks.files.Lookups;
+import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.agent.frameworks.hadoop.HadoopAdapter;
 import io.foreflow.agent.frameworks.spark.SparkAdapter;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
-import java.time.Duration;
 import java.util.concurrent.Executor;
 
 /** Opens the adapter that the settings name. */
 public final class Adapters {
-    /** Then the requests that wait for a lookup pass ungated. */
-    private static final Duration LOOKUP_LIMIT = Duration.ofSeconds(5);
-
     private static final Observer NOBODY = new Observer() {
         @Override
         public void outputWritten(MapOutput output, long nowNanos) {}
@@ -33,18 +30,18 @@ public final class Adapters {
      * @param loop the single thread that owns the adapter and all of its conversations
      */
     public static Adapter open(FrameworkSettings settings, Executor loop, Observer observer) {
-        return open(settings, loop, Lookups.offLoop(loop, LOOKUP_LIMIT), observer);
+        return open(settings.name(), Deployment.offLoop(settings.disks(), settings.logs(), loop, new Quota()), observer);
     }
 
     /** For a proxy that only {@linkplain Adapter#serve serves}. It reads files on the loop, and so labels at once. */
     public static Adapter open(FrameworkSettings settings, Executor loop) {
-        return open(settings, loop, Lookups.INLINE, NOBODY);
+        return open(settings.name(), Deployment.inline(settings.disks(), settings.logs(), loop), NOBODY);
     }
 
-    private static Adapter open(FrameworkSettings settings, Executor loop, Lookups lookups, Observer observer) {
-        return switch (settings.name()) {
-            case SPARK -> new SparkAdapter(settings, loop, lookups, observer);
-            case HADOOP -> new HadoopAdapter(settings, loop, lookups, observer);
+    private static Adapter open(Framework framework, Deployment deployment, Observer observer) {
+        return switch (framework) {
+            case SPARK -> new SparkAdapter(deployment, observer);
+            case HADOOP -> new HadoopAdapter(deployment, observer);
         };
     }
 }

@@ -4,14 +4,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
 /** Passes findings from a watcher's thread to the event loop, and makes the watcher wait when the loop is behind. */
-public final class Handoff implements Executor, AutoCloseable {
+final class Handoff implements Executor, AutoCloseable {
     private static final int QUEUED_MAX = 128;
 
     private final Executor loop;
     private final Semaphore room = new Semaphore(QUEUED_MAX);
     private volatile boolean closed;
 
-    public Handoff(Executor loop) {
+    Handoff(Executor loop) {
         this.loop = loop;
     }
 

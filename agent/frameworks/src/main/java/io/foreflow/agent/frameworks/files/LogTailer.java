@@ -1,14 +1,16 @@
 package io.foreflow.agent.frameworks.files;
 
+import io.foreflow.common.model.Names;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -29,6 +31,11 @@ public final class LogTailer implements TreeWatcher.Listener {
     /** Longer lines are cut here. */
     private static final int LINE_BYTES_MAX = 4096;
 
+    /** A log that is further ahead is skipped to this far from its end, so that it does not keep the others waiting. */
+    private static final int BACKLOG_BYTES_MAX = 512 * 1024;
+
+    private static final int BUFFER_BYTES = 16 * 1024;
+
     /** Hears one log, on the watcher's thread. */
     public interface Reader {
         /** A line is old if it was written before the watch began. Of those, only the first in each log are read. */
@@ -44,17 +51,16 @@ public final class LogTailer implements TreeWatcher.Listener {
             this.reader = reader;
         }
 
-        void read(FileChannel channel, long end, ByteBuffer buffer, boolean old) throws IOException {
+        void read(RegularFile file, long end, byte[] buffer, boolean old) throws IOException {
             while (position < end) {
-                buffer.clear().limit((int) Math.min(buffer.capacity(), end - position));
-                int count = channel.read(buffer, position);
-                if (count <= 0) {
+                int count = file.read(buffer, (int) Math.min(buffer.length, end - position), position);
+                if (count == 0) {
                     return;
                 }
                 position += count;
                 int start = 0;
                 for (int i = 0; i < count; i++) {
-                    if (buffer.get(i) == '\n') {
+                    if (buffer[i] == '\n') {
                         append(buffer, start, i);
                         String text = line.toString(StandardCharsets.UTF_8);
                         line.reset();
@@ -71,46 +77,43 @@ public final class LogTailer implements TreeWatcher.Listener {
             line.reset();
         }
 
-        private void append(ByteBuffer buffer, int start, int end) {
-            line.write(
-                    buffer.array(), buffer.arrayOffset() + start, Math.min(end - start, LINE_BYTES_MAX - line.size()));
+        private void append(byte[] buffer, int start, int end) {
+            line.write(buffer, start, Math.min(end - start, LINE_BYTES_MAX - line.size()));
         }
     }
 
-    private final TreeWatcher watcher;
     private final String fileName;
     private final Function<Path, Reader> readers;
     private final Map<Path, Tail> tails = new HashMap<>();
-    private final ByteBuffer buffer = newBuffer();
+    private final byte[] buffer = new byte[BUFFER_BYTES];
 
-    /** Needs a watcher that follows writes. */
-    public LogTailer(TreeWatcher watcher, String fileName, Function<Path, Reader> readers) {
-        this.watcher = watcher;
+    /** It serves one watcher, which must follow all writes. */
+    public LogTailer(String fileName, Function<Path, Reader> readers) {
         this.fileName = fileName;
         this.readers = readers;
     }
 
     /** The application that a log belongs to. */
     public static String applicationOf(Path log) {
-        return log.getName(log.getNameCount() - DEPTH).toString();
+        return Names.printable(log.getName(log.getNameCount() - DEPTH).toString());
+    }
+
+    public static String containerOf(Path log) {
+        return log.getName(log.getNameCount() - 2).toString();
     }
 
     /** Reads a log's first lines, on the caller's thread. */
     public static void readHead(Path log, Reader reader) {
-        try (FileChannel channel = FileChannel.open(log)) {
-            new Tail(reader).read(channel, HEAD_BYTES, newBuffer(), true);
+        try (RegularFile file = RegularFile.open(log)) {
+            new Tail(reader).read(file, HEAD_BYTES, new byte[BUFFER_BYTES], true);
         } catch (IOException e) {
-            LOG.debug("{} cannot be read", log, e);
+            LOG.debug("{}", Names.printable(e.toString()));
         }
     }
 
-    public void follow(Path root) {
-        watcher.watch(root, this);
-    }
-
     @Override
-    public boolean wants(Path relative) {
-        return relative.getNameCount() < DEPTH || (relative.getNameCount() == DEPTH && relative.endsWith(fileName));
+    public boolean wants(List<String> directory, String name) {
+        return directory.size() < DEPTH - 1 || (directory.size() == DEPTH - 1 && name.equals(fileName));
     }
 
     /** A container is dormant if its log is, and an application if all its containers are. */
@@ -121,22 +124,27 @@ public final class LogTailer implements TreeWatcher.Listener {
         } else if (root.relativize(directory).getNameCount() > 1) {
             return isStale(directory.resolve(fileName));
         }
-        File[] containers = directory.toFile().listFiles();
-        return containers == null
-                || Arrays.stream(containers).allMatch(container -> isDormant(root, container.toPath()));
-    }
-
-    @Override
-    public void appeared(Path file, boolean old) {
-        if (file.endsWith(fileName)) {
-            tails.put(file, new Tail(readers.apply(file)));
-            read(file, old);
+        try (Stream<Path> containers = Files.list(directory)) {
+            return containers.allMatch(container -> isDormant(root, container));
+        } catch (IOException | UncheckedIOException e) {
+            return true;
         }
     }
 
     @Override
+    public boolean appeared(Path file, boolean old) {
+        if (!file.endsWith(fileName)) {
+            return false;
+        }
+        Tail tail = new Tail(readers.apply(file));
+        tails.put(file, tail);
+        read(file, tail, old);
+        return true;
+    }
+
+    @Override
     public void written(Path file) {
-        read(file, false);
+        read(file, Objects.requireNonNull(tails.get(file)), false);
     }
 
     @Override
@@ -144,37 +152,26 @@ public final class LogTailer implements TreeWatcher.Listener {
         tails.remove(file);
     }
 
-    @Override
-    public void rootRemoved(Path root) {
-        follow(root);
-    }
-
     /** Opens the file each time, because logs outlive their writers and nothing says when one is finished. */
-    private void read(Path file, boolean old) {
-        Tail tail = tails.get(file);
-        if (tail == null) {
-            return;
-        }
-        try (FileChannel channel = FileChannel.open(file)) {
-            long size = channel.size();
+    private void read(Path path, Tail tail, boolean old) {
+        try (RegularFile file = RegularFile.open(path)) {
+            long size = file.sizeBytes();
             if (size < tail.position) {
                 tail.jumpTo(0);
             }
-            tail.read(channel, old ? Math.min(size, HEAD_BYTES) : size, buffer, old);
-            if (tail.position < size) {
-                tail.jumpTo(size);
+            tail.read(file, Math.min(size, HEAD_BYTES), buffer, old);
+            long unreadMaxBytes = old ? 0 : BACKLOG_BYTES_MAX;
+            if (size - tail.position > unreadMaxBytes) {
+                tail.jumpTo(size - unreadMaxBytes);
             }
+            tail.read(file, size, buffer, false);
         } catch (IOException e) {
-            LOG.debug("{} cannot be read", file, e);
+            LOG.debug("{}", Names.printable(e.toString()));
         }
     }
 
     /** A file that does not exist is stale. */
     private static boolean isStale(Path path) {
         return System.currentTimeMillis() - path.toFile().lastModified() > DORMANT_AFTER.toMillis();
-    }
-
-    private static ByteBuffer newBuffer() {
-        return ByteBuffer.allocate(32 * 1024);
     }
 }

@@ -1,31 +1,30 @@
 package io.foreflow.agent.frameworks.files;
 
+import io.foreflow.common.model.Names;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.ClosedWatchServiceException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardWatchEventKinds;
-import java.nio.file.WatchEvent;
-import java.nio.file.WatchKey;
-import java.nio.file.WatchService;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,119 +32,356 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the files under some directories, on a thread of its own. Events only make it quick: each new directory is
- * listed once it is registered, a directory whose events were lost is listed again, and one that cannot be registered
- * is polled.
+ * Follows the files under some directories of one disk, on a thread of its own. Events only make it quick: each new
+ * directory is listed once it is registered, a directory whose events were lost is listed again, and one that cannot be
+ * registered is polled. An event only says which name to look at, so their order does not matter.
  */
 public final class TreeWatcher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TreeWatcher.class);
-    private static final long POLL_MILLIS = 200;
+    private static final long POLL_NANOS = 200_000_000;
+
+    /** No event tells of a file system that is mounted over a root, or of a root that is renamed. */
+    private static final long ROOT_CHECK_NANOS = 2_000_000_000L;
+
+    /** Polling pauses for this many times as long as it took, if that is longer than usual. */
+    private static final int POLL_REST_FACTOR = 10;
+
+    /** Of one directory. With more changes waiting, it is listed again instead. */
+    private static final int CHANGES_MAX = 512;
+
+    private static final int SUBDIRECTORIES_MAX = 16_384;
+
+    /** Which writes to a file make the watcher look at it. */
+    public enum Writes {
+        NONE(0),
+        FINISHED(Inotify.CLOSE_WRITE),
+        ALL(Inotify.MODIFY);
+
+        private final int mask;
+
+        Writes(int mask) {
+            this.mask = mask;
+        }
+    }
 
     /** Called on the watcher's thread, which it may block. */
     public interface Listener {
-        /** Whether a file or directory matters, given its path from the root. */
-        boolean wants(Path relative);
+        /**
+         * Whether a name matters, in a directory that does. Any thread may ask, and it must read nothing.
+         *
+         * @param directory its path from the root, which is empty for the root itself
+         */
+        boolean wants(List<String> directory, String name);
 
         /** Whether a directory that matters need not be watched for now. Each {@linkplain #reviewEvery review} asks again. */
         default boolean isDormant(Path root, Path directory) {
             return false;
         }
 
-        /** A file is old if it was there before the watch began. */
-        void appeared(Path file, boolean old);
+        /**
+         * Offers a regular file, which is old if it was there before the watch began. One that is not taken costs no
+         * memory, and is offered again whenever it is looked at.
+         */
+        boolean appeared(Path file, boolean old);
 
-        /** The file may have been written to. Only a watcher that follows writes says so. */
+        /** A file that was taken may have been written to. */
         default void written(Path file) {}
 
+        /** The file has gone or been replaced. It need not have been taken. */
         void removed(Path file);
 
-        /** Ends the watch on this root. */
-        void rootRemoved(Path root);
+        /** The root is not there. It is waited for until the watch is ended. */
+        default void rootMissing() {}
     }
 
-    private static final class Directory {
-        final Path root;
+    private final class Root {
         final Path path;
+        final Writes writes;
         final Listener listener;
-        final Set<String> files = new HashSet<>();
-        final Map<String, Directory> children = new HashMap<>();
 
         @Nullable
-        WatchKey key;
+        Directory directory;
 
-        Directory(Path root, Path path, Listener listener) {
-            this.root = root;
+        Root(Path path, Writes writes, Listener listener) {
             this.path = path;
+            this.writes = writes;
             this.listener = listener;
         }
+
+        void check(boolean old) {
+            BasicFileAttributes found = attributesOf(path);
+            if (directory != null && (found == null || !directory.isStill(found))) {
+                end();
+            }
+            if (found == null) {
+                listener.rootMissing();
+            } else if (directory == null) {
+                directory = new Directory(this, path, List.of(), found);
+                directory.open(old);
+            }
+        }
+
+        void end() {
+            if (directory != null) {
+                directory.forget();
+                directory = null;
+            }
+        }
     }
 
-    private final boolean followsWrites;
-    private final WatchService service;
-    private final ScheduledExecutorService worker;
-    private final Map<WatchKey, Directory> registered = new ConcurrentHashMap<>();
+    private final class Directory implements Inotify.Subscriber {
+        final Root root;
+        final Path path;
+        final List<String> fromRoot;
+        final int identity;
+        final Object2IntMap<String> identityByFile = new Object2IntOpenHashMap<>(2);
+        final Map<String, Directory> children = new HashMap<>(2);
+
+        @Nullable
+        Runnable subscription;
+
+        boolean forgotten;
+        volatile boolean unwatched;
+
+        /** These two are guarded by this. A look at them is queued whenever there is something in either. */
+        private Set<String> changes = new LinkedHashSet<>();
+
+        private boolean incomplete;
+
+        Directory(Root root, Path path, List<String> fromRoot, BasicFileAttributes attributes) {
+            this.root = root;
+            this.path = path;
+            this.fromRoot = fromRoot;
+            this.identity = identityOf(attributes);
+        }
+
+        @Override
+        public synchronized boolean changed(String name) {
+            if (!root.listener.wants(fromRoot, name)) {
+                return false;
+            } else if (changes.size() == CHANGES_MAX) {
+                eventsLost();
+            } else {
+                queueLook();
+                changes.add(name);
+            }
+            return true;
+        }
+
+        @Override
+        public synchronized void eventsLost() {
+            queueLook();
+            incomplete = true;
+        }
+
+        @Override
+        public void watchEnded() {
+            unwatched = true;
+            // Its parent hears of a subdirectory, unless that was made again and given the same inode meanwhile.
+            execute(() -> {
+                if (!forgotten && fromRoot.isEmpty()) {
+                    root.check(false);
+                } else if (!forgotten) {
+                    polled.add(this);
+                }
+            });
+        }
+
+        boolean isStill(BasicFileAttributes found) {
+            return !unwatched && found.isDirectory() && identityOf(found) == identity;
+        }
+
+        void open(boolean old) {
+            if (forgotten) {
+                return;
+            }
+            unsubscribe();
+            try {
+                subscription = inotify.subscribe(path, root.writes.mask, this);
+                unwatched = false;
+                watches.incrementAndGet();
+            } catch (IOException e) {
+                polled.add(this);
+            }
+            // Whatever was created before the registration raised no event.
+            list(old);
+        }
+
+        void review() {
+            for (Map.Entry<String, Directory> child : Map.copyOf(children).entrySet()) {
+                if (root.listener.isDormant(root.path, child.getValue().path)) {
+                    lose(child.getKey());
+                } else {
+                    child.getValue().review();
+                }
+            }
+            list(true);
+        }
+
+        void forget() {
+            forgotten = true;
+            polled.remove(this);
+            unsubscribe();
+            children.values().forEach(Directory::forget);
+            identityByFile.keySet().forEach(name -> root.listener.removed(path.resolve(name)));
+        }
+
+        private void unsubscribe() {
+            if (subscription != null) {
+                subscription.run();
+                subscription = null;
+                watches.decrementAndGet();
+            }
+        }
+
+        private void queueLook() {
+            if (changes.isEmpty() && !incomplete) {
+                execute(this::lookAtChanges);
+            }
+        }
+
+        private void lookAtChanges() {
+            Set<String> names;
+            boolean all;
+            synchronized (this) {
+                names = changes;
+                all = incomplete;
+                changes = new LinkedHashSet<>();
+                incomplete = false;
+            }
+            if (!forgotten) {
+                names.forEach(name -> lookAt(name, false));
+                if (all) {
+                    rescans.incrementAndGet();
+                    list(false);
+                }
+            }
+        }
+
+        private void list(boolean old) {
+            Set<String> missing = new HashSet<>(identityByFile.keySet());
+            missing.addAll(children.keySet());
+            try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+                for (Path entry : entries) {
+                    String name = entry.getFileName().toString();
+                    if (root.listener.wants(fromRoot, name)) {
+                        missing.remove(name);
+                        lookAt(name, old);
+                    }
+                }
+            } catch (IOException | DirectoryIteratorException e) {
+                LOG.trace("{} cannot be listed, and counts as empty", Names.printable(path.toString()));
+            }
+            missing.forEach(this::lose);
+        }
+
+        private void lookAt(String name, boolean old) {
+            Path entry;
+            try {
+                entry = path.resolve(name);
+            } catch (InvalidPathException e) {
+                // Its name is not in this machine's charset.
+                return;
+            }
+            BasicFileAttributes found = attributesOf(entry, LinkOption.NOFOLLOW_LINKS);
+            Directory child = children.get(name);
+            boolean taken = identityByFile.containsKey(name);
+            if (found == null) {
+                lose(name);
+            } else if (taken && found.isRegularFile() && identityOf(found) == identityByFile.getInt(name)) {
+                root.listener.written(entry);
+            } else if (child == null || !child.isStill(found)) {
+                if (taken || child != null) {
+                    lose(name);
+                }
+                take(name, entry, found, old);
+            }
+        }
+
+        private void take(String name, Path entry, BasicFileAttributes found, boolean old) {
+            if (found.isRegularFile() && root.listener.appeared(entry, old)) {
+                identityByFile.put(name, identityOf(found));
+            } else if (found.isDirectory()
+                    && children.size() < SUBDIRECTORIES_MAX
+                    && !root.listener.isDormant(root.path, entry)) {
+                List<String> steps = Stream.concat(fromRoot.stream(), Stream.of(name)).toList();
+                Directory child = new Directory(root, entry, steps, found);
+                children.put(name, child);
+                // Behind what is waiting, so that one large tree does not hold up the others.
+                execute(() -> child.open(old));
+            }
+        }
+
+        private void lose(String name) {
+            Directory child = children.remove(name);
+            if (child != null) {
+                child.forget();
+            } else {
+                identityByFile.removeInt(name);
+                // The listener may have come upon the file by itself before this thread did.
+                root.listener.removed(path.resolve(name));
+            }
+        }
+    }
+
+    private final Inotify inotify;
+    private final ScheduledExecutorService worker =
+            new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("file-watch", true));
+    private final Set<Root> roots = new HashSet<>();
     private final Set<Directory> polled = new HashSet<>();
     private final AtomicLong rescans = new AtomicLong();
+    private final AtomicInteger watches = new AtomicInteger();
+    private long rootsCheckedNanos = System.nanoTime();
 
-    public TreeWatcher(String threadName, boolean followsWrites) {
-        this.followsWrites = followsWrites;
-        try {
-            service = FileSystems.getDefault().newWatchService();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot watch files; raise fs.inotify.max_user_instances", e);
-        }
-        DefaultThreadFactory threads = new DefaultThreadFactory(threadName, true);
-        worker = Executors.newSingleThreadScheduledExecutor(threads);
-        worker.scheduleWithFixedDelay(() -> guarded(this::poll), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
-        threads.newThread(this::awaitEvents).start();
+    TreeWatcher(Inotify inotify) {
+        this.inotify = inotify;
+        after(POLL_NANOS, this::poll);
     }
 
-    /** Any thread may call this. A root that does not exist yet is waited for. */
-    public void watch(Path root, Listener listener) {
-        submit(() -> open(new Directory(root, root, listener), true));
+    /** Any thread may call this, and what it returns, which ends the watch. */
+    public Runnable watch(Path path, Writes writes, Listener listener) {
+        Root root = new Root(path, writes, listener);
+        execute(() -> {
+            roots.add(root);
+            root.check(true);
+        });
+        return () -> execute(() -> {
+            roots.remove(root);
+            root.end();
+        });
     }
 
     /** From now on, lets go of directories that have become dormant, and takes up those that have woken. */
     public void reviewEvery(Duration period) {
-        worker.scheduleWithFixedDelay(
-                () -> guarded(this::review), period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
+        after(period.toNanos(), () -> {
+            reviewEvery(period);
+            roots.stream().map(root -> root.directory).filter(Objects::nonNull).forEach(Directory::review);
+        });
+    }
+
+    /** Runs a task on the watcher's thread, after those that are waiting. */
+    void execute(Runnable task) {
+        after(0, task);
     }
 
     /** How often a directory was listed again because its events were lost. */
-    public long rescans() {
+    long rescans() {
         return rescans.get();
     }
 
     /** How many directories the kernel is watching for it. */
     int watches() {
-        return registered.size();
+        return watches.get();
     }
 
     @Override
     public void close() {
         worker.shutdownNow();
-        try {
-            service.close();
-        } catch (IOException e) {
-            LOG.debug("closing a watch service failed", e);
-        }
     }
 
-    private void awaitEvents() {
+    private void after(long delayNanos, Runnable task) {
         try {
-            while (true) {
-                // A key is not signalled again until it is reset, which bounds the worker's queue.
-                WatchKey key = service.take();
-                submit(() -> drain(key));
-            }
-        } catch (ClosedWatchServiceException | InterruptedException e) {
-            LOG.trace("stopped watching", e);
-        }
-    }
-
-    private void submit(Runnable task) {
-        try {
-            worker.execute(() -> guarded(task));
+            worker.schedule(() -> guarded(task), delayNanos, TimeUnit.NANOSECONDS);
         } catch (RejectedExecutionException e) {
             LOG.trace("already closed", e);
         }
@@ -156,134 +392,36 @@ public final class TreeWatcher implements AutoCloseable {
             task.run();
         } catch (RuntimeException e) {
             if (!worker.isShutdown()) {
-                LOG.error("watching files failed", e);
+                LOG.error("Watching files failed", e);
             }
-        }
-    }
-
-    private void drain(WatchKey key) {
-        Directory directory = registered.get(key);
-        List<WatchEvent<?>> events = key.pollEvents();
-        boolean valid = key.reset();
-        if (directory == null) {
-            return;
-        }
-        for (WatchEvent<?> event : events) {
-            if (event.kind() == StandardWatchEventKinds.OVERFLOW) {
-                rescans.incrementAndGet();
-                list(directory, false);
-            } else if (event.kind() == StandardWatchEventKinds.ENTRY_DELETE) {
-                lose(directory, event.context().toString());
-            } else {
-                find(directory, event.context().toString(), false);
-            }
-        }
-        if (!valid && directory.path.equals(directory.root)) {
-            forget(directory);
-            directory.listener.rootRemoved(directory.root);
         }
     }
 
     private void poll() {
-        for (Directory directory : List.copyOf(polled)) {
-            if (polled.remove(directory)) {
-                open(directory, false);
-            }
-        }
-    }
-
-    private void review() {
-        Stream.concat(registered.values().stream(), polled.stream())
-                .filter(directory -> directory.path.equals(directory.root))
-                .toList()
-                .forEach(this::review);
-    }
-
-    private void review(Directory directory) {
-        for (Map.Entry<String, Directory> child : Map.copyOf(directory.children).entrySet()) {
-            if (directory.listener.isDormant(directory.root, child.getValue().path)) {
-                lose(directory, child.getKey());
-            } else {
-                review(child.getValue());
-            }
-        }
-        list(directory, true);
-    }
-
-    private void open(Directory directory, boolean old) {
-        List<WatchEvent.Kind<?>> kinds =
-                new ArrayList<>(List.of(StandardWatchEventKinds.ENTRY_CREATE, StandardWatchEventKinds.ENTRY_DELETE));
-        if (followsWrites) {
-            kinds.add(StandardWatchEventKinds.ENTRY_MODIFY);
-        }
+        long startedNanos = System.nanoTime();
         try {
-            directory.key = directory.path.register(service, kinds.toArray(WatchEvent.Kind<?>[]::new));
-            registered.put(directory.key, directory);
+            boolean all = startedNanos - rootsCheckedNanos >= ROOT_CHECK_NANOS;
+            rootsCheckedNanos = all ? startedNanos : rootsCheckedNanos;
+            roots.stream().filter(root -> all || root.directory == null).forEach(root -> root.check(false));
+            for (Directory directory : List.copyOf(polled)) {
+                polled.remove(directory);
+                directory.open(false);
+            }
+        } finally {
+            after(Math.max(POLL_NANOS, POLL_REST_FACTOR * (System.nanoTime() - startedNanos)), this::poll);
+        }
+    }
+
+    private static @Nullable BasicFileAttributes attributesOf(Path path, LinkOption... options) {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class, options);
         } catch (IOException e) {
-            polled.add(directory);
-        }
-        // Whatever was created before the registration raised no event.
-        list(directory, old);
-    }
-
-    private void list(Directory directory, boolean old) {
-        Set<String> present = new HashSet<>();
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory.path)) {
-            entries.forEach(entry -> present.add(entry.getFileName().toString()));
-        } catch (IOException | DirectoryIteratorException e) {
-            LOG.trace("{} cannot be listed, and counts as empty", directory.path, e);
-        }
-        Stream.concat(directory.files.stream(), directory.children.keySet().stream())
-                .filter(name -> !present.contains(name))
-                .toList()
-                .forEach(name -> lose(directory, name));
-        present.forEach(name -> find(directory, name, old));
-    }
-
-    private void find(Directory directory, String name, boolean old) {
-        Path path = directory.path.resolve(name);
-        Directory known = directory.children.get(name);
-        if (known != null && known.key != null && !known.key.isValid()) {
-            // It was deleted and made again, and the deletion's event was lost.
-            lose(directory, name);
-            known = null;
-        }
-        if (directory.files.contains(name)) {
-            if (followsWrites) {
-                directory.listener.written(path);
-            }
-        } else if (known == null && directory.listener.wants(directory.root.relativize(path))) {
-            if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-                if (!directory.listener.isDormant(directory.root, path)) {
-                    Directory child = new Directory(directory.root, path, directory.listener);
-                    directory.children.put(name, child);
-                    open(child, old);
-                }
-            } else if (Files.isRegularFile(path)) {
-                directory.files.add(name);
-                directory.listener.appeared(path, old);
-            }
+            return null;
         }
     }
 
-    private void lose(Directory directory, String name) {
-        Path path = directory.path.resolve(name);
-        Directory child = directory.children.remove(name);
-        if (child != null) {
-            forget(child);
-        } else if (directory.files.remove(name) || directory.listener.wants(directory.root.relativize(path))) {
-            // The listener may have come upon a file by itself before this thread did.
-            directory.listener.removed(path);
-        }
-    }
-
-    private void forget(Directory directory) {
-        polled.remove(directory);
-        if (directory.key != null) {
-            registered.remove(directory.key);
-            directory.key.cancel();
-        }
-        directory.children.values().forEach(this::forget);
-        directory.files.forEach(name -> directory.listener.removed(directory.path.resolve(name)));
+    /** From its device and its inode. */
+    private static int identityOf(BasicFileAttributes attributes) {
+        return Objects.hashCode(attributes.fileKey());
     }
 }

@@ -28,6 +28,10 @@ record Attempt(String name, String job, boolean isMap, int task, int number) {
                 Integer.parseInt(parts.group(4)));
     }
 
+    String application() {
+        return "application_" + job;
+    }
+
     /** A job has only the one. */
     Shuffle shuffle() {
         return Shuffle.of("job_" + job, 0);

@@ -1,14 +1,15 @@
 package io.foreflow.agent.frameworks.hadoop;
 
+import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.Volume;
+import io.foreflow.agent.frameworks.files.Part;
+import io.foreflow.agent.frameworks.files.OutputTable;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Departure;
-import io.foreflow.agent.frameworks.FrameworkSettings;
-import io.foreflow.agent.frameworks.Recent;
-import io.foreflow.agent.frameworks.files.Handoff;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
-import io.foreflow.agent.frameworks.files.Lookups;
-import io.foreflow.agent.frameworks.files.OffsetCache;
 import io.foreflow.agent.frameworks.files.TreeWatcher;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
@@ -17,43 +18,34 @@ import io.foreflow.common.plan.Observer;
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Watches Hadoop MapReduce on YARN through its index files, its containers' launch scripts and its fetch requests. */
 public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
-    /** An adapter that does not watch never hears that an output has gone, so it remembers only so many. */
-    private static final int UNWATCHED_OUTPUTS_MAX = 64 * 1024;
+    /** Requests are read before the server has checked their signatures. Hadoop's own name at most 20 maps. */
+    private static final int MAPS_SOUGHT_MAX = 64;
 
-    private final List<Path> roots;
-    private final LocalDirs dirs;
-    private final Lookups lookups;
+    private record Found(LocalDirs.MapFile file, Part part) {}
+
+    private final Deployment deployment;
     private final Observer observer;
-    private final Handoff fromWatcher;
-    private final OffsetCache offsets = new OffsetCache();
-    private Map<String, HadoopOutput> outputsByAttempt = new Recent<>(UNWATCHED_OUTPUTS_MAX);
-    private @Nullable TreeWatcher watcher;
+    private final OutputTable<Attempt> outputs;
     private long unresolvedBlocks;
     private long opaqueConnections;
 
-    public HadoopAdapter(FrameworkSettings settings, Executor loop, Lookups lookups, Observer observer) {
-        this.lookups = lookups;
+    public HadoopAdapter(Deployment deployment, Observer observer) {
+        this.deployment = deployment;
         this.observer = observer;
-        roots = settings.disks();
-        dirs = new LocalDirs(roots);
-        fromWatcher = new Handoff(loop);
+        this.outputs = new OutputTable<>(Attempt::application, HadoopOutput::new, deployment.quota(), observer);
     }
 
     @Override
     public void watch() {
-        outputsByAttempt = new HashMap<>(outputsByAttempt);
-        watcher = new TreeWatcher("hadoop-files", true);
-        roots.forEach(new Watch(watcher)::follow);
+        for (Volume disk : deployment.disks()) {
+            disk.watcher().watch(disk.root(), TreeWatcher.Writes.FINISHED, new Watch(disk));
+        }
     }
 
     @Override
@@ -79,22 +71,33 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
     public void resolve(Query query, Consumer<List<Block>> then) {
         // The request may have outrun the watcher.
         List<Attempt> unknown = query.maps().stream()
-                .filter(map -> !outputsByAttempt.containsKey(map.name()))
+                .filter(map -> outputs.get(map) == null && deployment.quota().hasRoom(map.application()))
+                .limit(MAPS_SOUGHT_MAX)
                 .toList();
-        if (unknown.isEmpty()) {
-            label(query, then);
-            return;
-        }
-        lookups.run(
-                () -> unknown.stream()
-                        .map(dirs::search)
-                        .takeWhile(Objects::nonNull)
+        AtomicBoolean answered = new AtomicBoolean();
+        Runnable answer = () -> {
+            if (!answered.getAndSet(true)) {
+                List<Block> blocks = blocksOf(query);
+                unresolvedBlocks += query.maps().size() - blocks.size();
+                then.accept(blocks);
+            }
+        };
+        Deployment.lookUp(
+                unknown.isEmpty() ? List.of() : deployment.disks(),
+                disk -> LocalDirs.search(disk.root(), unknown).stream()
+                        .flatMap(file -> read(disk, file, false).stream())
                         .toList(),
-                List.<LocalDirs.Finished>of(),
-                found -> {
-                    found.forEach(map -> add(map, false));
-                    label(query, then);
-                });
+                (disk, files) -> {
+                    for (Found found : files) {
+                        add(found);
+                        disk.confirm(found.file().path(), () -> remove(found.file()));
+                    }
+                    // It need not wait for the disks that have none of its files.
+                    if (!blocksOf(query).isEmpty()) {
+                        answer.run();
+                    }
+                },
+                answer);
     }
 
     @Override
@@ -109,104 +112,83 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
 
     @Override
     public Sight sight() {
-        return new Sight(
-                outputsByAttempt.size(), unresolvedBlocks, opaqueConnections, watcher == null ? 0 : watcher.rescans());
+        return new Sight(outputs.size(), unresolvedBlocks, opaqueConnections, deployment.rescans());
     }
 
     @Override
     public void close() {
-        fromWatcher.close();
-        lookups.close();
-        if (watcher != null) {
-            watcher.close();
-        }
+        deployment.close();
     }
 
-    private void label(Query query, Consumer<List<Block>> then) {
+    /** All of the request's blocks, or none. */
+    private List<Block> blocksOf(Query query) {
         List<Block> blocks = new ArrayList<>(query.maps().size());
         for (Attempt map : query.maps()) {
-            MapOutput output = outputsByAttempt.get(map.name());
+            MapOutput output = outputs.get(map);
             if (output == null || query.partition() >= output.partitions()) {
-                blocks.clear();
-                break;
+                return List.of();
             }
             blocks.add(new Block(output, query.partition(), query.partition() + 1));
         }
-        offsets.whenAtHand(blocks, lookups, known -> {
-            unresolvedBlocks += query.maps().size() - known.size();
-            then.accept(known);
-        });
+        return blocks;
     }
 
-    private void add(LocalDirs.Finished map, boolean old) {
-        if (!outputsByAttempt.containsKey(map.attempt().name())) {
-            HadoopOutput output = new HadoopOutput(map, old, offsets);
-            outputsByAttempt.put(map.attempt().name(), output);
-            observer.outputWritten(output, System.nanoTime());
-        }
+    /** Not for the loop. Empty until an index is whole. */
+    private Optional<Found> read(Volume disk, LocalDirs.MapFile file, boolean old) {
+        Optional<? extends Part> part = file.kind() == Part.Kind.DATA
+                ? Optional.of(new Part.Data(disk.number(), Objects.requireNonNull(file.path().getParent())))
+                : SpillIndex.read(file.path(), deployment.quota().offsetsFor(file.map().application()))
+                        .map(offsets -> new Part.Index(offsets, old));
+        return part.map(found -> new Found(file, found));
     }
 
-    private void remove(Attempt map) {
-        HadoopOutput output = outputsByAttempt.remove(map.name());
-        if (output != null) {
-            observer.outputRemoved(output, System.nanoTime());
-            output.forget();
-        }
+    private void add(Found found) {
+        outputs.add(found.file().map(), found.part());
+    }
+
+    private void remove(LocalDirs.MapFile file) {
+        outputs.remove(file.map(), file.kind());
     }
 
     private void reducerSeen(Attempt ofJob, int partition) {
         observer.reducerSeen(ofJob.shuffle(), partition, partition + 1, System.nanoTime());
     }
 
-    /** Runs on the watcher's thread. Both kinds of file are written in place, so each write is a reason to look again. */
+    /** Runs on the disk's watcher thread. Indexes and scripts are written in place, and are taken once they are whole. */
     private final class Watch implements TreeWatcher.Listener {
-        private final TreeWatcher tree;
+        private final Volume disk;
 
-        Watch(TreeWatcher tree) {
-            this.tree = tree;
-        }
-
-        void follow(Path root) {
-            tree.watch(root, this);
+        Watch(Volume disk) {
+            this.disk = disk;
         }
 
         @Override
-        public boolean wants(Path relative) {
-            return LocalDirs.matters(relative);
+        public boolean wants(List<String> directory, String name) {
+            return LocalDirs.matters(directory, name);
         }
 
         @Override
-        public void appeared(Path file, boolean old) {
-            read(file, old);
-        }
-
-        @Override
-        public void written(Path file) {
-            read(file, false);
-        }
-
-        private void read(Path file, boolean old) {
-            Attempt map = LocalDirs.attemptOf(file);
-            LocalDirs.Finished finished = map == null ? null : dirs.read(map, file);
-            Attempt launched = file.endsWith(LocalDirs.LAUNCH_SCRIPT) ? LaunchScript.read(file) : null;
-            if (finished != null) {
-                fromWatcher.execute(() -> add(finished, old));
-            } else if (launched != null && !launched.isMap()) {
-                fromWatcher.execute(() -> reducerSeen(launched, launched.task()));
+        public boolean appeared(Path path, boolean old) {
+            if (path.endsWith(LocalDirs.LAUNCH_SCRIPT)) {
+                Attempt launched = LaunchScript.read(path);
+                if (launched != null && !launched.isMap()) {
+                    disk.onLoop(() -> reducerSeen(launched, launched.task()));
+                }
+                return launched != null;
             }
+            Optional<Found> found = Optional.ofNullable(LocalDirs.parse(path))
+                    .filter(file -> deployment.quota().hasRoom(file.map().application()))
+                    .flatMap(file -> read(disk, file, old));
+            found.ifPresent(part -> disk.onLoop(() -> add(part)));
+            return found.isPresent();
         }
 
         @Override
-        public void removed(Path file) {
-            Attempt map = LocalDirs.attemptOf(file);
-            if (map != null) {
-                fromWatcher.execute(() -> remove(map));
+        public void removed(Path path) {
+            LocalDirs.MapFile file = LocalDirs.parse(path);
+            if (file != null) {
+                disk.onLoop(() -> remove(file));
             }
-        }
-
-        @Override
-        public void rootRemoved(Path root) {
-            follow(root);
         }
     }
 }

@@ -1,9 +1,8 @@
 package io.foreflow.agent.frameworks.hadoop;
 
+import io.foreflow.agent.frameworks.files.RegularFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,9 +19,10 @@ final class LaunchScript {
 
     /** Null if the script is unfinished or gone, or starts something other than a MapReduce task. */
     static @Nullable Attempt read(Path script) {
-        try (InputStream in = Files.newInputStream(script)) {
-            in.skipNBytes(Math.max(0, Files.size(script) - TAIL_BYTES));
-            Matcher task = TASK.matcher(new String(in.readNBytes(TAIL_BYTES), StandardCharsets.ISO_8859_1));
+        try (RegularFile file = RegularFile.open(script)) {
+            byte[] tail = new byte[TAIL_BYTES];
+            int length = file.read(tail, TAIL_BYTES, Math.max(0, file.sizeBytes() - TAIL_BYTES));
+            Matcher task = TASK.matcher(new String(tail, 0, length, StandardCharsets.ISO_8859_1));
             return task.find() ? Attempt.parse(task.group(1)) : null;
         } catch (IOException e) {
             return null;

@@ -1,92 +1,83 @@
 package io.foreflow.agent.frameworks.hadoop;
 
-import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
+import io.foreflow.agent.frameworks.files.Directories;
+import io.foreflow.agent.frameworks.files.Part;
+import io.foreflow.agent.frameworks.files.RegularFile;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Where a NodeManager keeps things, under each of its local directories. Safe from any thread. */
+/** Where a NodeManager keeps things, under each of its local directories. */
 final class LocalDirs {
-    private static final String ANY = "*";
-    private static final String DATA = "file.out";
-    private static final String INDEX = "file.out.index";
     static final String LAUNCH_SCRIPT = "launch_container.sh";
 
+    private static final String ANY = "*";
+
     /** The user, the application and the attempt. */
-    private static final List<String> TO_INDEX = List.of("usercache", ANY, "appcache", ANY, "output", ANY, INDEX);
+    private static final List<String> TO_OUTPUT = List.of("usercache", ANY, "appcache", ANY, "output", ANY);
 
     /** The application and the container. */
-    private static final List<String> TO_SCRIPT = List.of("nmPrivate", ANY, ANY, LAUNCH_SCRIPT);
+    private static final List<String> TO_SCRIPT = List.of("nmPrivate", ANY, ANY);
 
-    /** A map whose index is whole. */
-    record Finished(Attempt attempt, Path index, Path data, int disk, long[] offsets) {}
+    /** A map's index or data. */
+    record MapFile(Attempt map, Part.Kind kind, Path path) {}
 
-    private final List<Path> roots;
+    private LocalDirs() {}
 
-    LocalDirs(List<Path> roots) {
-        this.roots = roots;
+    static String nameOf(Part.Kind kind) {
+        return kind == Part.Kind.INDEX ? "file.out.index" : "file.out";
     }
 
-    /** Whether a path from a local directory is an index or a launch script, or leads to one. */
-    static boolean matters(Path relative) {
-        return leadsAlong(relative, TO_INDEX) || leadsAlong(relative, TO_SCRIPT);
+    /** Whether a name is a map's file or a launch script, or leads to one, in a directory that leads to one. */
+    static boolean matters(List<String> directory, String name) {
+        boolean toScript = (directory.isEmpty() ? name : directory.get(0)).equals(TO_SCRIPT.get(0));
+        List<String> steps = toScript ? TO_SCRIPT : TO_OUTPUT;
+        if (directory.size() < steps.size()) {
+            return steps.get(directory.size()).equals(ANY)
+                    || steps.get(directory.size()).equals(name);
+        }
+        return directory.size() == steps.size() && (toScript ? name.equals(LAUNCH_SCRIPT) : kindOf(name) != null);
     }
 
-    /** The map whose index this is, or null if it is none. */
-    static @Nullable Attempt attemptOf(Path file) {
-        return file.endsWith(INDEX)
-                ? Attempt.parse(file.getName(file.getNameCount() - 2).toString())
+    /** Null for any other file, and for one that claims to be another job's. */
+    static @Nullable MapFile parse(Path file) {
+        int names = file.getNameCount();
+        Part.Kind kind = kindOf(file.getFileName().toString());
+        Attempt map = kind == null || names <= TO_OUTPUT.size()
+                ? null
+                : Attempt.parse(file.getName(names - 2).toString());
+        return kind != null && map != null && file.endsWith(fromUser(map).resolve(nameOf(kind)))
+                ? new MapFile(map, kind, file)
                 : null;
     }
 
-    /** Null until the index is whole. */
-    @Nullable
-    Finished read(Attempt attempt, Path index) {
-        long[] offsets = SpillIndex.read(index);
-        if (offsets == null) {
-            return null;
-        }
-        Path directory = index.subpath(index.getNameCount() - TO_INDEX.size(), index.getNameCount() - 1);
-        for (int disk = 0; disk < roots.size(); disk++) {
-            Path data = roots.get(disk).resolve(directory).resolve(DATA);
-            if (Files.exists(data)) {
-                return new Finished(attempt, index, data, disk, offsets);
-            }
-        }
-        return null;
-    }
-
-    /** Looks under every user, because a request does not say whose job it is for. */
-    @Nullable
-    Finished search(Attempt attempt) {
-        Path fromUser = Path.of("appcache", "application_" + attempt.job(), "output", attempt.name(), INDEX);
-        for (Path root : roots) {
-            try (DirectoryStream<Path> users = Files.newDirectoryStream(root.resolve("usercache"))) {
-                for (Path user : users) {
-                    Finished found = read(attempt, user.resolve(fromUser));
-                    if (found != null) {
-                        return found;
+    /** Reads the disk. Looks under every user, because a request does not say whose job it is for. */
+    static List<MapFile> search(Path root, List<Attempt> maps) {
+        List<MapFile> found = new ArrayList<>();
+        for (Path user : Directories.in(root.resolve(TO_OUTPUT.get(0)))) {
+            for (Attempt map : maps) {
+                for (Part.Kind kind : Part.Kind.values()) {
+                    Path file = user.resolve(fromUser(map)).resolve(nameOf(kind));
+                    if (RegularFile.isAt(file)) {
+                        found.add(new MapFile(map, kind, file));
                     }
                 }
-            } catch (IOException | DirectoryIteratorException e) {
-                // YARN carries on without a disk that has failed, and so does this.
+            }
+        }
+        return found;
+    }
+
+    private static Path fromUser(Attempt map) {
+        return Path.of("appcache", map.application(), "output", map.name());
+    }
+
+    private static Part.@Nullable Kind kindOf(String name) {
+        for (Part.Kind kind : Part.Kind.values()) {
+            if (name.equals(nameOf(kind))) {
+                return kind;
             }
         }
         return null;
-    }
-
-    private static boolean leadsAlong(Path relative, List<String> steps) {
-        if (relative.getNameCount() > steps.size()) {
-            return false;
-        }
-        for (int i = 0; i < relative.getNameCount(); i++) {
-            if (!steps.get(i).equals(ANY) && !relative.getName(i).endsWith(steps.get(i))) {
-                return false;
-            }
-        }
-        return true;
     }
 }

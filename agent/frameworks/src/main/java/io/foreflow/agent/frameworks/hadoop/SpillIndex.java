@@ -1,11 +1,13 @@
 package io.foreflow.agent.frameworks.hadoop;
 
+import io.foreflow.agent.frameworks.files.RegularFile;
+import io.foreflow.agent.frameworks.files.Offsets;
+import java.io.EOFException;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A map's {@code file.out.index}: for each partition its offset, its raw length and its length on disk, and then the
@@ -13,39 +15,70 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpillIndex {
     private static final int RECORD_BYTES = 3 * Long.BYTES;
-    private static final int PARTITIONS_MAX = 1 << 20;
 
     private SpillIndex() {}
 
-    /** Returns each partition's offset and then the data's length, or null if the file is gone, unfinished or damaged. */
-    static long @Nullable [] read(Path file) {
-        try {
-            boolean plausible = Files.size(file) <= (long) PARTITIONS_MAX * RECORD_BYTES + Long.BYTES;
-            return plausible ? parse(Files.readAllBytes(file)) : null;
+    /** Empty if the file is gone, unfinished or damaged. */
+    static Optional<Offsets> read(Path path, int keptMax) {
+        try (RegularFile file = RegularFile.open(path)) {
+            long partitions = file.sizeBytes() / RECORD_BYTES;
+            if (partitions > Offsets.PARTITIONS_MAX || file.sizeBytes() % RECORD_BYTES != Long.BYTES) {
+                return Optional.empty();
+            }
+            Records records = new Records(file, (int) partitions);
+            Optional<Offsets> offsets = Offsets.read(partitions, keptMax, records);
+            // Hadoop writes the file in place, so only the checksum tells a whole index from the start of a longer one.
+            return offsets.isPresent() && records.matchChecksum() ? offsets : Optional.empty();
         } catch (IOException e) {
-            return null;
+            return Optional.empty();
         }
     }
 
-    /** Hadoop writes the file in place, so only the checksum tells a whole index from the start of a longer one. */
-    static long @Nullable [] parse(byte[] index) {
-        int partitions = index.length / RECORD_BYTES;
-        if (partitions == 0 || index.length % RECORD_BYTES != Long.BYTES) {
-            return null;
+    /** Goes through the records once, a window at a time. */
+    private static final class Records implements Offsets.Source {
+        private static final int WINDOW_RECORDS = 512;
+
+        private final RegularFile file;
+        private final int partitions;
+        private final ByteBuffer window;
+        private final CRC32 checksum = new CRC32();
+        private int next;
+        private long offset;
+
+        Records(RegularFile file, int partitions) {
+            this.file = file;
+            this.partitions = partitions;
+            this.window = ByteBuffer.allocate(WINDOW_RECORDS * RECORD_BYTES).limit(0);
         }
-        CRC32 checksum = new CRC32();
-        checksum.update(index, 0, partitions * RECORD_BYTES);
-        ByteBuffer longs = ByteBuffer.wrap(index);
-        if (longs.getLong(partitions * RECORD_BYTES) != checksum.getValue()) {
-            return null;
-        }
-        long[] offsets = new long[partitions + 1];
-        for (int i = 0; i < partitions; i++) {
-            offsets[i + 1] = offsets[i] + longs.getLong(i * RECORD_BYTES + 2 * Long.BYTES);
-            if (longs.getLong(i * RECORD_BYTES) != offsets[i] || offsets[i + 1] < offsets[i]) {
-                return null;
+
+        @Override
+        public long offsetOf(int partition) throws IOException {
+            for (; next < partition; next++) {
+                if (!window.hasRemaining()) {
+                    fill(Math.min(WINDOW_RECORDS, partitions - next) * RECORD_BYTES);
+                    checksum.update(window.array(), 0, window.limit());
+                }
+                long start = window.getLong();
+                window.getLong();
+                long length = window.getLong();
+                if (start != offset || length < 0) {
+                    throw new IOException("the partitions do not follow one another");
+                }
+                offset += length;
             }
+            return offset;
         }
-        return offsets;
+
+        boolean matchChecksum() throws IOException {
+            fill(Long.BYTES);
+            return window.getLong() == checksum.getValue();
+        }
+
+        private void fill(int bytes) throws IOException {
+            if (file.read(window.array(), bytes, (long) next * RECORD_BYTES) < bytes) {
+                throw new EOFException();
+            }
+            window.clear().limit(bytes);
+        }
     }
 }

@@ -1,147 +1,140 @@
 package io.foreflow.agent.frameworks.spark;
 
-import io.foreflow.agent.frameworks.files.Lookups;
-import io.foreflow.agent.frameworks.files.OffsetCache;
+import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.Part;
+import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
-import io.foreflow.common.model.Shuffle;
-import io.foreflow.common.plan.Observer;
+import io.foreflow.common.model.Names;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The map outputs on this host, by executor. A path does not say whose it is, so an executor's directories come from
  * its log, from its registration with the shuffle service or, failing both, from a search for the files that reducers
- * ask for. The event loop owns it, and it reads files only through {@link Lookups}.
+ * ask for. The event loop owns it, and it reads no file there.
  */
 final class Catalog implements SparkConversation.Blocks {
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
     /** A search visits every disk, so a failed one is not repeated at once. */
     private static final long SEARCH_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final int AWAITING_SEARCH_MAX = 1024;
     private static final int STORES_MAX = 16_384;
 
-    private final int disks;
-    private final Discovery discovery;
-    private final Lookups lookups;
-    private final ShuffleNames shuffles;
-    private final Function<String, Maps> mapsOf;
-    private final Observer observer;
-    private final OffsetCache cache = new OffsetCache();
+    private record Holder(Path directory, Volume disk) {}
+
+    /** A call whose files are being looked for. It is answered as soon as they are known, whatever other disks do. */
+    private final class Pending {
+        final Call.Open open;
+        final Consumer<List<Block>> then;
+        boolean answered;
+
+        Pending(Call.Open open, Consumer<List<Block>> then) {
+            this.open = open;
+            this.then = then;
+        }
+
+        void answer(boolean evenIfUnknown) {
+            List<Block> blocks = answered ? List.of() : blocksOf(open);
+            if (!answered && (evenIfUnknown || !blocks.isEmpty())) {
+                answered = true;
+                then.accept(blocks);
+            }
+        }
+
+        List<ShuffleFile> missingFrom(Store store) {
+            return open.chunks().stream()
+                    .map(Call.Chunk::output)
+                    .distinct()
+                    .flatMap(id -> Stream.of(Part.Kind.values()).map(kind -> new ShuffleFile(id, kind)))
+                    .filter(file -> !store.outputs.has(file.output(), file.kind()))
+                    .toList();
+        }
+    }
+
+    private final Deployment deployment;
+    private final Function<ExecutorId, Store> newStore;
     private final Map<ExecutorId, Store> stores = new LinkedHashMap<>(16, 0.75f, true);
-    private final Set<Store.Directory> claimed = new HashSet<>();
-    private BiConsumer<Store, Path> watcher = (store, directory) -> {};
+    private boolean watching;
 
-    /** {@code mapsOf} is given an application's name. */
-    Catalog(
-            int disks,
-            Discovery discovery,
-            Lookups lookups,
-            ShuffleNames shuffles,
-            Function<String, Maps> mapsOf,
-            Observer observer) {
-        this.disks = disks;
-        this.discovery = discovery;
-        this.lookups = lookups;
-        this.shuffles = shuffles;
-        this.mapsOf = mapsOf;
-        this.observer = observer;
+    Catalog(Deployment deployment, Function<ExecutorId, Store> newStore) {
+        this.deployment = deployment;
+        this.newStore = newStore;
     }
 
-    /** Gives the watcher every directory, now and as it is learned. */
-    void watchWith(BiConsumer<Store, Path> newWatcher) {
-        watcher = newWatcher;
-        stores.values().forEach(store -> store.directories.values().forEach(at -> watcher.accept(store, at.path())));
+    /** Watches every directory, now and as it is learned. */
+    void watch() {
+        watching = true;
+        stores.values().forEach(store -> store.watch(this::drop));
     }
 
-    /** An executor's own list of its directories, in order. An empty one means nothing. */
-    void listed(ExecutorId executor, List<Store.Directory> directories) {
-        if (directories.isEmpty()) {
+    void listed(Listing listing) {
+        Store known = storeOf(listing.executor());
+        if (known.listing != null && !listing.supersedes(known.listing)) {
             return;
         }
-        Store store = stores.get(executor);
-        if (store == null || !store.agreesWith(directories)) {
-            store = replace(executor, directories.size());
-        }
-        for (int position = 0; position < directories.size(); position++) {
-            claim(store, position, directories.get(position));
+        boolean agrees = known.listing == null
+                ? listing.directories().containsAll(known.directories.keySet())
+                : listing.directories().equals(known.listing.directories());
+        stores.values().stream()
+                .filter(other -> other == known
+                        ? !agrees
+                        : other.listing == null
+                                && listing.directories().stream().anyMatch(other.directories::containsKey))
+                .toList()
+                .forEach(this::drop);
+        Store store = storeOf(listing.executor());
+        store.listing = listing;
+        for (Path directory : listing.directories()) {
+            deployment.locate(
+                    directory,
+                    disk -> claim(store, new Holder(directory, disk)),
+                    () -> LOG.warn(
+                            "{} is on none of framework.disks, so fetches from it pass unmanaged",
+                            Names.printable(directory.toString())));
         }
     }
 
     @Override
     public void registered(ExecutorId executor, List<String> paths, int subdirectories) {
-        lookups.run(() -> discovery.onDisks(paths), List.<Store.Directory>of(), directories -> {
-            if (!directories.isEmpty()) {
-                listed(executor, directories);
-                storeOf(executor).layout = BlockDirectories.registered(directories.size(), subdirectories);
-            }
-        });
+        Listing.of(executor, paths, subdirectories, Optional.empty()).ifPresent(this::listed);
     }
 
     @Override
     public void resolve(Call.Open open, Consumer<List<Block>> then) {
-        List<Block> known = blocksOf(open);
-        if (!known.isEmpty()) {
-            cache.whenAtHand(known, lookups, then);
+        Pending call = new Pending(open, then);
+        call.answer(false);
+        if (call.answered || !storeOf(open.writer()).hasRoom()) {
+            call.answer(true);
             return;
         }
-        // The request has overtaken the watcher, or nobody is watching.
-        List<OutputId> ids =
-                open.chunks().stream().map(Call.Chunk::output).distinct().toList();
-        withDirectories(
-                open.writer(),
-                ids,
-                () -> readIndexes(storeOf(open.writer()), ids, () -> cache.whenAtHand(blocksOf(open), lookups, then)));
-    }
-
-    /** The watcher has read an index. */
-    void found(Store store, IndexFile index) {
-        if (stores.get(store.executor) == store) {
-            withDirectories(store.executor, List.of(index.id()), () -> add(store, index));
-        }
+        // The request has overtaken the watcher, or nobody is watching these directories.
+        readFiles(call, () -> search(call, () -> readFiles(call, () -> call.answer(true))));
     }
 
     @Override
     public boolean wasDeleted(MapOutput output) {
-        return ((SparkOutput) output).deleted;
+        return output instanceof SparkOutput spark && spark.store.isDeleted(spark.id);
     }
 
     @Override
     public boolean namesDeleted(Call.Open open) {
-        Store store = storeOf(open.writer());
-        return open.chunks().stream()
-                .map(Call.Chunk::output)
-                .anyMatch(id -> store.deleted.contains(id) && !store.outputs.containsKey(id));
-    }
-
-    /** Unless it is certainly {@code deleted}, the output may only have been lost sight of. */
-    void remove(Store store, OutputId id, boolean deleted) {
-        SparkOutput output = store.outputs.remove(id);
-        if (output != null) {
-            output.deleted = deleted;
-            if (deleted) {
-                store.deleted.add(id);
-            }
-            observer.outputRemoved(output, System.nanoTime());
-            output.forget();
-        }
-    }
-
-    void drop(Store store) {
-        if (stores.remove(store.executor, store)) {
-            store.directories.values().forEach(claimed::remove);
-            List.copyOf(store.outputs.keySet()).forEach(id -> remove(store, id, false));
-        }
+        return open.chunks().stream().map(Call.Chunk::output).anyMatch(storeOf(open.writer())::isDeleted);
     }
 
     int countOutputs() {
@@ -162,43 +155,85 @@ final class Catalog implements SparkConversation.Blocks {
         return blocks;
     }
 
-    /** Goes on once these outputs' directories are known or have been searched for. An executor has one search at a time. */
-    private void withDirectories(ExecutorId executor, List<OutputId> ids, Runnable then) {
-        Store store = storeOf(executor);
-        List<String> unplaced = ids.stream()
-                .flatMap(id -> Stream.of(id.indexName(), id.dataName()))
-                .filter(name -> store.directoryOf(name) == null)
-                .toList();
-        if (unplaced.isEmpty()
-                || System.nanoTime() - store.nextSearchNanos < 0
-                || store.awaitingSearch.size() == AWAITING_SEARCH_MAX) {
-            then.run();
-        } else if (!store.awaitingSearch.isEmpty()) {
-            store.awaitingSearch.add(() -> withDirectories(executor, ids, then));
-        } else {
-            store.awaitingSearch.add(then);
-            BlockDirectories layout = store.layout;
-            lookups.run(
-                    () -> discovery.search(executor, layout, unplaced),
-                    Discovery.Leads.NONE,
-                    leads -> searched(store, leads));
+    /** Looks in the directories that are known, and goes on unless that answers the call. */
+    private void readFiles(Pending call, Runnable otherwise) {
+        Store store = storeOf(call.open.writer());
+        Listing listing = store.listing;
+        BlockPaths paths = listing == null
+                ? new BlockPaths(deployment.disks().size(), BlockPaths.DEFAULT_SUBDIRECTORIES)
+                : listing.paths();
+        Map<Volume, List<Supplier<Optional<Store.Found>>>> reads = new HashMap<>();
+        for (ShuffleFile file : call.missingFrom(store)) {
+            store.directories.forEach((directory, disk) -> {
+                if (listing == null || listing.directoryOf(file).equals(directory)) {
+                    reads.computeIfAbsent(disk, key -> new ArrayList<>())
+                            .add(() -> Discovery.find(directory, paths, file)
+                                    .flatMap(path -> store.read(disk, path, file)));
+                }
+            });
         }
+        Deployment.lookUp(
+                reads.keySet(),
+                disk -> Objects.requireNonNull(reads.get(disk)).stream()
+                        .flatMap(read -> read.get().stream())
+                        .toList(),
+                (disk, files) -> {
+                    for (Store.Found found : files) {
+                        store.add(found);
+                        disk.confirm(found.path(), () -> store.remove(found.name()));
+                    }
+                    call.answer(false);
+                },
+                () -> {
+                    if (!call.answered) {
+                        otherwise.run();
+                    }
+                });
     }
 
-    private void searched(Store store, Discovery.Leads leads) {
-        listed(store.executor, leads.logged());
-        boolean settled = !leads.equals(Discovery.Leads.NONE);
-        for (Map.Entry<Integer, List<Store.Directory>> lead : leads.holders().entrySet()) {
-            List<Store.Directory> holders = lead.getValue().stream()
-                    .filter(holder -> !claimed.contains(holder))
-                    .toList();
-            if (holders.size() == 1 && stores.get(store.executor) == store) {
-                claim(store, lead.getKey(), holders.get(0));
-            } else {
-                settled = false;
+    /** Looks for the executor's log, and for its files if it has listed no directories. It has one search at a time. */
+    private void search(Pending call, Runnable then) {
+        ExecutorId executor = call.open.writer();
+        Store store = storeOf(executor);
+        if (System.nanoTime() - store.nextSearchNanos < 0 || store.awaitingSearch.size() == AWAITING_SEARCH_MAX) {
+            call.answer(true);
+            return;
+        }
+        store.awaitingSearch.add(then);
+        if (store.awaitingSearch.size() > 1) {
+            return;
+        }
+        List<ShuffleFile> files = call.missingFrom(store);
+        List<Volume> disks = store.listing == null ? deployment.disks() : List.of();
+        List<Listing> listings = new ArrayList<>();
+        Map<ShuffleFile, List<Holder>> holders = new HashMap<>();
+        Deployment.<Runnable>lookUp(
+                Stream.concat(deployment.logs().stream(), disks.stream()).toList(),
+                volume -> {
+                    if (!disks.contains(volume)) {
+                        List<Listing> logged = Discovery.logged(volume.root(), executor);
+                        return () -> listings.addAll(logged);
+                    }
+                    var held = Discovery.holders(volume.root(), disks.size(), executor.application(), files);
+                    return () -> held.forEach((file, directories) -> directories.forEach(directory -> holders.computeIfAbsent(
+                                    file, key -> new ArrayList<>())
+                            .add(new Holder(directory, volume))));
+                },
+                (volume, collect) -> collect.run(),
+                () -> searched(store, listings, holders));
+    }
+
+    private void searched(Store store, List<Listing> listings, Map<ShuffleFile, List<Holder>> holders) {
+        int directories = store.directories.size();
+        listings.forEach(this::listed);
+        for (List<Holder> candidates : holders.values()) {
+            candidates.removeIf(holder -> stores.values().stream()
+                    .anyMatch(other -> other != store && other.directories.containsKey(holder.directory())));
+            if (store.listing == null && candidates.size() == 1) {
+                claim(store, candidates.get(0));
             }
         }
-        if (!settled) {
+        if (store.directories.size() == directories) {
             store.nextSearchNanos = System.nanoTime() + SEARCH_PAUSE_NANOS;
         }
         List<Runnable> waiting = List.copyOf(store.awaitingSearch);
@@ -206,72 +241,27 @@ final class Catalog implements SparkConversation.Blocks {
         waiting.forEach(Runnable::run);
     }
 
-    private void readIndexes(Store store, List<OutputId> ids, Runnable then) {
-        BlockDirectories layout = store.layout;
-        Map<String, Path> directoryByName = new LinkedHashMap<>();
-        for (OutputId id : ids) {
-            Store.Directory directory = store.directoryOf(id.indexName());
-            if (directory != null && !store.outputs.containsKey(id)) {
-                directoryByName.put(id.indexName(), directory.path());
+    private void claim(Store store, Holder holder) {
+        if (!store.isClosed()) {
+            store.directories.putIfAbsent(holder.directory(), holder.disk());
+            if (watching) {
+                store.watch(this::drop);
             }
         }
-        lookups.run(
-                () -> directoryByName.entrySet().stream()
-                        .flatMap(wanted ->
-                                Discovery.find(wanted.getValue(), layout, wanted.getKey())
-                                        .flatMap(IndexFile::read)
-                                        .stream())
-                        .toList(),
-                List.<IndexFile>of(),
-                indexes -> {
-                    indexes.forEach(index -> add(store, index));
-                    then.run();
-                });
-    }
-
-    /** The index is renamed into place before the data, whose disk is therefore worked out and not looked up. */
-    private void add(Store store, IndexFile index) {
-        OutputId id = index.id();
-        Store.Directory indexDirectory = store.directoryOf(id.indexName());
-        Store.Directory dataDirectory = store.directoryOf(id.dataName());
-        if (stores.get(store.executor) != store
-                || store.outputs.containsKey(id)
-                || indexDirectory == null
-                || dataDirectory == null) {
-            return;
-        }
-        store.layout = store.layout.fitting(index.path());
-        Shuffle shuffle = shuffles.of(store.executor.application(), id.shuffle());
-        SparkOutput output = new SparkOutput(shuffle, index, store, indexDirectory, dataDirectory, cache);
-        store.outputs.put(id, output);
-        observer.outputWritten(output, System.nanoTime());
     }
 
     private Store storeOf(ExecutorId executor) {
-        Store store = stores.get(executor);
-        return store == null ? replace(executor, disks) : store;
+        if (stores.size() == STORES_MAX && !stores.containsKey(executor)) {
+            drop(stores.values().stream()
+                    .filter(store -> store.outputs.size() == 0)
+                    .findFirst()
+                    .orElse(stores.values().iterator().next()));
+        }
+        return stores.computeIfAbsent(executor, newStore);
     }
 
-    private Store replace(ExecutorId executor, int directories) {
-        Store old = stores.get(executor);
-        if (old != null) {
-            drop(old);
-        } else if (stores.size() == STORES_MAX) {
-            drop(stores.values().iterator().next());
-        }
-        Store store = new Store(
-                executor,
-                BlockDirectories.assumed(directories),
-                mapsOf.apply(executor.application()),
-                System.nanoTime());
-        stores.put(executor, store);
-        return store;
-    }
-
-    private void claim(Store store, int position, Store.Directory directory) {
-        if (store.directories.putIfAbsent(position, directory) == null) {
-            claimed.add(directory);
-            watcher.accept(store, directory.path());
-        }
+    private void drop(Store store) {
+        stores.remove(store.executor, store);
+        store.close();
     }
 }

@@ -1,143 +1,111 @@
 package io.foreflow.agent.frameworks.spark;
 
-import io.foreflow.agent.frameworks.files.DiskLocator;
+import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.Directories;
 import io.foreflow.agent.frameworks.files.LogTailer;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
+import io.foreflow.agent.frameworks.files.RegularFile;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Finds an executor's directories and files. Every method reads the file system, so none is for the event loop. */
+/** Finds an executor's directories and files. Every method reads one disk, so none is for the event loop. */
 final class Discovery {
-    private static final Logger LOG = LoggerFactory.getLogger(Discovery.class);
-
     /** As deep as YARN puts them: {@code usercache/USER/appcache/APPLICATION/blockmgr-*}. */
     private static final int DEPTH_MAX = 5;
 
+    private static final int VISITS_MAX = 20_000;
+    private static final int NAMES_MAX = 64;
     private static final Pattern PLAIN_NAME = Pattern.compile("\\w[\\w.-]{0,200}");
 
-    /**
-     * Where an executor's files may be.
-     *
-     * @param logged its own list of its directories, or none
-     * @param holders failing that, the directories that hold a wanted file, by the position that the file's name gives.
-     *     Other applications may have files of the same names
-     */
-    record Leads(List<Store.Directory> logged, Map<Integer, List<Store.Directory>> holders) {
-        static final Leads NONE = new Leads(List.of(), Map.of());
-    }
+    /** YARN's own trees, which are large and hold no block manager. */
+    private static final Pattern BARREN = Pattern.compile("filecache|nmPrivate|container_.*|output");
 
-    private final List<Path> logs;
-    private final DiskLocator disks;
+    private Discovery() {}
 
-    Discovery(List<Path> logs, DiskLocator disks) {
-        this.logs = logs;
-        this.disks = disks;
-    }
-
-    /** Says which disk each directory is on. Empty unless all are on the configured ones. */
-    List<Store.Directory> onDisks(List<String> paths) {
-        List<Store.Directory> listed = new ArrayList<>();
-        for (String text : paths) {
-            Path path;
-            try {
-                path = Path.of(text);
-            } catch (InvalidPathException e) {
-                return List.of();
-            }
-            OptionalInt disk = disks.holding(path);
-            if (disk.isEmpty()) {
-                if (Files.exists(path)) {
-                    LOG.warn("{} is on none of framework.disks, so its executor's fetches pass unmanaged", path);
-                }
-                return List.of();
-            }
-            listed.add(new Store.Directory(path, disk.getAsInt()));
-        }
-        return listed;
-    }
-
-    /** For an executor that was never seen to start. */
-    Leads search(ExecutorId executor, BlockDirectories layout, List<String> fileNames) {
-        List<Store.Directory> logged = readLogs(executor);
-        if (!logged.isEmpty()) {
-            return new Leads(logged, Map.of());
-        }
-        List<Store.Directory> all = IntStream.range(0, disks.roots().size())
-                .boxed()
-                .flatMap(disk -> blockManagers(disks.roots().get(disk), DEPTH_MAX).stream()
-                        .map(path -> new Store.Directory(path, disk)))
-                .toList();
-        Map<Integer, List<Store.Directory>> holders = new HashMap<>();
-        for (String name : fileNames) {
-            holders.computeIfAbsent(layout.directoryOf(name), position -> {
-                List<Store.Directory> expected = those(all, path -> Files.exists(layout.resolve(path, name)));
-                return expected.isEmpty()
-                        ? those(all, path -> find(path, layout, name).isPresent())
-                        : expected;
-            });
-        }
-        return new Leads(List.of(), holders);
-    }
-
-    /** Looks where the layout says, and then in every other subdirectory, since the layout may be a guess. */
-    static Optional<Path> find(Path directory, BlockDirectories layout, String fileName) {
-        return Optional.of(layout.resolve(directory, fileName))
-                .filter(Files::exists)
-                .or(() -> subdirectories(directory).stream()
-                        .map(subdirectory -> subdirectory.resolve(fileName))
-                        .filter(Files::exists)
-                        .findAny());
-    }
-
-    private List<Store.Directory> readLogs(ExecutorId executor) {
-        Map<ExecutorId, List<String>> started = new HashMap<>();
-        // The name came over the network, and must not lead out of the log directories.
+    /** What the logs under this directory say of an executor that was never seen to start. */
+    static List<Listing> logged(Path logs, ExecutorId executor) {
+        List<Listing> listings = new ArrayList<>();
+        // The name came over the network, and must not lead out of the log directory.
         if (PLAIN_NAME.matcher(executor.application()).matches()) {
-            logs.stream()
-                    .flatMap(root -> subdirectories(root.resolve(executor.application())).stream())
-                    .map(container -> container.resolve(ExecutorLog.FILE_NAME))
-                    .forEach(log -> LogTailer.readHead(log, new ExecutorLog(log, started::put, line -> {})));
+            for (Path container : Directories.in(logs.resolve(executor.application()))) {
+                Path log = container.resolve(ExecutorLog.FILE_NAME);
+                LogTailer.readHead(log, new ExecutorLog(log, listings::add, line -> {}));
+            }
         }
-        return onDisks(started.getOrDefault(executor, List.of()));
+        listings.removeIf(listing -> !listing.executor().equals(executor));
+        return listings;
     }
 
-    private static List<Store.Directory> those(List<Store.Directory> directories, Predicate<Path> fits) {
-        return directories.stream()
-                .filter(directory -> fits.test(directory.path()))
-                .toList();
+    /**
+     * Which block managers on a disk hold each of these files. Other applications may have files of the same names.
+     *
+     * @param disks how many the host has, of which the executor may have been given only some
+     */
+    static Map<ShuffleFile, List<Path>> holders(Path disk, int disks, String application, List<ShuffleFile> files) {
+        Map<ShuffleFile, List<Path>> holders = new HashMap<>();
+        for (Path directory : blockManagers(disk, application)) {
+            for (int i = 0; i < Math.min(files.size(), NAMES_MAX); i++) {
+                ShuffleFile file = files.get(i);
+                // Trying every subdirectory of every executor is too slow for more than one output.
+                if ((i < 2 ? anywhere(directory, file) : likely(directory, disks, file)).isPresent()) {
+                    holders.computeIfAbsent(file, key -> new ArrayList<>()).add(directory);
+                }
+            }
+        }
+        return holders;
     }
 
-    private static List<Path> blockManagers(Path directory, int depth) {
-        if (String.valueOf(directory.getFileName()).startsWith("blockmgr-")) {
-            return List.of(directory);
-        }
-        return depth == 0
-                ? List.of()
-                : subdirectories(directory).stream()
-                        .flatMap(child -> blockManagers(child, depth - 1).stream())
-                        .toList();
+    /** Looks where the file should be, and then everywhere, since the number of subdirectories may be a guess. */
+    static Optional<Path> find(Path directory, BlockPaths paths, ShuffleFile file) {
+        return Optional.of(paths.resolve(directory, file.name()))
+                .filter(RegularFile::isAt)
+                .or(() -> anywhere(directory, file));
     }
 
-    private static List<Path> subdirectories(Path directory) {
-        try (Stream<Path> entries = Files.list(directory)) {
-            return entries.filter(Files::isDirectory).toList();
-        } catch (IOException | UncheckedIOException e) {
-            LOG.trace("{} cannot be listed", directory, e);
-            return List.of();
+    private static Optional<Path> likely(Path directory, int disks, ShuffleFile file) {
+        return IntStream.rangeClosed(1, disks)
+                .mapToObj(count -> new BlockPaths(count, BlockPaths.DEFAULT_SUBDIRECTORIES))
+                .map(paths -> paths.resolve(directory, file.name()))
+                .filter(RegularFile::isAt)
+                .findAny();
+    }
+
+    private static Optional<Path> anywhere(Path directory, ShuffleFile file) {
+        return Directories.in(directory).stream()
+                .map(subdirectory -> subdirectory.resolve(file.name()))
+                .filter(RegularFile::isAt)
+                .findAny();
+    }
+
+    /** Level by level, so that one job's large tree hides only what is deeper. */
+    private static List<Path> blockManagers(Path disk, String application) {
+        List<Path> found = new ArrayList<>();
+        Path root = Deployment.real(disk).orElse(disk);
+        Deque<Path> waiting = new ArrayDeque<>(List.of(root));
+        int visits = 0;
+        while (!waiting.isEmpty()) {
+            Path directory = waiting.remove();
+            String name = String.valueOf(directory.getFileName());
+            boolean anothers = directory.resolveSibling("").endsWith("appcache") && !name.equals(application);
+            if (name.startsWith("blockmgr-")) {
+                found.add(directory);
+            } else if (directory.equals(root)
+                    || (directory.getNameCount() - root.getNameCount() < DEPTH_MAX
+                            && visits < VISITS_MAX
+                            && !anothers
+                            && !BARREN.matcher(name).matches())) {
+                List<Path> children = Directories.in(directory);
+                visits += children.size();
+                waiting.addAll(children);
+            }
         }
+        return found;
     }
 }

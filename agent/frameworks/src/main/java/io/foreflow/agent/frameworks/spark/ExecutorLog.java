@@ -4,7 +4,7 @@ import io.foreflow.agent.frameworks.files.LogTailer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class ExecutorLog implements LogTailer.Reader {
     static final String FILE_NAME = "stderr";
 
-    private static final int DIRECTORIES_MAX = 256;
     private static final Pattern DIRECTORY =
             Pattern.compile("Created local directory at ([^\\x00]*?/blockmgr-[\\w-]+)");
     private static final Pattern EXECUTOR = Pattern.compile("Starting executor ID (\\S+) on host");
@@ -23,14 +22,17 @@ final class ExecutorLog implements LogTailer.Reader {
             + " in stage (\\d{1,9})\\.(\\d{1,9}) \\(TID (\\d{1,18})\\)");
 
     private final String application;
-    private final BiConsumer<ExecutorId, List<String>> executors;
+    private final String container;
+    private final Consumer<Listing> listings;
     private final Consumer<TaskLine> tasks;
     private final List<String> directories = new ArrayList<>();
 
-    /** The first listener hears who the executor is, with its directories in order */
-    ExecutorLog(Path log, BiConsumer<ExecutorId, List<String>> executors, Consumer<TaskLine> tasks) {
+    private boolean introduced;
+
+    ExecutorLog(Path log, Consumer<Listing> listings, Consumer<TaskLine> tasks) {
         this.application = LogTailer.applicationOf(log);
-        this.executors = executors;
+        this.container = LogTailer.containerOf(log);
+        this.listings = listings;
         this.tasks = tasks;
     }
 
@@ -48,11 +50,14 @@ final class ExecutorLog implements LogTailer.Reader {
         } else if (text.contains("Code generated in ")) {
             tasks.accept(new TaskLine.RunsSql());
         } else if ((found = find(text, "Created local directory", DIRECTORY)) != null) {
-            if (directories.size() < DIRECTORIES_MAX) {
+            if (!introduced && directories.size() < Listing.DIRECTORIES_MAX) {
                 directories.add(found.group(1));
             }
-        } else if ((found = find(text, "Starting executor ID", EXECUTOR)) != null && !directories.isEmpty()) {
-            executors.accept(new ExecutorId(application, found.group(1)), List.copyOf(directories));
+        } else if ((found = find(text, "Starting executor ID", EXECUTOR)) != null && !introduced) {
+            // A log is one executor's, whatever its tasks print later.
+            introduced = true;
+            Listing.of(new ExecutorId(application, found.group(1)), directories, BlockPaths.DEFAULT_SUBDIRECTORIES, old ? Optional.of(container) : Optional.empty())
+                    .ifPresent(listings);
             directories.clear();
         }
     }

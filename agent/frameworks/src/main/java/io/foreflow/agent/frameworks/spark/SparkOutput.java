@@ -1,33 +1,22 @@
 package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.agent.frameworks.files.IndexedOutput;
-import io.foreflow.agent.frameworks.files.OffsetCache;
+import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.common.model.Shuffle;
-import java.io.IOException;
 import java.nio.file.Path;
 
-/** A data file and its index. Paths are worked out when needed, since there may be 100,000 of these. */
+/** A data file and its index. Its path is worked out when needed, since there may be 100,000 of these. */
 final class SparkOutput extends IndexedOutput {
-    private final OutputId id;
-    private final Store store;
-    private final Path indexDirectory;
-    private final Path dataDirectory;
+    final OutputId id;
+    final Store store;
+    private final Path directory;
     private final int place;
 
-    boolean deleted;
-
-    SparkOutput(
-            Shuffle shuffle,
-            IndexFile index,
-            Store store,
-            Store.Directory indexDirectory,
-            Store.Directory dataDirectory,
-            OffsetCache cache) {
-        super(shuffle, index.id().map(), dataDirectory.disk(), index.offsets(), cache);
-        this.id = index.id();
+    SparkOutput(Shuffle shuffle, OutputId id, Store store, Part.Index index, Part.Data data) {
+        super(shuffle, id.map(), data.disk(), index.offsets());
+        this.id = id;
         this.store = store;
-        this.indexDirectory = indexDirectory.path();
-        this.dataDirectory = dataDirectory.path();
+        this.directory = data.directory();
         this.place = store.maps.placeOf(id.map());
     }
 
@@ -42,12 +31,7 @@ final class SparkOutput extends IndexedOutput {
     }
 
     @Override
-    protected long[] readOffsets(int firstPartition, int endPartition) throws IOException {
-        return IndexFile.read(store.layout.resolve(indexDirectory, id.indexName()), firstPartition, endPartition);
-    }
-
-    @Override
     public Path dataFile() {
-        return store.layout.resolve(dataDirectory, id.dataName());
+        return directory.resolve(new ShuffleFile(id, Part.Kind.DATA).name());
     }
 }

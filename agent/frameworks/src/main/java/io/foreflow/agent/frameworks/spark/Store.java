@@ -1,53 +1,162 @@
 package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.agent.frameworks.Recent;
+import io.foreflow.agent.frameworks.files.OutputTable;
+import io.foreflow.agent.frameworks.files.Part;
+import io.foreflow.agent.frameworks.files.Quota;
+import io.foreflow.agent.frameworks.files.TreeWatcher;
+import io.foreflow.agent.frameworks.files.Volume;
+import io.foreflow.common.plan.Observer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One executor's directories, and the outputs in them. The event loop owns it. */
+/** One executor's {@code blockmgr-*} directories, and the outputs in them. The event loop owns it. */
 final class Store {
-    /** A {@code blockmgr-*} directory. */
-    record Directory(Path path, int disk) {}
+    /** A file that has been read. */
+    record Found(Path path, ShuffleFile name, Part part) {}
 
     final ExecutorId executor;
-    final Map<OutputId, SparkOutput> outputs = new HashMap<>();
+    final Maps maps;
+    final OutputTable<OutputId> outputs;
     final Set<OutputId> deleted = Collections.newSetFromMap(new Recent<>(1024));
 
-    /** By position in the executor's own order. There are gaps while they are being searched for. */
-    final Map<Integer, Directory> directories = new HashMap<>();
-
-    final Maps maps;
+    /** Those that are on the host's disks. */
+    final Map<Path, Volume> directories = new HashMap<>();
 
     /** What goes on when the search for its directories ends. Empty unless there is one. */
     final List<Runnable> awaitingSearch = new ArrayList<>();
 
-    /** Lookups read it from other threads. */
-    volatile BlockDirectories layout;
-
-    long nextSearchNanos;
-
-    Store(ExecutorId executor, BlockDirectories layout, Maps maps, long nowNanos) {
-        this.executor = executor;
-        this.layout = layout;
-        this.maps = maps;
-        this.nextSearchNanos = nowNanos;
-    }
-
+    /** Without one, its directories are guesses. */
     @Nullable
-    Directory directoryOf(String fileName) {
-        return directories.get(layout.directoryOf(fileName));
+    Listing listing;
+
+    long nextSearchNanos = System.nanoTime();
+
+    private final Quota quota;
+    private final Map<Path, Runnable> watches = new HashMap<>();
+
+    /** So that the outputs in a subdirectory share its path. */
+    private final Map<Part, Part> places = new Recent<>(1024);
+
+    private volatile boolean closed;
+
+    Store(ExecutorId executor, Maps maps, ShuffleNames shuffles, Quota quota, Observer observer) {
+        this.executor = executor;
+        this.maps = maps;
+        this.quota = quota;
+        this.outputs = new OutputTable<>(
+                id -> executor.application(),
+                (id, index, data) ->
+                        new SparkOutput(shuffles.of(executor.application(), id.shuffle()), id, this, index, data),
+                quota,
+                observer);
     }
 
-    /** Whether nothing known of this store contradicts the executor's own list. */
-    boolean agreesWith(List<Directory> listed) {
-        return layout.directories() == listed.size()
-                && directories.entrySet().stream()
-                        .allMatch(entry -> entry.getValue().equals(listed.get(entry.getKey())));
+    /** Not for the loop. Empty if the file is not what its name says. */
+    Optional<Found> read(Volume disk, Path path, ShuffleFile name) {
+        Optional<? extends Part> part = name.kind() == Part.Kind.DATA
+                ? Optional.of(new Part.Data(disk.number(), Objects.requireNonNull(path.getParent())))
+                : IndexFile.read(path, quota.offsetsFor(executor.application()))
+                        .map(offsets -> new Part.Index(offsets, false));
+        return part.map(found -> new Found(path, name, found));
+    }
+
+    void add(Found found) {
+        if (!closed) {
+            Part part = found.part();
+            outputs.add(found.name().output(), part instanceof Part.Data ? places.computeIfAbsent(part, p -> p) : part);
+        }
+    }
+
+    void remove(ShuffleFile name) {
+        if (outputs.get(name.output()) != null) {
+            deleted.add(name.output());
+        }
+        outputs.remove(name.output(), name.kind());
+    }
+
+    boolean isDeleted(OutputId id) {
+        return listing != null && deleted.contains(id) && outputs.get(id) == null;
+    }
+
+    boolean hasRoom() {
+        return quota.hasRoom(executor.application());
+    }
+
+    /** Watches those of its directories that are not watched yet. {@code ended} hears when the last has been deleted. */
+    void watch(Consumer<Store> ended) {
+        directories.forEach((path, disk) -> watches.computeIfAbsent(
+                path, key -> disk.watcher().watch(path, TreeWatcher.Writes.NONE, new Watch(path, disk, ended))));
+    }
+
+    void close() {
+        closed = true;
+        watches.values().forEach(Runnable::run);
+        watches.clear();
+        directories.clear();
+        outputs.clear();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Runs on the disk's watcher thread. Spark renames both files into place once they are whole. */
+    private final class Watch implements TreeWatcher.Listener {
+        private final Path root;
+        private final Volume disk;
+        private final Consumer<Store> ended;
+
+        Watch(Path root, Volume disk, Consumer<Store> ended) {
+            this.root = root;
+            this.disk = disk;
+            this.ended = ended;
+        }
+
+        @Override
+        public boolean wants(List<String> directory, String name) {
+            return directory.isEmpty()
+                    ? BlockPaths.isSubdirectory(name)
+                    : directory.size() == 1 && ShuffleFile.parse(name) != null;
+        }
+
+        @Override
+        public boolean appeared(Path file, boolean old) {
+            ShuffleFile name = ShuffleFile.parse(file.getFileName().toString());
+            Optional<Found> found = name == null || closed || !hasRoom() ? Optional.empty() : read(disk, file, name);
+            found.ifPresent(part -> disk.onLoop(() -> add(part)));
+            return found.isPresent();
+        }
+
+        @Override
+        public void removed(Path file) {
+            ShuffleFile name = ShuffleFile.parse(file.getFileName().toString());
+            if (name != null && !closed) {
+                disk.onLoop(() -> remove(name));
+            }
+        }
+
+        @Override
+        public void rootMissing() {
+            disk.onLoop(() -> {
+                Runnable watch = watches.remove(root);
+                if (watch != null) {
+                    watch.run();
+                    directories.remove(root);
+                    if (directories.isEmpty()) {
+                        ended.accept(Store.this);
+                    }
+                }
+            });
+        }
     }
 }

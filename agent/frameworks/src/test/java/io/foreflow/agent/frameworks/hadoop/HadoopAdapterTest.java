@@ -1,5 +1,9 @@
 package io.foreflow.agent.frameworks.hadoop;
 
+import static io.foreflow.agent.frameworks.hadoop.SpillIndexTest.index;
+import io.foreflow.agent.frameworks.OddFiles;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +17,6 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -26,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,17 +106,28 @@ class HadoopAdapterTest implements Observer {
         assertThat(events).containsExactly("reducer 1 of job_17_0001/0");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void anOddFileInOneJobLeavesTheOthersWatched(OddFiles odd) throws Exception {
+        adapter.watch();
+        String other = OUTPUT.replace("17_0001", "17_0002");
+        append("0/" + other + "/file.out", new byte[1]);
+        odd.putAt(host.resolve("0/" + other + "/file.out.index"));
+        odd.putAt(host.resolve("0/nmPrivate/application_17_0002/container_1/launch_container.sh"));
+        append("0/" + OUTPUT + "/file.out", new byte[10]);
+        append("0/" + OUTPUT + "/file.out.index", index(10));
+        assertThat(next()).isEqualTo("1 partitions, 10 bytes, disk 0");
+    }
+
     @Test
-    void noDamagedOrUnfinishedIndexParses() {
-        byte[] index = index(10, 200, 30);
-        assertThat(SpillIndex.parse(index)).containsExactly(0, 10, 210, 240);
-        for (int i = 0; i < index.length; i++) {
-            byte[] damaged = index.clone();
-            damaged[i] ^= 4;
-            assertThat(SpillIndex.parse(damaged)).isNull();
-            assertThat(SpillIndex.parse(Arrays.copyOf(index, i))).isNull();
-        }
-        assertThat(SpillIndex.parse(index(10, -5))).isNull();
+    void takesNoOutputFromAnotherJobsDirectory() throws Exception {
+        adapter.watch();
+        String forged = OUTPUT.replace("application_17_0001", "application_17_0002");
+        append("0/" + forged + "/file.out", new byte[1]);
+        append("0/" + forged + "/file.out.index", index(1));
+        append("0/" + OUTPUT + "/file.out", new byte[10]);
+        append("0/" + OUTPUT + "/file.out.index", index(10));
+        assertThat(next()).isEqualTo("1 partitions, 10 bytes, disk 0");
     }
 
     @Override
@@ -146,7 +159,9 @@ class HadoopAdapterTest implements Observer {
     private Transcript ask() throws InterruptedException {
         Transcript transcript = new Transcript();
         adapter.serve(transcript).fromClient(Unpooled.copiedBuffer(REQUEST, ISO_8859_1));
-        loop.poll(20, TimeUnit.SECONDS).run();
+        while (transcript.toServer.size() == 0) {
+            loop.poll(20, TimeUnit.SECONDS).run();
+        }
         return transcript;
     }
 
@@ -160,18 +175,5 @@ class HadoopAdapterTest implements Observer {
         Path file = host.resolve(name);
         Files.createDirectories(file.getParent());
         return Files.write(file, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    }
-
-    /** Raw lengths are larger, as when the output is compressed. */
-    private static byte[] index(long... lengths) {
-        ByteBuffer index = ByteBuffer.allocate(24 * lengths.length + 8);
-        long offset = 0;
-        for (long length : lengths) {
-            index.putLong(offset).putLong(3 * length).putLong(length);
-            offset += length;
-        }
-        CRC32 checksum = new CRC32();
-        checksum.update(index.array(), 0, index.position());
-        return index.putLong(checksum.getValue()).array();
     }
 }

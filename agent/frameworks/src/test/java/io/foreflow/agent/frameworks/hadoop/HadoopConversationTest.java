@@ -1,11 +1,14 @@
 package io.foreflow.agent.frameworks.hadoop;
 
+import io.foreflow.agent.frameworks.files.Offsets;
+import io.foreflow.agent.frameworks.files.Part;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Transcript;
-import io.foreflow.agent.frameworks.files.OffsetCache;
 import io.foreflow.common.model.Block;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -114,14 +117,22 @@ class HadoopConversationTest implements HadoopConversation.Host {
     @Override
     public void resolve(Query query, Consumer<List<Block>> then) {
         List<Block> blocks = query.maps().stream()
-                .map(map -> new LocalDirs.Finished(map, Path.of(""), Path.of(""), 0, new long[] {0, 100L * map.task()}))
-                .map(map -> new Block(new HadoopOutput(map, false, new OffsetCache()), 0, 1))
+                .map(map -> new Block(outputOf(map), 0, 1))
                 .toList();
         lookups.execute(() -> then.accept(blocks));
     }
 
     @Override
     public void countOpaque() {}
+
+    private static HadoopOutput outputOf(Attempt map) {
+        try {
+            Offsets offsets = Offsets.read(1, 1, partition -> 100L * map.task() * partition).orElseThrow();
+            return new HadoopOutput(map, new Part.Index(offsets, false), new Part.Data(0, Path.of("")));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     /** The client and the server speak in turn. Checks that all of it comes out, and that no buffer leaks. */
     private void talk(Random random, String... turns) {

@@ -1,5 +1,6 @@
 package io.foreflow.agent.frameworks.spark;
 
+import io.foreflow.agent.frameworks.files.Part;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -117,15 +118,16 @@ class LargeHostTest implements Observer {
         ByteBuffer offsets = ByteBuffer.allocate((PARTITIONS + 1) * Long.BYTES);
         LongStream.rangeClosed(0, PARTITIONS).forEach(partition -> offsets.putLong(10 * partition));
         Path directory = root.resolve("blockmgr-0");
-        BlockDirectories layout = BlockDirectories.assumed(1);
+        BlockPaths paths = new BlockPaths(1, BlockPaths.DEFAULT_SUBDIRECTORIES);
         Path original = null;
         for (int map = 0; map < OUTPUTS; map++) {
-            Path index = layout.resolve(directory, new OutputId(0, map).indexName());
-            Files.createDirectories(index.getParent());
             if (map % LINKS_PER_FILE == 0) {
-                original = Files.write(index, offsets.array());
-            } else {
-                Files.createLink(index, original);
+                original = Files.write(root.resolve("original" + map), offsets.array());
+            }
+            for (Part.Kind kind : Part.Kind.values()) {
+                Path file = paths.resolve(directory, new ShuffleFile(new OutputId(0, map), kind).name());
+                Files.createDirectories(file.getParent());
+                Files.createLink(file, original);
             }
         }
         return directory;

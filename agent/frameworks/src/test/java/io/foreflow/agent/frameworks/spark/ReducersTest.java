@@ -18,7 +18,7 @@ class ReducersTest {
             new Reducers((shuffle, first, end, nowNanos) -> heard.add(shuffle + ":" + first + "-" + end));
     private long nowNanos;
     private final ExecutorLog log = new ExecutorLog(
-            Path.of("app/0/stderr"), (executor, directories) -> {}, line -> reducers.logged(line, nowNanos));
+            Path.of("app/0/stderr"), listing -> {}, line -> reducers.logged(line, nowNanos));
 
     @Test
     void predictsAPlainStageFromItsLogAndReportsEachReducerOnce() {

@@ -1,5 +1,9 @@
 package io.foreflow.agent.frameworks.spark;
 
+import io.foreflow.agent.frameworks.OddFiles;
+import java.util.Set;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,12 +69,12 @@ class SparkAdapterTest implements Observer {
 
     @BeforeEach
     void open() throws IOException {
-        // The executor's order is not the operator's.
+        // The executor has only two of the three disks, and its order is not the operator's.
         directories = blockManagers("a");
         adapter = Adapters.open(
                 new FrameworkSettings(
                         Framework.SPARK,
-                        List.of(root.resolve("d0"), root.resolve("d1")),
+                        List.of(root.resolve("d0"), root.resolve("d1"), root.resolve("d2")),
                         List.of(root.resolve("work"))),
                 loop,
                 this);
@@ -105,9 +108,10 @@ class SparkAdapterTest implements Observer {
 
         Files.delete(index);
         await().until(() -> !outputs.containsKey(1L));
-        try (Stream<Path> tree = Files.walk(root.resolve("d0"))) {
-            tree.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
-        }
+        OddFiles.deleteTree(root.resolve("d0"));
+        await().until(() -> outputs.values().stream().allMatch(output -> output.disk() == 1));
+        assertThat(outputs).isNotEmpty();
+        OddFiles.deleteTree(root.resolve("d1"));
         await().until(outputs::isEmpty);
     }
 
@@ -133,14 +137,14 @@ class SparkAdapterTest implements Observer {
         Path first = write(directories, 0, 10);
         loop.submit(adapter::watch).get();
         await().until(() -> outputs.size() == 1);
-        // A stalled loop holds the watcher up, and the JDK keeps 512 events for a directory.
+        // A stalled loop holds the watcher up, which keeps 512 changes for a directory.
         Semaphore stall = new Semaphore(0);
         loop.execute(stall::acquireUninterruptibly);
         for (int map = 1; map <= 400; map++) {
             write(directories, map, 10);
         }
         for (int i = 0; i < 2000; i++) {
-            Files.createFile(first.resolveSibling("temp_shuffle_" + i));
+            Files.createFile(first.resolveSibling("shuffle_1_" + i + "_0.index"));
         }
         Files.delete(first);
         for (int map = 401; map <= 1000; map++) {
@@ -224,6 +228,82 @@ class SparkAdapterTest implements Observer {
         assertThat(loop.submit(adapter::sight).get().unresolvedBlocks()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void oneApplicationsOddFilesLeaveAnothersOutputsAndLogsWatched(OddFiles odd) throws Exception {
+        Path other = Files.createDirectories(root.resolve("d0/blockmgr-odd"));
+        Path log = root.resolve("work/odd/0/stderr");
+        logStart(log, List.of(other));
+        Path index = write(List.of(other), 1, 10);
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 1);
+        odd.putAt(log);
+        odd.putAt(index);
+        await().until(outputs::isEmpty);
+
+        logStart();
+        write(directories, 2, 10);
+        write(directories, 3, 10);
+        await().until(() -> outputs.keySet().equals(Set.of(2L, 3L)));
+    }
+
+    @Test
+    void anOutputWhoseDataIsAFifoIsNoOutput() throws Exception {
+        logStart();
+        write(directories, 1, 10);
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 1);
+        OddFiles.FIFO.putAt(adapter.fileOf(outputs.get(1L)));
+        await().until(outputs::isEmpty);
+        assertThat(fetch(1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void takesTheLatestAttemptsDirectoriesAfterARestart(boolean watching) throws Exception {
+        for (int attempt : new int[] {2, 10, 1, 9}) {
+            List<Path> own = blockManagers("attempt" + attempt);
+            logStart(root.resolve("work/app-1/container_e07_1_0001_%02d_000002/stderr".formatted(attempt)), own);
+            write(own, 5, attempt);
+        }
+        if (watching) {
+            loop.submit(adapter::watch).get();
+        }
+        await().until(() -> fetch(5).equals(List.of("asked 1-2 of 10")));
+    }
+
+    @Test
+    void findsDisksBehindSymbolicLinks() throws Exception {
+        Files.createSymbolicLink(root.resolve("d2"), Files.createDirectory(root.resolve("real")));
+        directories = List.of(Files.createDirectory(root.resolve("real/blockmgr-1")));
+        logStart();
+        write(directories, 5, 10);
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 1);
+        assertThat(outputs.get(5L).disk()).isEqualTo(2);
+    }
+
+    @Test
+    void neverGuessesForAnExecutorThatListedDirectoriesElsewhere() throws Exception {
+        write(directories, 5, 10);
+        List<Path> elsewhere = List.of(Files.createDirectories(root.resolve("unlisted/blockmgr-1")));
+        converse(Wire.call(1, Wire.register(EXECUTOR, elsewhere)), Wire.reply(1, new byte[0]));
+        assertThat(fetch(5)).isEmpty();
+    }
+
+    @Test
+    void aLongNameIsCutAndItsControlCharactersAreEscaped() throws Exception {
+        write(directories, 5, 10);
+        loop.submit(adapter::watch).get();
+        ExecutorId executor = new ExecutorId("a\nb" + "c".repeat(1 << 20), "0");
+        converse(Wire.call(1, Wire.register(executor, directories)), Wire.reply(1, new byte[0]));
+        await().until(() -> outputs.size() == 1);
+        assertThat(outputs.get(5L).shuffle())
+                .isEqualTo(Shuffle.of("a\nb" + "c".repeat(1 << 20), 0))
+                .isNotEqualTo(Shuffle.of("a\nb" + "c".repeat(1 << 19), 0));
+        assertThat(outputs.get(5L).shuffle().name()).startsWith("a\\x0abc").hasSizeLessThan(300);
+    }
+
     private List<String> fetch(long map) throws Exception {
         return converse(Wire.call(1, Wire.fetch(EXECUTOR, 0, map, false, 1)), Wire.handle(1, 50, 1), Wire.ask(50, 0));
     }
@@ -250,10 +330,17 @@ class SparkAdapterTest implements Observer {
     }
 
     private void logStart() throws IOException {
-        for (Path directory : directories) {
-            log("INFO DiskBlockManager: Created local directory at " + directory);
-        }
-        log("INFO Executor: Starting executor ID 0 on host h0");
+        logStart(root.resolve("work/app-1/0/stderr"), directories);
+    }
+
+    private static void logStart(Path log, List<Path> directories) throws IOException {
+        Files.createDirectories(log.getParent());
+        Files.write(
+                log,
+                Stream.concat(
+                                directories.stream().map(path -> "INFO DiskBlockManager: Created local directory at " + path),
+                                Stream.of("INFO Executor: Starting executor ID 0 on host h0"))
+                        .toList());
     }
 
     private void log(String... lines) throws IOException {
@@ -273,7 +360,7 @@ class SparkAdapterTest implements Observer {
     private Path place(List<Path> directories, String name, byte[] content) throws IOException {
         int hash = (int) Math.abs((long) name.hashCode());
         Path parent =
-                Files.createDirectories(directories.get(hash % 2).resolve("%02x".formatted(hash / 2 % subdirectories)));
+                Files.createDirectories(directories.get(hash % directories.size()).resolve("%02x".formatted(hash / directories.size() % subdirectories)));
         return Files.move(Files.write(parent.resolve(name + ".tmp"), content), parent.resolve(name));
     }
 }

@@ -1,0 +1,171 @@
+package io.foreflow.agent.frameworks.files;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where this host's jobs keep their files and logs, whichever frameworks they run. Adapters reach files only through
+ * it. The event loop owns it.
+ */
+public final class Deployment implements AutoCloseable {
+    /** A request may wait for three lookups in a row, and must not wait for 5 s in all. */
+    private static final Duration LOOKUP_LIMIT = Duration.ofMillis(1500);
+
+    private final List<Volume> disks;
+    private final List<Volume> logs;
+    private final Quota quota;
+
+    /** For paths that jobs name, which may be on any disk. */
+    private final Lookups elsewhere;
+
+    private @Nullable Inotify inotify;
+
+    private Deployment(
+            List<Path> disks,
+            List<Path> logs,
+            Executor loop,
+            Quota quota,
+            Function<Path, Lookups> lookups,
+            Lookups elsewhere) {
+        this.disks = volumes(disks, lookups, loop);
+        this.logs = volumes(logs, lookups, loop);
+        this.quota = quota;
+        this.elsewhere = elsewhere;
+    }
+
+    /** Never reads on the loop, and bounds what it remembers. */
+    public static Deployment offLoop(List<Path> disks, List<Path> logs, Executor loop, Quota quota) {
+        return new Deployment(
+                disks,
+                logs,
+                loop,
+                quota,
+                root -> new LookupPool(root.toString(), loop, LOOKUP_LIMIT).probing(() -> Files.isDirectory(root)),
+                new LookupPool("a job's directory", loop, LOOKUP_LIMIT));
+    }
+
+    /** Reads on the loop, and so finds every file, with its exact offsets, however long that takes. */
+    public static Deployment inline(List<Path> disks, List<Path> logs, Executor loop) {
+        return new Deployment(disks, logs, loop, Quota.unlimited(), root -> Lookups.INLINE, Lookups.INLINE);
+    }
+
+    public List<Volume> disks() {
+        return disks;
+    }
+
+    public List<Volume> logs() {
+        return logs;
+    }
+
+    public Quota quota() {
+        return quota;
+    }
+
+    /**
+     * Reads on all of these volumes at once. {@code each} hears of those that answer in time, as they do, and then
+     * {@code done} runs. Both run on the loop, perhaps before this returns.
+     */
+    public static <T> void lookUp(
+            Collection<Volume> volumes, Function<Volume, T> read, BiConsumer<Volume, T> each, Runnable done) {
+        AtomicInteger awaited = new AtomicInteger(volumes.size());
+        if (volumes.isEmpty()) {
+            done.run();
+        }
+        for (Volume volume : volumes) {
+            volume.lookups.run(() -> read.apply(volume), found -> {
+                found.ifPresent(result -> each.accept(volume, result));
+                if (awaited.decrementAndGet() == 0) {
+                    done.run();
+                }
+            });
+        }
+    }
+
+    /** Says which disk a path is on. Only one that is not plainly under any is read, to follow its symbolic links. */
+    public void locate(Path path, Consumer<Volume> found, Runnable onNone) {
+        Optional<Volume> plain = disks.stream()
+                .filter(disk -> path.normalize().startsWith(disk.root()))
+                .max(Comparator.comparingInt(disk -> disk.root().getNameCount()));
+        if (plain.isPresent()) {
+            found.accept(plain.get());
+            return;
+        }
+        elsewhere.run(
+                () -> real(path),
+                target -> target.flatMap(Function.identity()).ifPresent(real -> locateReal(real, found, onNone)));
+    }
+
+    /** Follows symbolic links, and so is not for the loop. Empty if there is no such file. */
+    public static Optional<Path> real(Path path) {
+        try {
+            return Optional.of(path.toRealPath());
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** How often a directory was listed again because its events were lost. */
+    public long rescans() {
+        return all().mapToLong(Volume::rescans).sum();
+    }
+
+    @Override
+    public void close() {
+        all().forEach(Volume::close);
+        elsewhere.close();
+        if (inotify != null) {
+            inotify.close();
+        }
+    }
+
+    private void locateReal(Path path, Consumer<Volume> found, Runnable onNone) {
+        AtomicInteger holders = new AtomicInteger();
+        lookUp(
+                disks,
+                disk -> real(disk.root()).filter(path::startsWith).isPresent(),
+                (disk, holds) -> {
+                    if (holds && holders.incrementAndGet() == 1) {
+                        found.accept(disk);
+                    }
+                },
+                () -> {
+                    if (holders.get() == 0) {
+                        onNone.run();
+                    }
+                });
+    }
+
+    private Stream<Volume> all() {
+        return Stream.concat(disks.stream(), logs.stream());
+    }
+
+    private List<Volume> volumes(List<Path> roots, Function<Path, Lookups> lookups, Executor loop) {
+        return IntStream.range(0, roots.size())
+                .mapToObj(number -> {
+                    Path root = roots.get(number).toAbsolutePath();
+                    return new Volume(root, number, lookups.apply(root), this::inotify, loop);
+                })
+                .toList();
+    }
+
+    private Inotify inotify() {
+        if (inotify == null) {
+            inotify = new Inotify();
+        }
+        return inotify;
+    }
+}

@@ -1,0 +1,69 @@
+package io.foreflow.agent.frameworks.files;
+
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A local directory or a log directory. It has threads of its own, so that its disk's trouble reaches no other. */
+public final class Volume {
+    private final Path root;
+    private final int number;
+    private final Supplier<Inotify> inotify;
+    private final Handoff toLoop;
+    final Lookups lookups;
+    private @Nullable TreeWatcher watcher;
+
+    Volume(Path root, int number, Lookups lookups, Supplier<Inotify> inotify, Executor loop) {
+        this.root = root;
+        this.number = number;
+        this.lookups = lookups;
+        this.inotify = inotify;
+        this.toLoop = new Handoff(loop);
+    }
+
+    public Path root() {
+        return root;
+    }
+
+    /** Its place among the disks, or among the log directories. */
+    public int number() {
+        return number;
+    }
+
+    /** For the loop to call. It starts when it is first asked for. */
+    public TreeWatcher watcher() {
+        if (watcher == null) {
+            watcher = new TreeWatcher(inotify.get());
+        }
+        return watcher;
+    }
+
+    /** For the watcher's thread to call. It waits while the loop is behind. */
+    public void onLoop(Runnable task) {
+        toLoop.execute(task);
+    }
+
+    /** A lookup has found this file. Its deletion may have been reported before that, and would not be again. */
+    public void confirm(Path file, Runnable ifGone) {
+        if (watcher != null) {
+            watcher.execute(() -> {
+                if (!RegularFile.isAt(file)) {
+                    onLoop(ifGone);
+                }
+            });
+        }
+    }
+
+    long rescans() {
+        return watcher == null ? 0 : watcher.rescans();
+    }
+
+    void close() {
+        toLoop.close();
+        lookups.close();
+        if (watcher != null) {
+            watcher.close();
+        }
+    }
+}

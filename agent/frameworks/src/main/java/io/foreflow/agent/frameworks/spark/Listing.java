@@ -1,0 +1,52 @@
+package io.foreflow.agent.frameworks.spark;
+
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An executor's own list of its directories, in order. Each attempt at an application numbers its executors anew, so
+ * several lists may bear one name, and the service goes by the latest.
+ *
+ * @param oldContainer whose log it was found in, if it was written before the agent looked; empty for one that is news
+ */
+record Listing(ExecutorId executor, List<Path> directories, int subdirectories, Optional<String> oldContainer) {
+    static final int DIRECTORIES_MAX = 256;
+
+    private static final int PATH_LENGTH_MAX = 1024;
+
+    /** YARN's names hold the numbers of the ResourceManager's epoch, the attempt and the container, in that order. */
+    private static final Comparator<String> BY_LAUNCH =
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+    /** Empty unless these could be an executor's directories. */
+    static Optional<Listing> of(
+            ExecutorId executor, List<String> paths, int subdirectories, Optional<String> oldContainer) {
+        if (paths.isEmpty()
+                || paths.size() > DIRECTORIES_MAX
+                || paths.stream().anyMatch(path -> path.length() > PATH_LENGTH_MAX)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(new Listing(executor, paths.stream().map(Path::of).toList(), subdirectories, oldContainer));
+        } catch (InvalidPathException e) {
+            return Optional.empty();
+        }
+    }
+
+    boolean supersedes(Listing known) {
+        return oldContainer.isEmpty()
+                || (known.oldContainer.isPresent()
+                        && BY_LAUNCH.compare(oldContainer.get(), known.oldContainer.get()) > 0);
+    }
+
+    BlockPaths paths() {
+        return new BlockPaths(directories.size(), subdirectories);
+    }
+
+    Path directoryOf(ShuffleFile file) {
+        return directories.get(paths().directoryOf(file.name()));
+    }
+}

@@ -1,0 +1,85 @@
+package io.foreflow.agent.frameworks.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.foreflow.agent.frameworks.OddFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TreeWatcherTest implements TreeWatcher.Listener {
+    @TempDir
+    Path top;
+
+    private final Set<Path> seen = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public boolean wants(List<String> directory, String name) {
+        return !name.startsWith("temp");
+    }
+
+    @Override
+    public boolean appeared(Path file, boolean old) {
+        seen.add(file);
+        return true;
+    }
+
+    @Override
+    public void removed(Path file) {
+        seen.remove(file);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void endsUpKnowingWhatIsThereWithEventsOrWithout(boolean events) throws IOException {
+        Random random = new Random(7);
+        Set<Path> present = new HashSet<>();
+        try (Inotify inotify = events ? new Inotify() : new Inotify(Inotify.NONE);
+                TreeWatcher watcher = new TreeWatcher(inotify)) {
+            watcher.watch(top.resolve("root"), TreeWatcher.Writes.NONE, this);
+            for (int step = 1; step <= 3000; step++) {
+                Path directory = Files.createDirectories(top.resolve("root/" + random.nextInt(4) + "/" + random.nextInt(4)));
+                Path file = directory.resolve("file" + random.nextInt(8));
+                if (random.nextInt(20) == 0) {
+                    Path doomed = random.nextInt(10) == 0 ? top.resolve("root") : directory;
+                    OddFiles.deleteTree(doomed);
+                    present.removeIf(path -> path.startsWith(doomed));
+                } else if (present.remove(file)) {
+                    Files.delete(file);
+                } else {
+                    present.add(Files.move(Files.createFile(directory.resolve("temp")), file));
+                }
+                if (step % 1000 == 0) {
+                    await().untilAsserted(() -> assertThat(seen).isEqualTo(present));
+                }
+            }
+        }
+    }
+
+    /** As when a disk is mounted over it, which raises no event either. */
+    @Test
+    void followsARootThatComesToBeAnotherDirectory() throws IOException {
+        Path root = Files.createDirectories(top.resolve("disk/root"));
+        Path hidden = Files.createFile(root.resolve("hidden"));
+        try (Inotify inotify = new Inotify();
+                TreeWatcher watcher = new TreeWatcher(inotify)) {
+            watcher.watch(root, TreeWatcher.Writes.NONE, this);
+            await().until(() -> seen.equals(Set.of(hidden)));
+            Files.move(top.resolve("disk"), top.resolve("beneath"));
+            Path mounted = Files.createFile(Files.createDirectories(root).resolve("mounted"));
+            await().until(() -> seen.equals(Set.of(mounted)));
+            Files.delete(mounted);
+            await().until(seen::isEmpty);
+        }
+    }
+}
