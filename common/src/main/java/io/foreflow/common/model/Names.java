@@ -21,6 +21,7 @@ public final class Names {
                 .forEach(c -> text.append(Character.isISOControl(c) ? "\\x%02x".formatted(c) : (char) c));
         return text.length() <= LENGTH_MAX
                 ? text.toString()
-                : text.substring(0, KEPT_OF_LONG) + "..." + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+                : text.substring(0, KEPT_OF_LONG) + "..."
+                        + UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -4,6 +4,7 @@ import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.agent.frameworks.hadoop.HadoopAdapter;
 import io.foreflow.agent.frameworks.spark.SparkAdapter;
+import io.foreflow.agent.frameworks.yarn.YarnAdapter;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
@@ -30,7 +31,8 @@ public final class Adapters {
      * @param loop the single thread that owns the adapter and all of its conversations
      */
     public static Adapter open(FrameworkSettings settings, Executor loop, Observer observer) {
-        return open(settings.name(), Deployment.offLoop(settings.disks(), settings.logs(), loop, new Quota()), observer);
+        return open(
+                settings.name(), Deployment.offLoop(settings.disks(), settings.logs(), loop, new Quota()), observer);
     }
 
     /** For a proxy that only {@linkplain Adapter#serve serves}. It reads files on the loop, and so labels at once. */
@@ -42,6 +44,7 @@ public final class Adapters {
         return switch (framework) {
             case SPARK -> new SparkAdapter(deployment, observer);
             case HADOOP -> new HadoopAdapter(deployment, observer);
+            case YARN -> new YarnAdapter(deployment, observer);
         };
     }
 }

@@ -3,5 +3,8 @@ package io.foreflow.agent.frameworks;
 /** The frameworks that have an adapter. */
 public enum Framework {
     SPARK,
-    HADOOP
+    HADOOP,
+
+    /** Spark and MapReduce together, under one NodeManager. */
+    YARN
 }

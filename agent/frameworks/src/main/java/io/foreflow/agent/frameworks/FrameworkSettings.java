@@ -6,7 +6,9 @@ import java.util.List;
 
 /** Which framework runs on this host, and where it leaves its traces. */
 public record FrameworkSettings(
-        @Setting(value = "The framework that runs on this host.", byDefault = "spark")
+        @Setting(
+                value = "The framework that runs on this host. With yarn, Spark and MapReduce are both served.",
+                byDefault = "spark")
         Framework name,
 
         @Setting(

@@ -30,7 +30,7 @@ final class FrameworkChecks {
     void run() {
         switch (conf.framework()) {
             case SPARK -> checkSpark();
-            case HADOOP -> checkHadoop();
+            case HADOOP, YARN -> checkHadoop();
         }
     }
 

@@ -87,7 +87,8 @@ class EventLoopIT {
     }
 
     private static Process start(Path config, Path recording, Path log) throws IOException {
-        StringBuilder options = new StringBuilder("-XX:StartFlightRecording=settings=none,filename=" + recording + ",+foreflow.FileOpen#enabled=true,+foreflow.FileOpen#stackTrace=true");
+        StringBuilder options = new StringBuilder("-XX:StartFlightRecording=settings=none,filename=" + recording
+                + ",+foreflow.FileOpen#enabled=true,+foreflow.FileOpen#stackTrace=true");
         for (String event : List.of("FileRead", "FileWrite", "FileForce")) {
             options.append(",+jdk.%s#enabled=true,+jdk.%1$s#threshold=0ms,+jdk.%1$s#stackTrace=true".formatted(event));
         }

@@ -41,6 +41,7 @@ public final class Deployment implements AutoCloseable {
             Quota quota,
             Function<Path, Lookups> lookups,
             Lookups elsewhere) {
+        Libc.load();
         this.disks = volumes(disks, lookups, loop);
         this.logs = volumes(logs, lookups, loop);
         this.quota = quota;
@@ -104,9 +105,8 @@ public final class Deployment implements AutoCloseable {
             found.accept(plain.get());
             return;
         }
-        elsewhere.run(
-                () -> real(path),
-                target -> target.flatMap(Function.identity()).ifPresent(real -> locateReal(real, found, onNone)));
+        elsewhere.run(() -> real(path), target -> target.flatMap(Function.identity())
+                .ifPresent(real -> locateReal(real, found, onNone)));
     }
 
     /** Follows symbolic links, and so is not for the loop. Empty if there is no such file. */

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,8 +163,9 @@ final class Inotify implements AutoCloseable {
                 subscribers.remove(events.getInt(at));
                 concerned.forEach(Subscriber::watchEnded);
             } else if (nameBytes > 0) {
-                String name = Native.toString(
-                        Arrays.copyOfRange(events.array(), at + HEADER_BYTES, at + HEADER_BYTES + nameBytes));
+                byte[] padded = new byte[nameBytes];
+                events.get(at + HEADER_BYTES, padded);
+                String name = Native.toString(padded);
                 for (Subscriber subscriber : concerned) {
                     wanted |= subscriber.changed(name);
                 }

@@ -21,6 +21,9 @@ final class Libc {
 
     private Libc() {}
 
+    /** Binds the calls now, on this thread. That unpacks a library to a disk, which an event loop must not wait for. */
+    static void load() {}
+
     static native int open(String path, int flags) throws LastErrorException;
 
     static native long lseek(int descriptor, long offset, int whence) throws LastErrorException;

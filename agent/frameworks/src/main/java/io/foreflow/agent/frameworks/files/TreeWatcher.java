@@ -304,7 +304,8 @@ public final class TreeWatcher implements AutoCloseable {
             } else if (found.isDirectory()
                     && children.size() < SUBDIRECTORIES_MAX
                     && !root.listener.isDormant(root.path, entry)) {
-                List<String> steps = Stream.concat(fromRoot.stream(), Stream.of(name)).toList();
+                List<String> steps =
+                        Stream.concat(fromRoot.stream(), Stream.of(name)).toList();
                 Directory child = new Directory(root, entry, steps, found);
                 children.put(name, child);
                 // Behind what is waiting, so that one large tree does not hold up the others.

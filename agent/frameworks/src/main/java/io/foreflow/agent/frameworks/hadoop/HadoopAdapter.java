@@ -1,16 +1,14 @@
 package io.foreflow.agent.frameworks.hadoop;
 
-import io.foreflow.agent.frameworks.files.Deployment;
-import io.foreflow.agent.frameworks.files.Volume;
-import io.foreflow.agent.frameworks.files.Part;
-import io.foreflow.agent.frameworks.files.OutputTable;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Departure;
+import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
+import io.foreflow.agent.frameworks.files.OutputTable;
+import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.agent.frameworks.files.TreeWatcher;
+import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.net.HttpHeadReader;
@@ -20,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Watches Hadoop MapReduce on YARN through its index files, its containers' launch scripts and its fetch requests. */
@@ -136,8 +136,11 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
     /** Not for the loop. Empty until an index is whole. */
     private Optional<Found> read(Volume disk, LocalDirs.MapFile file, boolean old) {
         Optional<? extends Part> part = file.kind() == Part.Kind.DATA
-                ? Optional.of(new Part.Data(disk.number(), Objects.requireNonNull(file.path().getParent())))
-                : SpillIndex.read(file.path(), deployment.quota().offsetsFor(file.map().application()))
+                ? Optional.of(new Part.Data(
+                        disk.number(), Objects.requireNonNull(file.path().getParent())))
+                : SpillIndex.read(
+                                file.path(),
+                                deployment.quota().offsetsFor(file.map().application()))
                         .map(offsets -> new Part.Index(offsets, old));
         return part.map(found -> new Found(file, found));
     }

@@ -1,7 +1,7 @@
 package io.foreflow.agent.frameworks.hadoop;
 
-import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
+import io.foreflow.agent.frameworks.files.Part;
 import java.nio.file.Path;
 
 /** A map's {@code file.out} and its index, which are often on different disks. */

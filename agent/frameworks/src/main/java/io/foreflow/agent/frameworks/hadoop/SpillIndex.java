@@ -1,12 +1,12 @@
 package io.foreflow.agent.frameworks.hadoop;
 
-import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.frameworks.files.Offsets;
+import io.foreflow.agent.frameworks.files.RegularFile;
 import java.io.EOFException;
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.zip.CRC32;
 
 /**

@@ -215,9 +215,9 @@ final class Catalog implements SparkConversation.Blocks {
                         return () -> listings.addAll(logged);
                     }
                     var held = Discovery.holders(volume.root(), disks.size(), executor.application(), files);
-                    return () -> held.forEach((file, directories) -> directories.forEach(directory -> holders.computeIfAbsent(
-                                    file, key -> new ArrayList<>())
-                            .add(new Holder(directory, volume))));
+                    return () -> held.forEach((file, directories) ->
+                            directories.forEach(directory -> holders.computeIfAbsent(file, key -> new ArrayList<>())
+                                    .add(new Holder(directory, volume))));
                 },
                 (volume, collect) -> collect.run(),
                 () -> searched(store, listings, holders));

@@ -56,7 +56,11 @@ final class ExecutorLog implements LogTailer.Reader {
         } else if ((found = find(text, "Starting executor ID", EXECUTOR)) != null && !introduced) {
             // A log is one executor's, whatever its tasks print later.
             introduced = true;
-            Listing.of(new ExecutorId(application, found.group(1)), directories, BlockPaths.DEFAULT_SUBDIRECTORIES, old ? Optional.of(container) : Optional.empty())
+            Listing.of(
+                            new ExecutorId(application, found.group(1)),
+                            directories,
+                            BlockPaths.DEFAULT_SUBDIRECTORIES,
+                            old ? Optional.of(container) : Optional.empty())
                     .ifPresent(listings);
             directories.clear();
         }

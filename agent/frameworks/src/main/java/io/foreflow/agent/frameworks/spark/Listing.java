@@ -30,7 +30,8 @@ record Listing(ExecutorId executor, List<Path> directories, int subdirectories, 
             return Optional.empty();
         }
         try {
-            return Optional.of(new Listing(executor, paths.stream().map(Path::of).toList(), subdirectories, oldContainer));
+            return Optional.of(
+                    new Listing(executor, paths.stream().map(Path::of).toList(), subdirectories, oldContainer));
         } catch (InvalidPathException e) {
             return Optional.empty();
         }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The name of a map's index or data. */
 record ShuffleFile(OutputId output, Part.Kind kind) {
-    private static final Pattern NAME = Pattern.compile("shuffle_(0|[1-9]\\d{0,8})_(0|[1-9]\\d{0,17})_0\\.(index|data)");
+    private static final Pattern NAME =
+            Pattern.compile("shuffle_(0|[1-9]\\d{0,8})_(0|[1-9]\\d{0,17})_0\\.(index|data)");
 
     /** Null for checksums and temporary files, which are many and are turned down quickly. */
     static @Nullable ShuffleFile parse(String name) {

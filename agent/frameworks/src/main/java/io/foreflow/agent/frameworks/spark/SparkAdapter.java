@@ -1,14 +1,14 @@
 package io.foreflow.agent.frameworks.spark;
 
-import io.foreflow.agent.frameworks.files.Deployment;
-import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Departure;
 import io.foreflow.agent.frameworks.Recent;
+import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.LogTailer;
 import io.foreflow.agent.frameworks.files.TreeWatcher;
+import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.plan.Observer;
 import java.nio.file.Path;
@@ -42,7 +42,10 @@ public final class SparkAdapter implements Adapter {
         for (Volume logs : deployment.logs()) {
             logs.watcher().reviewEvery(LOG_REVIEW_PERIOD);
             logs.watcher()
-                    .watch(logs.root(), TreeWatcher.Writes.ALL, new LogTailer(ExecutorLog.FILE_NAME, log -> reader(logs, log)));
+                    .watch(
+                            logs.root(),
+                            TreeWatcher.Writes.ALL,
+                            new LogTailer(ExecutorLog.FILE_NAME, log -> reader(logs, log)));
         }
     }
 

@@ -29,7 +29,8 @@ class LogTailerTest {
         log("live/0", "long ago");
         age();
         log("live/1", "running");
-        try (Inotify inotify = new Inotify(); TreeWatcher watcher = new TreeWatcher(inotify)) {
+        try (Inotify inotify = new Inotify();
+                TreeWatcher watcher = new TreeWatcher(inotify)) {
             watcher.watch(root, TreeWatcher.Writes.ALL, new LogTailer("stderr", log -> (text, old) -> lines.add(text)));
             watcher.reviewEvery(Duration.ofMillis(20));
             await().until(() -> !lines.isEmpty() && watcher.watches() == 3);

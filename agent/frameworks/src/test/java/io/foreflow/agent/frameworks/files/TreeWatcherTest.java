@@ -48,7 +48,8 @@ class TreeWatcherTest implements TreeWatcher.Listener {
                 TreeWatcher watcher = new TreeWatcher(inotify)) {
             watcher.watch(top.resolve("root"), TreeWatcher.Writes.NONE, this);
             for (int step = 1; step <= 3000; step++) {
-                Path directory = Files.createDirectories(top.resolve("root/" + random.nextInt(4) + "/" + random.nextInt(4)));
+                Path directory =
+                        Files.createDirectories(top.resolve("root/" + random.nextInt(4) + "/" + random.nextInt(4)));
                 Path file = directory.resolve("file" + random.nextInt(8));
                 if (random.nextInt(20) == 0) {
                     Path doomed = random.nextInt(10) == 0 ? top.resolve("root") : directory;

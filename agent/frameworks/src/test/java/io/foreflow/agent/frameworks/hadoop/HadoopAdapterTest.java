@@ -1,9 +1,6 @@
 package io.foreflow.agent.frameworks.hadoop;
 
 import static io.foreflow.agent.frameworks.hadoop.SpillIndexTest.index;
-import io.foreflow.agent.frameworks.OddFiles;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,7 @@ import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.frameworks.OddFiles;
 import io.foreflow.agent.frameworks.Transcript;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
@@ -33,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class HadoopAdapterTest implements Observer {
     private static final String MAP = "attempt_17_0001_m_000002_1";

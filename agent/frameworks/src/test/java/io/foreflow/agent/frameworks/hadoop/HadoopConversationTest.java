@@ -1,17 +1,17 @@
 package io.foreflow.agent.frameworks.hadoop;
 
-import io.foreflow.agent.frameworks.files.Offsets;
-import io.foreflow.agent.frameworks.files.Part;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Transcript;
+import io.foreflow.agent.frameworks.files.Offsets;
+import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.common.model.Block;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,9 +116,8 @@ class HadoopConversationTest implements HadoopConversation.Host {
 
     @Override
     public void resolve(Query query, Consumer<List<Block>> then) {
-        List<Block> blocks = query.maps().stream()
-                .map(map -> new Block(outputOf(map), 0, 1))
-                .toList();
+        List<Block> blocks =
+                query.maps().stream().map(map -> new Block(outputOf(map), 0, 1)).toList();
         lookups.execute(() -> then.accept(blocks));
     }
 
@@ -127,7 +126,8 @@ class HadoopConversationTest implements HadoopConversation.Host {
 
     private static HadoopOutput outputOf(Attempt map) {
         try {
-            Offsets offsets = Offsets.read(1, 1, partition -> 100L * map.task() * partition).orElseThrow();
+            Offsets offsets = Offsets.read(1, 1, partition -> 100L * map.task() * partition)
+                    .orElseThrow();
             return new HadoopOutput(map, new Part.Index(offsets, false), new Part.Data(0, Path.of("")));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

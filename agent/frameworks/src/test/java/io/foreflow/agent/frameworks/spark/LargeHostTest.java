@@ -1,6 +1,5 @@
 package io.foreflow.agent.frameworks.spark;
 
-import io.foreflow.agent.frameworks.files.Part;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +9,7 @@ import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.Transcript;
+import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;

@@ -17,8 +17,8 @@ class ReducersTest {
     private final Reducers reducers =
             new Reducers((shuffle, first, end, nowNanos) -> heard.add(shuffle + ":" + first + "-" + end));
     private long nowNanos;
-    private final ExecutorLog log = new ExecutorLog(
-            Path.of("app/0/stderr"), listing -> {}, line -> reducers.logged(line, nowNanos));
+    private final ExecutorLog log =
+            new ExecutorLog(Path.of("app/0/stderr"), listing -> {}, line -> reducers.logged(line, nowNanos));
 
     @Test
     void predictsAPlainStageFromItsLogAndReportsEachReducerOnce() {

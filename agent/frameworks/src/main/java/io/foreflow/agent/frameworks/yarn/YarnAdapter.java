@@ -1,0 +1,130 @@
+package io.foreflow.agent.frameworks.yarn;
+
+import io.foreflow.agent.frameworks.Adapter;
+import io.foreflow.agent.frameworks.Conversation;
+import io.foreflow.agent.frameworks.Departure;
+import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.hadoop.HadoopAdapter;
+import io.foreflow.agent.frameworks.spark.SparkAdapter;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.plan.Observer;
+import io.netty.buffer.ByteBuf;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spark and MapReduce under one NodeManager. They share its disks and one observer, and so one set of gates. A
+ * connection's first byte says whose it is, so no port needs a label.
+ */
+public final class YarnAdapter implements Adapter {
+    private final Deployment deployment;
+    private final Adapter spark;
+    private final Adapter hadoop;
+
+    public YarnAdapter(Deployment deployment, Observer observer) {
+        this.deployment = deployment;
+        this.spark = new SparkAdapter(deployment, observer);
+        this.hadoop = new HadoopAdapter(deployment, observer);
+    }
+
+    @Override
+    public void watch() {
+        spark.watch();
+        hadoop.watch();
+    }
+
+    @Override
+    public Conversation serve(Conversation.Listener listener) {
+        return new Undecided(listener);
+    }
+
+    @Override
+    public Departure depart() {
+        return new Departure() {
+            private @Nullable Departure chosen;
+
+            @Override
+            public void overhear(ByteBuf bytes) {
+                if (chosen == null && bytes.isReadable()) {
+                    chosen = speakerOf(bytes).depart();
+                }
+                if (chosen != null) {
+                    chosen.overhear(bytes);
+                }
+            }
+        };
+    }
+
+    @Override
+    public Path fileOf(MapOutput output) {
+        // Both kinds of output know their own file.
+        return spark.fileOf(output);
+    }
+
+    @Override
+    public Sight sight() {
+        Sight one = spark.sight();
+        Sight other = hadoop.sight();
+        return new Sight(
+                one.outputs() + other.outputs(),
+                one.unresolvedBlocks() + other.unresolvedBlocks(),
+                one.opaqueConnections() + other.opaqueConnections(),
+                deployment.rescans());
+    }
+
+    @Override
+    public void close() {
+        deployment.close();
+    }
+
+    /** Spark's frames begin with a 64-bit length, whose first byte is 0. An HTTP request begins with a letter. */
+    private Adapter speakerOf(ByteBuf first) {
+        return Character.isLetter(first.getByte(first.readerIndex())) ? hadoop : spark;
+    }
+
+    /** Becomes one framework's conversation at the first byte. */
+    private final class Undecided implements Conversation {
+        private final Listener listener;
+        private @Nullable Conversation chosen;
+
+        Undecided(Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void fromClient(ByteBuf bytes) {
+            if (chosen == null && !bytes.isReadable()) {
+                bytes.release();
+                return;
+            }
+            chosen = chosen == null ? speakerOf(bytes).serve(listener) : chosen;
+            chosen.fromClient(bytes);
+        }
+
+        /** Neither server speaks first, and either conversation passes on what it does not understand. */
+        @Override
+        public void fromServer(ByteBuf bytes) {
+            chosen = chosen == null ? spark.serve(listener) : chosen;
+            chosen.fromServer(bytes);
+        }
+
+        @Override
+        public void clientEnded() {
+            if (chosen != null) {
+                chosen.clientEnded();
+            }
+        }
+
+        @Override
+        public boolean awaitsReply() {
+            return chosen != null && chosen.awaitsReply();
+        }
+
+        @Override
+        public void close() {
+            if (chosen != null) {
+                chosen.close();
+            }
+        }
+    }
+}
