@@ -11,9 +11,9 @@ import java.nio.file.StandardOpenOption;
 public final class DurableFile {
     private DurableFile() {}
 
-    /** Only its owner can read the result. */
+    /** Creates the directory if it is missing. Only its owner can read the result. */
     public static void write(Path file, String text) throws IOException {
-        Path directory = file.toAbsolutePath().resolveSibling("");
+        Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
         Path draft = Files.createTempFile(directory, file.getFileName() + ".", ".new");
         Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

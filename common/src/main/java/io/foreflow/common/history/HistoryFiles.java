@@ -14,11 +14,15 @@ import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes a {@link History} to a file, as lines of JSON. */
 public final class HistoryFiles {
     /** How far a disk may fall behind. */
     private static final int SPOOL_BYTES = 16 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
 
     private HistoryFiles() {}
 
@@ -29,10 +33,15 @@ public final class HistoryFiles {
 
     /**
      * For a thread that must never wait for a disk. Unless the directory is in memory, another thread writes the lines,
-     * and a kill may lose the last few.
+     * and a kill may lose the last few. A directory that cannot be written costs the history, and nothing else.
      */
     public static History openWithoutWaiting(Optional<Path> directory, String node) {
-        return open(directory, node, true);
+        try {
+            return open(directory, node, true);
+        } catch (UncheckedIOException e) {
+            LOG.error("No history is kept: {}", e.getMessage());
+            return History.NONE;
+        }
     }
 
     /** An earlier moment, on the clock that events are stamped by. */
@@ -50,7 +59,16 @@ public final class HistoryFiles {
             OutputStream direct = new FileOutputStream(file.toFile(), true);
             boolean spooled = mustNotWait && !Files.getFileStore(file).type().equals("tmpfs");
             OutputStream out = spooled ? Spool.before(direct, "history", SPOOL_BYTES) : direct;
-            return (event, fields) -> append(out, node, event, fields);
+            return (event, fields) -> {
+                try {
+                    append(out, node, event, fields);
+                } catch (UncheckedIOException e) {
+                    if (!mustNotWait) {
+                        throw e;
+                    }
+                    LOG.debug("A line of history is lost: {}", e.getMessage());
+                }
+            };
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

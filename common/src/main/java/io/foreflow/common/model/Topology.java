@@ -2,8 +2,10 @@ package io.foreflow.common.model;
 
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Setting;
+import io.foreflow.common.settings.SettingsFile;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +59,10 @@ public record Topology(
             }
             address = parsed.getHostAddress();
         }
+    }
+
+    public static Topology read(Path file) {
+        return SettingsFile.read(file, Topology.class).value();
     }
 
     /** Equal racks of hosts named {@code h0, h1, ...}, each with a loopback address of its own. */

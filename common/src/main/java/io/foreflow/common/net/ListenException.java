@@ -32,7 +32,7 @@ public final class ListenException extends BadInputException {
 
     public static ListenException of(Address address, Throwable cause) {
         return isOwn(address.resolve().getAddress())
-                ? new ListenException(address, String.valueOf(cause.getMessage()), false)
+                ? new ListenException(address, cause.getMessage() + "; is another process there already?", false)
                 : new ListenException(address, "this machine does not have that address", true);
     }
 

@@ -8,10 +8,10 @@ import java.nio.file.Path;
 import java.util.UUID;
 
 /** The secret that stands in for an operator's certificate on a node without TLS. Whoever can read its file may act. */
-final class AdminToken {
+public final class AdminToken {
     private AdminToken() {}
 
-    static String readOrCreate(Path file) {
+    public static String readOrCreate(Path file) {
         try {
             if (Files.notExists(file)) {
                 DurableFile.write(file, UUID.randomUUID() + "\n");

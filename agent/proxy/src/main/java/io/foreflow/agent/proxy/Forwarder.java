@@ -6,28 +6,41 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.StatusServer;
 import io.netty.channel.EventLoop;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A gateway on its own: no parsing, no gate and no controller. */
 public final class Forwarder implements AutoCloseable {
     private final EventLoop loop = Network.nativeLoop("forwarder");
     private final StatusServer status = new StatusServer();
+    private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
     private final Network network;
     private final Gateway gateway;
 
-    private record Status(String mode, int host, int connections) {}
+    private record Status(String mode, int host, long incarnation, boolean linked, int connections) {}
 
     public Forwarder(GatewayConfig config, Topology topology, int host, Network network, Fabric.Factory fabrics) {
         this.network = network;
         this.gateway = new Gateway(config, topology, host, fabrics, loop, Gateway.Interceptor.NONE);
         gateway.bindTo(status.metrics());
         status.health(loop, gateway::isLinked)
-                .json("/api/status", loop, () -> new Status("forwarding", host, gateway.connections()));
+                .json(
+                        "/api/status",
+                        loop,
+                        () -> new Status("forwarding", host, incarnation, gateway.isLinked(), gateway.connections()));
     }
 
     /** Blocks until every address is bound. */
     public void start(Optional<Address> statusAddress) {
         gateway.start();
         status.listen(statusAddress, network, Optional.empty());
+    }
+
+    public Gateway gateway() {
+        return gateway;
+    }
+
+    public StatusServer status() {
+        return status;
     }
 
     public EventLoop loop() {

@@ -6,10 +6,10 @@ import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Fabric;
 import io.foreflow.agent.proxy.Gateway;
+import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.tunnel.LeafLink;
-import io.foreflow.common.BadInputException;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.NodeId;
@@ -17,7 +17,6 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Scalars;
-import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.protocol.AgentClient;
@@ -28,10 +27,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.ProxySelector;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -41,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One host's agent: its gateway, adapter, scheduler and link to the controllers, all on one event loop. It ends with its process. */
-public final class Agent {
+public final class Agent implements HostService {
     private static final long METRICS_NANOS = 1_000_000_000;
     private static final long HISTORY_NANOS = 20_000_000;
 
@@ -66,13 +63,14 @@ public final class Agent {
     /** Of the lease that chunks are being steered under. */
     private long term;
 
-    public Agent(AgentConfig config) {
-        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+    public Agent(HostSettings settings) {
+        AgentConfig config = settings.agent();
+        Topology topology = settings.topology();
         // Java reads its network settings at their first use, which would otherwise be on the loop.
         ProxySelector.getDefault();
         this.config = config;
         this.state = config.state().map(StateDirectory::new);
-        this.framework = config.findFramework();
+        this.framework = settings.framework().orElseGet(config::findFramework);
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(
                 config.gateway(), topology, config.host(), LeafLink.over(network), loop, new Interception());
@@ -102,21 +100,21 @@ public final class Agent {
                 observer -> Adapters.open(framework, timers::afterIo, observer));
     }
 
-    /** Blocks until every address is bound. */
-    public void start() {
-        Mode mode = state.flatMap(StateDirectory::loadMode).orElse(config.mode());
+    @Override
+    public void start(ListeningSockets ports, Problems problems) {
+        Mode mode = problems.tolerate("The saved mode is ignored", () -> state.flatMap(StateDirectory::loadMode))
+                .flatMap(saved -> saved)
+                .orElse(config.mode());
         loop.submit(() -> startOnLoop(mode)).syncUninterruptibly();
-        gateway.start();
+        gateway.start(ports);
         statusServer
                 .health(loop, gateway::isLinked)
                 .json("/api/status", loop, this::status)
                 .action(
                         "/api/mode",
                         Executors.newSingleThreadExecutor(new DefaultThreadFactory("state", true)),
-                        query -> setMode(parameter(query, "mode", Mode.class)))
-                .json("/api/cut", loop, drain::cut)
-                .action("/api/drain", loop, query -> drain(parameter(query, "limit", Duration.class)))
-                .listen(config.status(), network, state.map(StateDirectory::adminToken));
+                        query -> setMode(StatusPort.parameter(query, "mode", Mode.class)));
+        StatusPort.open(statusServer, config, network, loop, drain, problems);
         LOG.info(
                 "Serving host {}: {} on {} disk(s), mode {}",
                 config.host(),
@@ -125,11 +123,12 @@ public final class Agent {
                 Scalars.format(mode));
     }
 
-    /** Completes when the agent has been drained, and exceptionally if the agent can no longer be trusted to carry on. */
+    @Override
     public CompletableFuture<Void> stopped() {
         return stopped;
     }
 
+    @Override
     public EventLoop loop() {
         return loop;
     }
@@ -153,20 +152,6 @@ public final class Agent {
         loop.submit(() -> dispatcher.setMode(mode)).syncUninterruptibly();
         state.ifPresent(directory -> directory.saveMode(mode));
         return Reply.text(Reply.OK, Scalars.format(mode));
-    }
-
-    private Reply drain(Duration limit) {
-        LOG.info("An operator has asked for a drain, within {}", Scalars.format(limit));
-        drain.begin(limit.toNanos());
-        return Reply.text(Reply.OK, "draining");
-    }
-
-    private static <T> T parameter(Map<String, String> query, String name, Class<T> type) {
-        try {
-            return type.cast(Scalars.parse(type, query.getOrDefault(name, "")));
-        } catch (IllegalArgumentException e) {
-            throw new BadInputException(name + ": " + e.getMessage(), e);
-        }
     }
 
     /** Reading ahead and bytes on their way share one memory. However small it is set, one connection gets its window. */

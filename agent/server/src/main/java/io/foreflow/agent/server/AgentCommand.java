@@ -1,7 +1,7 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.common.Spool;
-import io.foreflow.common.settings.SettingsFile;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -17,8 +17,10 @@ public final class AgentCommand implements Callable<Integer> {
     public Integer call() {
         Spool.installForLog();
         ProgramFiles.keepCached(() -> System.getProperty("java.class.path"));
-        Agent agent = new Agent(SettingsFile.read(file, AgentConfig.class).value());
-        agent.start();
+        HostSettings settings = HostSettings.read(file);
+        Agent agent = new Agent(settings);
+        HostClaim.take(settings.agent());
+        agent.start(ListeningSockets.OWN, new Problems());
         agent.stopped().join();
         return 0;
     }

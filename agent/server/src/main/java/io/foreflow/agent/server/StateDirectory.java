@@ -3,6 +3,7 @@ package io.foreflow.agent.server;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.settings.Scalars;
+import io.foreflow.common.status.AdminToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,16 +15,22 @@ public record StateDirectory(Path directory) {
         return directory.resolve("admin.token");
     }
 
-    /** Creates the directory if it is missing. */
-    Optional<Mode> loadMode() {
+    /** Returns the token's file, which can then be read. */
+    Path ensureToken() {
+        AdminToken.readOrCreate(adminToken());
+        return adminToken();
+    }
+
+    public Optional<Mode> loadMode() {
         Path file = directory.resolve("mode");
         try {
-            Files.createDirectories(directory);
             return Files.exists(file)
                     ? Optional.of((Mode) Scalars.parse(Mode.class, Files.readString(file)))
                     : Optional.empty();
-        } catch (IOException | IllegalArgumentException e) {
-            throw new BadInputException("cannot read " + file + ": " + e, e);
+        } catch (IOException e) {
+            throw BadInputException.ofFile("cannot read " + file, e);
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(file + ": " + e.getMessage(), e);
         }
     }
 

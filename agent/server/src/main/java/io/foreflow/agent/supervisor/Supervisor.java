@@ -1,26 +1,30 @@
 package io.foreflow.agent.supervisor;
 
 import io.foreflow.common.history.History;
+import io.foreflow.common.net.ListenException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a host's data path alive: it replaces a dead or hung agent, and forwards plainly if that keeps happening. */
+/**
+ * Keeps a host's data path alive. It holds the listening sockets and replaces a dead or hung agent. If the agent cannot
+ * run, it goes back to the last settings that worked, and failing that forwards plainly.
+ */
 final class Supervisor {
+    /** JVM options for the agent alone. */
+    static final String AGENT_OPTIONS_VARIABLE = "FOREFLOW_AGENT_OPTS";
+
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
     // Silence is counted in polls and not by the clock, so a pause of the whole machine is not held against the agent.
@@ -30,87 +34,134 @@ final class Supervisor {
 
     private static final Pattern LOOP_ON_DISK = Pattern.compile("\\d+ \\((agent|forwarder)-[\\d-]+\\) D ");
 
+    private static final long PAUSE_MILLIS = 2000;
+
     private enum Ending {
         DRAINED,
         BAD_INPUT,
+        /** One of its addresses is not this machine's, or not yet. */
+        NO_ADDRESS,
         DIED,
         HUNG
     }
 
     private final Path configFile;
+    private final LastSettings last;
     private final History history;
+    private final Runnable workerServes;
     private final Failures failures = new Failures();
+    private final HeldSockets sockets = new HeldSockets();
+    private final SupervisorSocket socket;
+    /** Loads its classes while the agent is silent, so that a hang does not cost its detection and a whole start. */
+    private @Nullable Process standby;
+    /** Why the next worker is not an ordinary agent. */
+    private volatile String cause = "";
 
-    /** Loads its classes while the worker is silent, so that a hang does not cost its detection and a whole start. */
-    private @Nullable Process understudy;
-
+    private boolean serving;
     private boolean everServed;
 
-    Supervisor(Path configFile, History history) {
+    Supervisor(Path configFile, LastSettings last, History history, Runnable workerServes) {
         this.configFile = configFile;
+        this.last = last;
         this.history = history;
+        this.workerServes = workerServes;
+        this.socket = new SupervisorSocket(sockets, last, reason -> cause = reason);
     }
 
-    /** Returns an exit status only if the first agent refuses its settings, or not even forwarding works. */
+    /** Returns an exit status only if nothing has ever served, and not even forwarding is possible. */
     int run() throws IOException, InterruptedException {
-        WorkerRole duty = WorkerRole.AGENT;
-        while (true) {
-            Process worker = understudy == null ? start(duty) : understudy;
-            understudy = null;
-            Ending ending;
-            try {
-                ending = watch(worker, duty);
-            } finally {
-                worker.destroyForcibly().waitFor();
+        try (sockets;
+                socket) {
+            for (WorkerRole role = WorkerRole.AGENT; ; ) {
+                Ending ending = runWorker(role);
+                if (ending == Ending.BAD_INPUT && role == WorkerRole.FORWARDER && !everServed) {
+                    return Worker.BAD_INPUT;
+                }
+                WorkerRole next = after(role, ending);
+                if (!serving && next.compareTo(role) <= 0 && (ending != Ending.DIED || role == WorkerRole.FORWARDER)) {
+                    Thread.sleep(PAUSE_MILLIS);
+                }
+                role = next;
             }
-            history.record("worker_ended", "pid", worker.pid(), "cause", nameOf(ending));
-            LOG.warn("The {} (process {}) ended: {}", nameOf(duty), worker.pid(), nameOf(ending));
-            if (ending == Ending.BAD_INPUT && (!everServed || duty == WorkerRole.FORWARDER)) {
-                return Worker.BAD_INPUT;
-            }
-            if (ending != Ending.DRAINED && failures.add(System.nanoTime()) && duty == WorkerRole.AGENT) {
-                LOG.error("The agent keeps failing. Forwarding plainly until the supervisor is restarted.");
-                duty = WorkerRole.FORWARDER;
-                dismissUnderstudy();
-            }
+        } finally {
+            dismissStandby();
         }
     }
 
-    private Process start(WorkerRole duty) throws IOException {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        command.addAll(List.of("-cp", classPath(), Worker.class.getName()));
-        command.addAll(List.of(duty.name(), configFile.toString()));
-        return new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+    private Ending runWorker(WorkerRole role) throws IOException, InterruptedException {
+        Process worker;
+        if (role == WorkerRole.AGENT && standby != null && standby.isAlive()) {
+            worker = standby;
+            standby = null;
+        } else {
+            dismissStandby();
+            worker = start(role);
+        }
+        Ending ending;
+        try {
+            ending = watch(worker, role);
+        } finally {
+            worker.destroyForcibly().waitFor();
+            sockets.workerEnded();
+        }
+        history.record("worker_ended", "pid", worker.pid(), "cause", nameOf(ending));
+        LOG.warn("The {} (process {}) ended: {}", dutyOf(role), worker.pid(), nameOf(ending));
+        return ending;
     }
 
-    /** An installation's jars are looked up afresh, because an upgrade changes their names. */
-    static String classPath() {
-        return Optional.ofNullable(System.getProperty("foreflow.home"))
-                .map(home -> Path.of(home, "lib"))
-                .filter(Files::isDirectory)
-                .map(lib -> lib + "/*")
-                .orElse(System.getProperty("java.class.path"));
+    private WorkerRole after(WorkerRole role, Ending ending) {
+        boolean mayGoBack = role == WorkerRole.AGENT && !last.text().isEmpty();
+        return switch (ending) {
+            case DRAINED -> WorkerRole.AGENT;
+            case NO_ADDRESS -> mayGoBack ? WorkerRole.AGENT_AS_BEFORE : WorkerRole.AGENT;
+            case BAD_INPUT -> mayGoBack ? WorkerRole.AGENT_AS_BEFORE : WorkerRole.FORWARDER;
+            case DIED, HUNG -> {
+                if (role == WorkerRole.FORWARDER) {
+                    yield role;
+                }
+                // Clients have waited through the whole of a start that hung, and cannot wait for another.
+                if (failures.add(System.nanoTime()) || (ending == Ending.HUNG && !serving)) {
+                    cause = "it keeps failing";
+                    yield WorkerRole.FORWARDER;
+                }
+                yield WorkerRole.AGENT;
+            }
+        };
     }
 
-    private Ending watch(Process worker, WorkerRole duty) throws IOException, InterruptedException {
+    private Process start(WorkerRole role) throws IOException {
+        String options = role == WorkerRole.FORWARDER ? "" : System.getenv().getOrDefault(AGENT_OPTIONS_VARIABLE, "");
+        ProcessBuilder builder = ChildJvm.running(
+                Worker.class,
+                Pattern.compile("\\S+")
+                        .matcher(options)
+                        .results()
+                        .map(MatchResult::group)
+                        .toList(),
+                role.name(),
+                configFile.toString());
+        builder.environment().put(SupervisorClient.SOCKET_VARIABLE, socket.name());
+        builder.environment().put(Worker.CAUSE_VARIABLE, cause.replace('\0', ' '));
+        return builder.start();
+    }
+
+    private Ending watch(Process worker, WorkerRole role) throws IOException, InterruptedException {
         cue(worker);
-        boolean serving = false;
+        serving = false;
         long silentMillis = 0;
         long usedBeforeMillis = 0;
         boolean onDisk = false;
         while (!worker.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
             if (hasBeaten(worker.getInputStream())) {
                 if (!serving) {
-                    history.record("worker_serving", "pid", worker.pid(), "duty", nameOf(duty));
+                    history.record("worker_serving", "pid", worker.pid(), "duty", dutyOf(role));
+                    sockets.workerServes();
+                    workerServes.run();
                 }
                 serving = true;
                 everServed = true;
                 silentMillis = 0;
-                dismissUnderstudy();
+                dismissStandby();
                 continue;
             }
             silentMillis += POLL_MILLIS;
@@ -127,22 +178,25 @@ final class Supervisor {
                         silentMillis - OVERDUE_MILLIS, usedMillis(worker) - usedBeforeMillis, onDisk);
                 if (verdict == HeartbeatWatch.Verdict.HUNG) {
                     return Ending.HUNG;
-                } else if (verdict == HeartbeatWatch.Verdict.SUSPECT && understudy == null) {
-                    understudy = start(duty);
+                } else if (verdict == HeartbeatWatch.Verdict.SUSPECT
+                        && standby == null
+                        && role != WorkerRole.FORWARDER) {
+                    standby = start(WorkerRole.AGENT);
                 }
             }
         }
         return switch (worker.exitValue()) {
             case 0 -> Ending.DRAINED;
             case Worker.BAD_INPUT -> Ending.BAD_INPUT;
+            case ListenException.TRY_AGAIN -> Ending.NO_ADDRESS;
             default -> Ending.DIED;
         };
     }
 
-    private void dismissUnderstudy() {
-        if (understudy != null) {
-            understudy.destroyForcibly();
-            understudy = null;
+    private void dismissStandby() {
+        if (standby != null) {
+            standby.destroyForcibly();
+            standby = null;
         }
     }
 
@@ -186,6 +240,10 @@ final class Supervisor {
             }
         }
         return beaten;
+    }
+
+    private static String dutyOf(WorkerRole role) {
+        return role == WorkerRole.FORWARDER ? "forwarder" : "agent";
     }
 
     private static String nameOf(Enum<?> constant) {

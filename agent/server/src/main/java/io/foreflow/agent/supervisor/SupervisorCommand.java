@@ -1,10 +1,15 @@
 package io.foreflow.agent.supervisor;
 
+import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.ProxyFront;
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.HostSettings;
+import io.foreflow.agent.server.Problems;
 import io.foreflow.agent.server.ProgramFiles;
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.Spool;
+import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.settings.SettingsFile;
 import java.io.IOException;
@@ -12,6 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,27 +28,69 @@ import picocli.CommandLine.Option;
         name = "supervisor",
         description = {
             "Run one host's agent, and replace it if it dies or hangs.",
-            "The agent's JVM gets the same options as this one."
+            "The agent's JVM gets this one's options, and those in FOREFLOW_AGENT_OPTS."
         })
 public final class SupervisorCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(SupervisorCommand.class);
+
     /** Several restarts, and still far from the minutes that a client waits for a reply. */
     private static final Duration FRONT_PATIENCE = Duration.ofSeconds(15);
 
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
     private Path file;
 
+    @Option(
+            names = "--keep",
+            paramLabel = "DIR",
+            defaultValue = "${env:STATE_DIRECTORY}",
+            description =
+                    "Where the last settings that worked outlast a restart (default: systemd's state directory, or else 'state').")
+    private @Nullable Path keep;
+
+    private volatile @Nullable ProxyFront front;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        AgentConfig config = SettingsFile.read(file, AgentConfig.class).value();
+        AgentConfig config = firstSettings();
+        LastSettings last = new LastSettings(Optional.ofNullable(keep).or(config::state));
         Spool.installForLog();
-        ProgramFiles.keepCached(Supervisor::classPath);
-        Optional<ProxyFront> front = config.gateway().proxy().flatMap(proxy -> proxy.front()
-                .map(address -> new ProxyFront(config.gateway(), ListeningSockets.bind(address), FRONT_PATIENCE)));
+        ProgramFiles.keepCached(ChildJvm::classPath);
+        if (ChildJvm.isMonitored()) {
+            LOG.info(
+                    "JMX, debugger and -javaagent options apply to the supervisor. The agent's go in {}",
+                    Supervisor.AGENT_OPTIONS_VARIABLE);
+        }
+        config.gateway().proxy().flatMap(GatewayConfig.Proxy::front).ifPresent(address -> new Problems()
+                .keepTrying(
+                        "This host's reducers have no proxy",
+                        () -> front =
+                                new ProxyFront(config.gateway(), ListeningSockets.bind(address), FRONT_PATIENCE)));
+        History history = HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host());
+        return new Supervisor(file, last, history, () -> follow(last)).run();
+    }
+
+    private AgentConfig firstSettings() {
         try {
-            return new Supervisor(file, HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host()))
-                    .run();
-        } finally {
-            front.ifPresent(ProxyFront::close);
+            return SettingsFile.read(file, AgentConfig.class).value();
+        } catch (BadInputException e) {
+            return parse(new LastSettings(Optional.ofNullable(keep))).orElseThrow(() -> e);
+        }
+    }
+
+    private void follow(LastSettings last) {
+        ProxyFront running = front;
+        if (running != null) {
+            parse(last).flatMap(config -> config.gateway().proxy()).ifPresent(running::follow);
+        }
+    }
+
+    private static Optional<AgentConfig> parse(LastSettings last) {
+        try {
+            return Optional.of(
+                    SettingsFile.parse(last.text(), HostSettings.class).agent());
+        } catch (BadInputException e) {
+            LOG.debug("There are no last settings that this version can read: {}", e.getMessage());
+            return Optional.empty();
         }
     }
 }

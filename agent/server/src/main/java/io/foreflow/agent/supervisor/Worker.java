@@ -1,14 +1,13 @@
 package io.foreflow.agent.supervisor;
 
-import io.foreflow.agent.proxy.Forwarder;
 import io.foreflow.agent.server.Agent;
-import io.foreflow.agent.server.AgentConfig;
-import io.foreflow.agent.tunnel.LeafLink;
+import io.foreflow.agent.server.FallbackForwarder;
+import io.foreflow.agent.server.HostClaim;
+import io.foreflow.agent.server.HostService;
+import io.foreflow.agent.server.HostSettings;
+import io.foreflow.agent.server.Problems;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Spool;
-import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Network;
-import io.foreflow.common.settings.SettingsFile;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,12 +16,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The process that a {@link Supervisor} starts. It binds nothing until a byte comes on standard input, and ends when that
- * input does, so that it never outlives its supervisor and keeps the ports from the next. Its event loop writes a byte to
- * standard output as a heartbeat.
+ * The process that a {@link Supervisor} starts. It serves nothing until a byte comes on standard input, and ends when that
+ * input does, so that it never outlives its supervisor and keeps the ports from the next. It writes a byte to standard
+ * output each time that its event loop answers.
  */
 public final class Worker {
     static final int BAD_INPUT = 2;
+    /** Why this worker is not an ordinary agent. */
+    static final String CAUSE_VARIABLE = "FOREFLOW_FALLBACK_CAUSE";
+
     static final long BEAT_MILLIS = 100;
     /** No text that the JVM itself prints has this byte. */
     static final int BEAT = 0;
@@ -34,57 +36,63 @@ public final class Worker {
     /** Takes a {@link WorkerRole} and the agent's settings file. */
     public static void main(String[] args) {
         Spool.installForLog();
+        SupervisorClient supervisor = new SupervisorClient();
         try {
-            work(
-                    WorkerRole.valueOf(args[0]),
-                    SettingsFile.read(Path.of(args[1]), AgentConfig.class).value());
+            work(WorkerRole.valueOf(args[0]), Path.of(args[1]), supervisor);
             System.exit(0);
         } catch (BadInputException e) {
             System.err.println("foreflow: " + e.getMessage());
-            System.exit(BAD_INPUT);
+            supervisor.refused(String.valueOf(e.getMessage()));
+            System.exit(e.exitStatus());
         } catch (RuntimeException | Error e) {
             LOG.error("Failed", e);
             System.exit(1);
         }
     }
 
-    private static void work(WorkerRole duty, AgentConfig config) {
-        if (duty == WorkerRole.AGENT) {
-            Agent agent = new Agent(config);
-            awaitCue();
-            agent.start();
-            beatFrom(agent.loop());
-            agent.stopped().join();
-        } else {
-            Topology topology =
-                    SettingsFile.read(config.topology(), Topology.class).value();
-            Network network = Network.of(config.tls());
-            Forwarder forwarder =
-                    new Forwarder(config.gateway(), topology, config.host(), network, LeafLink.over(network));
-            awaitCue();
-            forwarder.start(config.status());
-            LOG.warn("Serving host {} by plain forwarding", config.host());
-            beatFrom(forwarder.loop());
-            forwarder.loop().terminationFuture().awaitUninterruptibly();
+    private static void work(WorkerRole role, Path file, SupervisorClient supervisor) {
+        Problems problems = new Problems();
+        HostSettings settings = role == WorkerRole.AGENT
+                ? HostSettings.read(file).withFramework()
+                : supervisor.lastSettings().orElseGet(() -> HostSettings.read(file));
+        HostService service =
+                role == WorkerRole.FORWARDER ? new FallbackForwarder(settings, problems) : new Agent(settings);
+        awaitCue();
+        String cause = System.getenv().getOrDefault(CAUSE_VARIABLE, "");
+        switch (role) {
+            case AGENT -> {}
+            case AGENT_AS_BEFORE -> problems.add("The agent runs with the last settings that worked", cause);
+            case FORWARDER -> problems.add("Traffic is only forwarded, since the agent cannot run", cause);
+        }
+        if (role != WorkerRole.FORWARDER) {
+            HostClaim.take(settings.agent());
+        }
+        service.start(supervisor, problems);
+        if (role == WorkerRole.AGENT) {
+            supervisor.worked(settings);
+        }
+        runInBackground("heartbeat", () -> beatFor(service.loop()));
+        service.stopped().join();
+    }
+
+    /** The loop itself never writes, since the pipe of a paused supervisor fills. */
+    private static void beatFor(EventLoop loop) {
+        while (true) {
+            System.out.write(BEAT);
+            System.out.flush();
+            loop.schedule(() -> {}, BEAT_MILLIS, TimeUnit.MILLISECONDS).syncUninterruptibly();
         }
     }
 
-    private static void beatFrom(EventLoop loop) {
-        loop.scheduleWithFixedDelay(
-                () -> {
-                    System.out.write(BEAT);
-                    System.out.flush();
-                },
-                0,
-                BEAT_MILLIS,
-                TimeUnit.MILLISECONDS);
+    private static void runInBackground(String name, Runnable task) {
+        Thread thread = new Thread(task, name);
+        thread.setDaemon(true);
+        thread.start();
     }
 
     private static void awaitCue() {
         readOrExit();
-        Thread orphaned = new Thread(Worker::readOrExit, "supervisor-watch");
-        orphaned.setDaemon(true);
-        orphaned.start();
+        runInBackground("supervisor-watch", Worker::readOrExit);
     }
 
     private static void readOrExit() {

@@ -69,7 +69,6 @@ class EventLoopIT {
         assertThat(events.stream()
                         .filter(event -> event.getThread().getJavaName().startsWith("agent-")))
                 .isNotEmpty()
-                .filteredOn(event -> !isHeartbeat(event))
                 .extracting(EventLoopIT::fileOf)
                 .filteredOn(file -> !(historyInMemory && file.endsWith(".jsonl")))
                 .as("only what ProgramFiles keeps cached, and devices")
@@ -111,11 +110,5 @@ class EventLoopIT {
     /** Standard output and error have no name. */
     private static String fileOf(RecordedEvent event) {
         return Objects.requireNonNullElse(event.getString("path"), "a standard stream");
-    }
-
-    /** It goes to the supervisor's pipe. */
-    private static boolean isHeartbeat(RecordedEvent event) {
-        return event.getStackTrace().getFrames().stream()
-                .anyMatch(frame -> frame.getMethod().getType().getName().equals(Worker.class.getName()));
     }
 }

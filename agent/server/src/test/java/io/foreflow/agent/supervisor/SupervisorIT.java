@@ -1,11 +1,16 @@
 package io.foreflow.agent.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.HostClaim;
 import io.foreflow.agent.server.HostFiles;
+import io.foreflow.agent.server.HostSettings;
 import io.foreflow.common.Json;
 import io.foreflow.common.history.History;
 import io.foreflow.common.net.Network;
@@ -14,8 +19,10 @@ import io.foreflow.common.settings.Durations;
 import io.foreflow.common.status.StatusClient;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -90,9 +97,59 @@ class SupervisorIT {
     }
 
     @Test
-    void settingsThatTheAgentRefusesEndTheSupervisor() throws Exception {
+    void aClientThatComesBetweenAgentsIsServedWithTheLastSettingsThatWorked() throws Exception {
+        thread.submit(supervisor()::run);
+        long first = nextWorker("active");
+        host.write("topology.yaml", "hosts: [");
+        signal("KILL", first);
+        await().until(() -> ProcessHandle.of(first).isEmpty());
+        expectEcho();
+        nextWorker("active");
+        assertThat(get("/api/problems").toString()).contains("last settings that worked", "topology.yaml:1");
+
+        await().until(() ->
+                !new LastSettings(Optional.of(host.directory)).text().isEmpty());
+    }
+
+    @Test
+    void trafficFlowsWithoutTheAgentsOwnFilesOrItsStatusPort() throws Exception {
+        host.write("state/mode", "");
+        host.write("state/admin.token", "");
+        config = host.agentConfig("history: agent.yaml/history");
+        try (ServerSocket squatter = new ServerSocket(host.statusPort, 1, InetAddress.getLoopbackAddress())) {
+            thread.submit(supervisor()::run);
+            serving.take();
+            expectEcho();
+        }
+        await().ignoreExceptions().until(() -> get("/api/problems").size() == 2);
+        assertThat(get("/api/status").path("mode").asText()).isEqualTo("active");
+    }
+
+    @Test
+    void settingsThatNeverWorkedAreForwardedAroundUntilTheyAreMended() throws Exception {
+        String good = Files.readString(host.directory.resolve("conf/spark-env.sh"));
         host.write("conf/spark-env.sh", "");
-        assertThat(supervisor().run()).isEqualTo(Worker.BAD_INPUT);
+        thread.submit(supervisor()::run);
+        nextWorker("forwarding");
+        assertThat(get("/api/problems").toString()).contains("SPARK_LOCAL_DIRS");
+        host.write("conf/spark-env.sh", good);
+        assertThat(run(new DrainCommand(), "--config", config.toString())).isZero();
+        nextWorker("active");
+    }
+
+    @Test
+    void aPortThatIsTakenAtTheFirstStartEndsTheSupervisor() throws Exception {
+        try (ServerSocket squatter = new ServerSocket(host.port, 1, InetAddress.getLoopbackAddress())) {
+            assertThat(supervisor().run()).isEqualTo(Worker.BAD_INPUT);
+        }
+    }
+
+    @Test
+    void aSecondAgentForOneHostIsRefused() throws IOException {
+        AgentConfig settings = HostSettings.read(host.agentConfig("controllers: [" + host.port + "]"))
+                .agent();
+        HostClaim.take(settings);
+        assertThatThrownBy(() -> HostClaim.take(settings)).hasMessageContaining("already host 0");
     }
 
     private Supervisor supervisor() {
@@ -101,16 +158,18 @@ class SupervisorIT {
                 serving.add((Long) fields[1]);
             }
         };
-        return new Supervisor(config, history);
+        return new Supervisor(config, new LastSettings(Optional.of(host.directory)), history, () -> {});
     }
 
     /** Waits for a new worker, and checks that it carries bytes which are not Spark's at all. */
     private long nextWorker(String mode) throws IOException, InterruptedException {
         long pid = serving.take();
-        JsonNode status = Json.MAPPER.readTree(client.get(Address.loopback(host.statusPort), "/api/status")
-                .join()
-                .body());
-        assertThat(status.path("mode").asText()).isEqualTo(mode);
+        assertThat(get("/api/status").path("mode").asText()).isEqualTo(mode);
+        expectEcho();
+        return pid;
+    }
+
+    private void expectEcho() throws IOException {
         byte[] message = "neither a frame nor the start of one".getBytes(StandardCharsets.UTF_8);
         try (Socket reducer = new Socket(InetAddress.getLoopbackAddress(), host.port);
                 Socket served = host.server.accept()) {
@@ -118,7 +177,11 @@ class SupervisorIT {
             served.getOutputStream().write(served.getInputStream().readNBytes(message.length));
             assertThat(reducer.getInputStream().readNBytes(message.length)).isEqualTo(message);
         }
-        return pid;
+    }
+
+    private JsonNode get(String path) throws IOException {
+        return Json.MAPPER.readTree(
+                client.get(Address.loopback(host.statusPort), path).join().body());
     }
 
     private static int run(Object command, String... arguments) {

@@ -3,13 +3,14 @@ package io.foreflow.lab.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.server.Agent;
-import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.HostSettings;
+import io.foreflow.agent.server.Problems;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
-import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.status.StatusClient;
 import java.io.IOException;
@@ -184,7 +185,7 @@ class SharedConnectionTest {
                 gateway: {services: [{port: %d, listen: %d, server: %d}]}
                 status: %d
                 """.formatted(port, port, servicePort, statusPort));
-        new Agent(SettingsFile.read(config, AgentConfig.class).value()).start();
+        new Agent(HostSettings.read(config)).start(ListeningSockets.OWN, new Problems());
         return port;
     }
 

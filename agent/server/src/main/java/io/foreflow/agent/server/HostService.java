@@ -1,0 +1,16 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.proxy.ListeningSockets;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+
+/** What carries a host's traffic: an agent, or a forwarder in its place. It ends with its process. */
+public interface HostService {
+    /** Blocks until every address is served. */
+    void start(ListeningSockets ports, Problems problems);
+
+    EventLoop loop();
+
+    /** Completes when it has been drained, and exceptionally if it can no longer be trusted to carry on. */
+    CompletableFuture<Void> stopped();
+}

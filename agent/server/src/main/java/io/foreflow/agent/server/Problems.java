@@ -1,0 +1,54 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.common.BadInputException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a process is doing without, since none of it is a reason to stop carrying traffic. Safe from any thread. */
+public final class Problems {
+    private static final long RETRY_SECONDS = 5;
+    private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
+
+    private final Map<String, String> causesByLoss = new ConcurrentSkipListMap<>();
+
+    public void add(String loss, String cause) {
+        if (!cause.equals(causesByLoss.put(loss, cause))) {
+            LOG.error("{}: {}", loss, cause);
+        }
+    }
+
+    /** Empty if the step refuses its input. */
+    public <T> Optional<T> tolerate(String loss, Supplier<T> step) {
+        try {
+            T result = step.get();
+            if (causesByLoss.remove(loss) != null) {
+                LOG.info("No longer so: {}", loss);
+            }
+            return Optional.of(result);
+        } catch (BadInputException e) {
+            add(loss, String.valueOf(e.getMessage()));
+            return Optional.empty();
+        }
+    }
+
+    /** Tries the step now, and in the background until it works. */
+    public void keepTrying(String loss, Supplier<?> step) {
+        if (tolerate(loss, step).isEmpty()) {
+            CompletableFuture.delayedExecutor(RETRY_SECONDS, TimeUnit.SECONDS).execute(() -> keepTrying(loss, step));
+        }
+    }
+
+    /** A sentence for each. */
+    public List<String> list() {
+        return causesByLoss.entrySet().stream()
+                .map(problem -> problem.getKey() + ": " + problem.getValue())
+                .toList();
+    }
+}

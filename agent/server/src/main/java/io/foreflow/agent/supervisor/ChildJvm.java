@@ -1,0 +1,50 @@
+package io.foreflow.agent.supervisor;
+
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Starts JVMs like this one, from the version that is installed by now. */
+final class ChildJvm {
+    /** Options that often open a port, which a second process could not have. */
+    private static final Pattern MONITORING =
+            Pattern.compile("-Dcom\\.sun\\.management\\.|-javaagent:|-agentlib:jdwp|-Xrunjdwp");
+
+    private ChildJvm() {}
+
+    static ProcessBuilder running(Class<?> main, List<String> moreOptions, String... arguments) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        ownOptions().filter(option -> !MONITORING.matcher(option).lookingAt()).forEach(command::add);
+        command.addAll(moreOptions);
+        command.addAll(List.of("-cp", classPath(), main.getName()));
+        command.addAll(List.of(arguments));
+        ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+        // What these hold is among this JVM's own options.
+        builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+        return builder;
+    }
+
+    /** Whether some of this JVM's options are not passed on. */
+    static boolean isMonitored() {
+        return ownOptions().anyMatch(option -> MONITORING.matcher(option).lookingAt());
+    }
+
+    /** An installation's jars are looked up afresh, because an upgrade changes their names. */
+    static String classPath() {
+        return Optional.ofNullable(System.getProperty("foreflow.home"))
+                .map(home -> Path.of(home, "lib"))
+                .filter(Files::isDirectory)
+                .map(lib -> lib + "/*")
+                .orElse(System.getProperty("java.class.path"));
+    }
+
+    private static Stream<String> ownOptions() {
+        return ManagementFactory.getRuntimeMXBean().getInputArguments().stream();
+    }
+}
