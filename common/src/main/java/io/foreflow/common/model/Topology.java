@@ -6,10 +6,16 @@ import io.foreflow.common.settings.SettingsFile;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The operator's description of the cluster. Rates are nominal: the product measures what is really there. */
 public record Topology(
@@ -28,10 +34,12 @@ public record Topology(
         @Setting(value = "The hosts, numbered from 0 in this order.", min = 1, max = 65535)
         List<Host> hosts) {
 
+    private static final Logger LOG = LoggerFactory.getLogger(Topology.class);
+
     public Topology {
         Set<String> names = new HashSet<>();
         for (Host host : hosts) {
-            if (!names.add(host.name())) {
+            if (!names.add(host.name().toLowerCase(Locale.ROOT))) {
                 throw new IllegalArgumentException("two hosts are named '" + host.name() + "'");
             }
         }
@@ -62,7 +70,9 @@ public record Topology(
     }
 
     public static Topology read(Path file) {
-        return SettingsFile.read(file, Topology.class).value();
+        Topology topology = SettingsFile.read(file, Topology.class).value();
+        topology.findSharedAddresses().forEach(shared -> LOG.warn("{}: {}", file, shared));
+        return topology;
     }
 
     /** Equal racks of hosts named {@code h0, h1, ...}, each with a loopback address of its own. */
@@ -76,6 +86,20 @@ public record Topology(
     private static String loopbackAddress(int host) {
         int subnet = 1 + host / 250;
         return "127." + subnet / 256 + "." + subnet % 256 + "." + (1 + host % 250);
+    }
+
+    /** A sentence for each host whose connections would be taken for another's. */
+    public List<String> findSharedAddresses() {
+        Map<String, String> namesByAddress = new HashMap<>();
+        List<String> shared = new ArrayList<>();
+        for (Host host : hosts) {
+            String other = namesByAddress.putIfAbsent(host.address(), host.name());
+            if (other != null) {
+                shared.add(other + " and " + host.name() + " have one address, " + host.address()
+                        + ", so their fetches cannot be told apart");
+            }
+        }
+        return shared;
     }
 
     /** Takes a pass over the hosts, so keep the result. */

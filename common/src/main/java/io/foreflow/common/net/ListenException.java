@@ -2,10 +2,7 @@ package io.foreflow.common.net;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.NetworkInterface;
-import java.net.SocketException;
 
 /** An address that cannot be listened on. */
 public final class ListenException extends BadInputException {
@@ -31,7 +28,7 @@ public final class ListenException extends BadInputException {
     }
 
     public static ListenException of(Address address, Throwable cause) {
-        return isOwn(address.resolve().getAddress())
+        return Network.isOwn(address.resolve().getAddress())
                 ? new ListenException(address, cause.getMessage() + "; is another process there already?", false)
                 : new ListenException(address, "this machine does not have that address", true);
     }
@@ -40,15 +37,5 @@ public final class ListenException extends BadInputException {
     @Override
     public int exitStatus() {
         return late ? TRY_AGAIN : super.exitStatus();
-    }
-
-    private static boolean isOwn(InetAddress address) {
-        try {
-            return address.isAnyLocalAddress()
-                    || address.isLoopbackAddress()
-                    || NetworkInterface.getByInetAddress(address) != null;
-        } catch (SocketException e) {
-            return false;
-        }
     }
 }

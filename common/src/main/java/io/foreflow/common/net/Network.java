@@ -28,7 +28,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
@@ -116,6 +119,17 @@ public final class Network {
     /** Looks a name up without blocking the loop, which hears the result. */
     public static Future<InetSocketAddress> resolve(EventLoop loop, String host, int port) {
         return BackgroundResolver.FIRST.getResolver(loop).resolve(InetSocketAddress.createUnresolved(host, port));
+    }
+
+    /** Whether this machine has the address. */
+    public static boolean isOwn(InetAddress address) {
+        try {
+            return address.isAnyLocalAddress()
+                    || address.isLoopbackAddress()
+                    || NetworkInterface.getByInetAddress(address) != null;
+        } catch (SocketException e) {
+            return false;
+        }
     }
 
     /** A server with no TLS and no limit on its address, for a framework's own traffic. */

@@ -1,9 +1,9 @@
 package io.foreflow.agent.doctor;
 
+import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.server.AgentConfig;
-import io.foreflow.agent.server.FrameworkConf;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.SettingsFile;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "doctor",
         description = {
-            "Check this host's ports, permissions, watch limits, certificates and framework settings.",
+            "Check this host's ports, disks, certificates and framework settings, and its running agent.",
             "Run it as the agent's user. It changes nothing."
         },
         footer = "Exits with 1 if any check fails.")
@@ -25,29 +25,32 @@ public final class DoctorCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
     private Path file;
 
+    @Option(names = "--canary", description = "Jobs are opting in one by one, so others may go around the agent.")
+    private boolean canary;
+
     @Override
     public Integer call() {
         Findings findings = examine(
-                SettingsFile.read(file, AgentConfig.class).value(), Path.of("/proc/sys/fs/inotify"), Instant.now());
+                SettingsFile.read(file, AgentConfig.class).value(),
+                Path.of("/proc/sys/fs/inotify"),
+                Instant.now(),
+                canary);
         findings.all().forEach(finding -> System.out.printf("%-4s  %s%n", finding.level(), finding.text()));
         return findings.all().stream().anyMatch(finding -> finding.level() == Level.FAIL) ? 1 : 0;
     }
 
-    static Findings examine(AgentConfig config, Path inotifyLimits, Instant now) {
+    static Findings examine(AgentConfig config, Path inotifyLimits, Instant now, boolean canary) {
         Findings findings = new Findings();
         new PortChecks(config, findings)
                 .run(SettingsFile.read(config.topology(), Topology.class).value());
-        new FileChecks(findings, inotifyLimits).run(config.findFramework(), config.state());
+        new FileChecks(findings, inotifyLimits).run(config.findFramework(), config);
         config.tls()
                 .ifPresent(files ->
                         CertificateChecks.run(files, new NodeId(NodeId.Role.AGENT, config.host()), now, findings));
-        config.frameworkConf()
-                .map(directory ->
-                        FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name)))
-                .ifPresentOrElse(
-                        conf -> new FrameworkChecks(conf, config.gateway(), findings).run(),
-                        () -> findings.add(
-                                Level.WARN, "the framework's settings were not checked", "set 'framework_conf'"));
+        new FrameworkChecks(config.gateway(), canary, findings)
+                .run(config.frameworkConf()
+                        .map(directory ->
+                                FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name))));
         return findings;
     }
 }

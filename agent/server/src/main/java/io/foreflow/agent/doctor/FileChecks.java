@@ -2,13 +2,20 @@ package io.foreflow.agent.doctor;
 
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.StateDirectory;
+import io.foreflow.common.BadInputException;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /** Checks that the framework's directories can be read and watched, as the user who runs it. */
@@ -16,6 +23,7 @@ final class FileChecks {
     /** Each of a Spark executor's directories has 64 subdirectories to watch. This allows for 64 executors. */
     static final long WATCHES_PER_DISK = 64 * 65;
 
+    private static final int ANSWER_SECONDS = 5;
     private static final int QUEUED_EVENTS_MIN = 16_384;
 
     private final Findings findings;
@@ -26,7 +34,7 @@ final class FileChecks {
         this.inotifyLimits = inotifyLimits;
     }
 
-    void run(FrameworkSettings framework, Optional<Path> state) {
+    void run(FrameworkSettings framework, AgentConfig config) {
         Map<Object, Path> byDevice = new HashMap<>();
         for (Path disk : framework.disks()) {
             if (checkReadable(disk, "disk", Level.FAIL)) {
@@ -39,37 +47,75 @@ final class FileChecks {
         }
         checkLimit("max_user_watches", framework.disks().size() * WATCHES_PER_DISK);
         checkLimit("max_queued_events", QUEUED_EVENTS_MIN);
-        if (state.isEmpty()) {
-            findings.add(Level.WARN, "a mode that an operator sets will not outlast a restart", "set 'state'");
-        } else if (!Files.isWritable(nearestExisting(state.get().toAbsolutePath()))) {
-            findings.add(Level.FAIL, "cannot write to " + state.get(), "create it for the agent's user");
+        config.state()
+                .ifPresentOrElse(
+                        this::checkState,
+                        () -> findings.add(
+                                Level.WARN, "a mode that an operator sets will not outlast a restart", "set 'state'"));
+        config.history().ifPresent(directory -> checkWritable(directory, Level.WARN));
+    }
+
+    private void checkState(Path directory) {
+        try {
+            if (checkWritable(directory, Level.FAIL)) {
+                new StateDirectory(directory).loadMode();
+            }
+        } catch (BadInputException e) {
+            findings.add(Level.FAIL, String.valueOf(e.getMessage()), "delete the file, or set a mode");
+        }
+    }
+
+    /** Only writing shows that a disk is full. */
+    private boolean checkWritable(Path directory, Level level) {
+        try {
+            return inTime(() -> {
+                Path probe = Files.createTempFile(nearestExisting(directory.toAbsolutePath()), "doctor", null);
+                try {
+                    Files.writeString(probe, "?");
+                    return true;
+                } finally {
+                    Files.delete(probe);
+                }
+            });
+        } catch (IOException e) {
+            findings.add(
+                    level,
+                    String.valueOf(BadInputException.ofFile("cannot write to " + directory, e)
+                            .getMessage()),
+                    "create it for the agent's user, on a disk with room");
+            return false;
         }
     }
 
     /** Frameworks make their subdirectories private, so the first level is tried too. */
     private boolean checkReadable(Path directory, String what, Level level) {
-        try (Stream<Path> listing = Files.list(directory)) {
-            List<Path> closed = listing.filter(entry ->
-                            Files.isDirectory(entry) && !Files.isReadable(entry) && !entry.endsWith("lost+found"))
-                    .toList();
-            if (closed.isEmpty()) {
-                findings.ok("the " + what + " " + directory + " can be read");
-            } else {
-                findings.add(Level.WARN, "cannot read " + closed.get(0), "run the agent as the framework's user");
-            }
+        try {
+            inTime(() -> {
+                        try (Stream<Path> listing = Files.list(directory)) {
+                            return listing.filter(entry -> Files.isDirectory(entry)
+                                            && !Files.isReadable(entry)
+                                            && !entry.endsWith("lost+found"))
+                                    .findFirst();
+                        }
+                    })
+                    .ifPresentOrElse(
+                            closed -> findings.add(
+                                    Level.WARN, "cannot read " + closed, "run the agent as the framework's user"),
+                            () -> findings.ok("the " + what + " " + directory + " can be read"));
             return true;
         } catch (IOException e) {
             findings.add(
                     level,
-                    "cannot read the " + what + " " + directory,
-                    "correct the path, or run the agent as the framework's user");
+                    String.valueOf(BadInputException.ofFile("cannot read the " + what + " " + directory, e)
+                            .getMessage()),
+                    "correct the path, mend the disk, or run the agent as the framework's user");
             return false;
         }
     }
 
     private void checkOwnDevice(Path disk, Map<Object, Path> byDevice) {
         try {
-            Path twin = byDevice.putIfAbsent(Files.getFileStore(disk), disk);
+            Path twin = byDevice.putIfAbsent(inTime(() -> Files.getAttribute(disk, "unix:dev")), disk);
             if (twin != null) {
                 findings.add(
                         Level.WARN,
@@ -78,6 +124,19 @@ final class FileChecks {
             }
         } catch (IOException e) {
             findings.add(Level.WARN, "cannot tell which device holds " + disk, "make sure that it has one to itself");
+        }
+    }
+
+    /** A call to a hung disk never returns, so it gets a thread that can be left behind. */
+    private static <T> T inTime(Callable<T> access) throws IOException {
+        FutureTask<T> task = new FutureTask<>(access);
+        new DefaultThreadFactory("doctor", true).newThread(task).start();
+        try {
+            return task.get(ANSWER_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        } catch (TimeoutException | InterruptedException e) {
+            throw new IOException("it has not answered in " + ANSWER_SECONDS + " s", e);
         }
     }
 

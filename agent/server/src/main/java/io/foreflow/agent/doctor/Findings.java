@@ -7,9 +7,11 @@ import java.util.List;
 final class Findings {
     enum Level {
         OK,
+        /** Some jobs go around the agent, as they should while it is being tried. */
+        NOTE,
         /** Jobs run, but gain less or are less safe. */
         WARN,
-        /** The agent will not start, or fetches will fail. */
+        /** Foreflow does not work as it is set up, or fetches will fail. */
         FAIL
     }
 
@@ -22,7 +24,7 @@ final class Findings {
     }
 
     void add(Level level, String problem, String fix) {
-        all.add(new Finding(level, problem + ". Fix: " + fix));
+        all.add(new Finding(level, problem + (level == Level.NOTE ? ". Next: " : ". Fix: ") + fix));
     }
 
     List<Finding> all() {

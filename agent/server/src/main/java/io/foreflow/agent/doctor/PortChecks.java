@@ -4,6 +4,7 @@ import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -11,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Checks the addresses that the agent's settings name, and touches no others. */
 final class PortChecks {
@@ -25,12 +27,7 @@ final class PortChecks {
     }
 
     void run(Topology topology) {
-        if (config.host() >= topology.hosts().size()) {
-            findings.add(
-                    Level.FAIL,
-                    "host " + config.host() + " is not in the topology",
-                    "set 'host' to this machine's position in " + config.topology() + ", counted from 0");
-        }
+        checkTopology(topology);
         checkOwn();
         for (GatewayConfig.Service service : config.gateway().services()) {
             if (service.listen()
@@ -60,16 +57,43 @@ final class PortChecks {
         }
     }
 
-    private void checkOwn() {
-        if (config.status().filter(PortChecks::answers).isPresent()) {
-            findings.ok("the status port " + config.status().get()
-                    + " answers, so a running agent is taken to hold its ports");
+    /** The gateway's own addresses. */
+    static Stream<Address> listened(GatewayConfig gateway) {
+        return Stream.of(
+                        gateway.services().stream().flatMap(service -> service.listen().stream()),
+                        gateway.routes().stream().map(GatewayConfig.Route::listen),
+                        gateway.proxy().map(GatewayConfig.Proxy::listen).stream(),
+                        gateway.proxy().flatMap(GatewayConfig.Proxy::front).stream())
+                .flatMap(addresses -> addresses);
+    }
+
+    private void checkTopology(Topology topology) {
+        if (config.host() >= topology.hosts().size()) {
+            findings.add(
+                    Level.FAIL,
+                    "host " + config.host() + " is not in the topology",
+                    "set 'host' to this machine's number in " + config.topology());
             return;
         }
-        List<Address> own = new ArrayList<>(config.status().stream().toList());
-        config.gateway().services().forEach(service -> service.listen().ifPresent(own::add));
-        config.gateway().routes().forEach(route -> own.add(route.listen()));
-        config.gateway().proxy().ifPresent(proxy -> own.add(proxy.listen()));
+        Topology.Host own = topology.hosts().get(config.host());
+        if (!Network.isOwn(new Address(own.address(), 0).resolve().getAddress())) {
+            findings.add(
+                    Level.WARN,
+                    "this machine does not have " + own.name() + "'s address, " + own.address(),
+                    "correct 'host' or the topology, unless addresses are translated here");
+        }
+        topology.findSharedAddresses().forEach(shared -> findings.add(Level.WARN, shared, "give each its own"));
+    }
+
+    private void checkOwn() {
+        if (new RunningAgent(config, findings).check()) {
+            listened(config.gateway())
+                    .forEach(address -> checkAnswers(
+                            address, "agent", Level.FAIL, "restart the supervisor, so that it takes these settings"));
+            return;
+        }
+        List<Address> own = Stream.concat(config.status().stream(), listened(config.gateway()))
+                .toList();
         for (Address address : own) {
             try (ServerSocket socket = new ServerSocket()) {
                 socket.bind(address.resolve());

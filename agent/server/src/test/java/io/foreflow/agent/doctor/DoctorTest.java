@@ -7,14 +7,20 @@ import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostFiles;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.common.status.StatusServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +127,66 @@ class DoctorTest {
         assertProblems(tls.formatted("certs", 0), "is valid until");
     }
 
+    @Test
+    void acceptsACanaryAndNotesWhoGoesAroundIt() throws IOException {
+        host.write(
+                "conf/spark-defaults.conf",
+                "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + host.server.getLocalPort());
+        try (Socket executor = new Socket(InetAddress.getLoopbackAddress(), host.server.getLocalPort())) {
+            assertThat(problems(""))
+                    .satisfiesExactly(
+                            note -> assertThat(note).contains("NOTE canary", "spark.shuffle.service.port=" + host.port),
+                            note -> assertThat(note).startsWith("NOTE 1 connection(s) go around"));
+        }
+    }
+
+    @Test
+    void failsWhenExecutorsReallyGoAroundTheAgent() throws IOException {
+        try (Socket executor = new Socket(InetAddress.getLoopbackAddress(), host.server.getLocalPort())) {
+            assertProblems("", "FAIL 1 connection(s) go around the agent now");
+        }
+    }
+
+    @Test
+    void knowsThatOnYarnHadoopsFilesChooseSparksPort() throws IOException {
+        host.write("conf/spark-env.sh", "HADOOP_CONF_DIR=" + host.directory.resolve("hadoop"));
+        host.write(
+                "hadoop/yarn-site.xml",
+                "<configuration><property name='spark.shuffle.service.port' value='%d'/></configuration>"
+                        .formatted(host.server.getLocalPort()));
+        String defaults =
+                "spark.master yarn\nspark.shuffle.service.enabled true\n%sspark.shuffle.service.port " + host.port;
+        String framework = "framework: {name: spark, disks: [disk], logs: [work]}";
+        host.write("conf/spark-defaults.conf", defaults.formatted(""));
+        assertProblems(framework, "FAIL Spark's fetches would go around the agent, to the service's own port");
+        host.write("conf/spark-defaults.conf", defaults.formatted("spark.hadoop."));
+        assertProblems(framework);
+    }
+
+    @Test
+    void failsForARunningAgentThatHasProblemsOrNoLease() throws IOException {
+        try (StatusServer agent = new StatusServer()
+                        .json("/api/status", Runnable::run, () -> Map.of("mode", "active", "host", 0))
+                        .json("/api/problems", Runnable::run, () -> List.of("The disk is full"))
+                        .listen(Optional.of(Address.loopback(host.statusPort)), Network.PLAIN, Optional.empty());
+                ServerSocket controller = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            assertProblems(
+                    "controllers: [" + controller.getLocalPort() + "]",
+                    "FAIL The disk is full",
+                    "FAIL no leader guides this host",
+                    "FAIL no agent answers");
+        }
+    }
+
+    @Test
+    void namesASharedAddressAndFilesThatTheAgentCannotUse() throws IOException {
+        host.write("topology.yaml", """
+                uplink: 1Gbit/s
+                hosts: [{name: a, address: 127.0.0.1, rack: 0}, {name: b, address: 127.0.0.1, rack: 0}]""");
+        host.write("state/mode", "");
+        assertProblems("history: agent.yaml/history", "a and b have one address", "state/mode", "cannot write to");
+    }
+
     private void assertProblems(String moreKeys, String... expected) throws IOException {
         List<String> problems = problems(moreKeys);
         assertThat(problems).hasSameSizeAs(expected);
@@ -132,7 +198,7 @@ class DoctorTest {
     private List<String> problems(String moreKeys) throws IOException {
         AgentConfig config =
                 SettingsFile.read(host.agentConfig(moreKeys), AgentConfig.class).value();
-        return DoctorCommand.examine(config, host.directory.resolve("inotify"), now).all().stream()
+        return DoctorCommand.examine(config, host.directory.resolve("inotify"), now, false).all().stream()
                 .filter(finding -> finding.level() != Level.OK)
                 .map(finding -> finding.level() + " " + finding.text())
                 .toList();

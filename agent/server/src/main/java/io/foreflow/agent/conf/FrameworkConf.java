@@ -1,0 +1,176 @@
+package io.foreflow.agent.conf;
+
+import io.foreflow.agent.frameworks.Framework;
+import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.common.BadInputException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a framework's own configuration directory says. Nothing in it is run, and what cannot be known is refused. */
+public final class FrameworkConf {
+    private static final String SCRIPT = "spark-env.sh";
+    private static final String DEFAULTS = "spark-defaults.conf";
+    private static final String INSTEAD = "; list the directories under 'framework' instead";
+    private static final Logger LOG = LoggerFactory.getLogger(FrameworkConf.class);
+
+    private final Path directory;
+    private final Framework framework;
+    private final ShellVariables environment;
+    private final Properties defaults = new Properties();
+    private final SiteFiles site;
+
+    private FrameworkConf(Path directory, Framework framework) {
+        this.directory = directory;
+        this.framework = framework;
+        this.environment = new ShellVariables(directory.resolve(SCRIPT), textOf(directory.resolve(SCRIPT)));
+        try {
+            defaults.load(new StringReader(textOf(directory.resolve(DEFAULTS))));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new BadInputException(directory.resolve(DEFAULTS) + ": " + e.getMessage(), e);
+        }
+        this.site = new SiteFiles(
+                SiteFiles.areIn(directory) || !isSparkOnYarn()
+                        ? directory
+                        : Stream.of("HADOOP_CONF_DIR", "YARN_CONF_DIR")
+                                .flatMap(name -> environment.get(name).stream())
+                                .filter(value -> value.doubt().isEmpty())
+                                .map(value -> directory.resolve(value.text()))
+                                .findFirst()
+                                .orElse(directory));
+    }
+
+    /** Spark's directory often has copies of Hadoop's files, and then only {@code named} can say which is meant. */
+    public static FrameworkConf read(Path directory, Optional<Framework> named) {
+        boolean hadoop = SiteFiles.areIn(directory);
+        boolean spark = Files.exists(directory.resolve(SCRIPT)) || Files.exists(directory.resolve(DEFAULTS));
+        if (!hadoop && !spark) {
+            throw new BadInputException("framework_conf: " + directory
+                    + " has none of spark-defaults.conf, spark-env.sh, yarn-site.xml and mapred-site.xml");
+        }
+        FrameworkConf conf = new FrameworkConf(directory, named.orElse(spark ? Framework.SPARK : Framework.YARN));
+        if (named.isEmpty() && conf.isSparkOnYarn()) {
+            return new FrameworkConf(directory, Framework.YARN);
+        } else if (named.isEmpty() && hadoop && spark) {
+            throw new BadInputException("framework_conf: " + directory
+                    + " has both Spark's and Hadoop's files; give the name and disks under 'framework'");
+        }
+        return conf;
+    }
+
+    public Framework framework() {
+        return framework;
+    }
+
+    public boolean isSparkOnYarn() {
+        return spark("spark.master").filter("yarn"::equals).isPresent();
+    }
+
+    /** Whether the defaults that Spark's jobs start from are here, as they are not in a NodeManager's directory. */
+    public boolean hasSparkDefaults() {
+        return framework == Framework.SPARK || !defaults.isEmpty();
+    }
+
+    /** From {@code spark-defaults.conf}. */
+    public Optional<String> spark(String key) {
+        return Optional.ofNullable(defaults.getProperty(key)).map(String::strip);
+    }
+
+    /** From Hadoop's files. */
+    public Optional<String> hadoop(String key) {
+        return site.get(key).map(Value::text);
+    }
+
+    public Stream<String> hadoopValues() {
+        return site.texts();
+    }
+
+    /** Takes each local directory for a disk. Logs only help, so it does without those that it cannot find. */
+    public FrameworkSettings toSettings() {
+        List<Path> logs = List.of();
+        try {
+            logs = logs();
+        } catch (BadInputException e) {
+            LOG.warn("No task logs are watched. {}", e.getMessage());
+        }
+        return new FrameworkSettings(framework, disks(), logs);
+    }
+
+    private List<Path> disks() {
+        String keys =
+                framework == Framework.SPARK ? "SPARK_LOCAL_DIRS or spark.local.dir" : "yarn.nodemanager.local-dirs";
+        Optional<Value> value = framework == Framework.SPARK
+                ? environment.get("SPARK_LOCAL_DIRS").or(this::sparkLocalDir)
+                : site.get(keys);
+        return value.map(found -> paths(keys, found))
+                .filter(paths -> !paths.isEmpty())
+                .orElseThrow(() ->
+                        new BadInputException("framework_conf: " + directory + " does not set " + keys + INSTEAD));
+    }
+
+    private Optional<Value> sparkLocalDir() {
+        String key = "spark.local.dir";
+        return Stream.of("SPARK_WORKER_OPTS", "SPARK_DAEMON_JAVA_OPTS")
+                .flatMap(name -> environment.get(name).stream())
+                .filter(options -> options.text().contains("-D" + key + "="))
+                .map(options -> new Value("", options.where(), "is set in a JVM option"))
+                .findFirst()
+                .or(() -> spark(key)
+                        .map(text -> new Value(
+                                text,
+                                directory.resolve(DEFAULTS).toString(),
+                                text.contains("$") ? "depends on a variable" : "")));
+    }
+
+    private List<Path> logs() {
+        if (framework != Framework.SPARK) {
+            String key = "yarn.nodemanager.log-dirs";
+            return site.get(key).map(value -> paths(key, value)).orElse(List.of());
+        }
+        return environment
+                .get("SPARK_WORKER_DIR")
+                .map(value -> paths("SPARK_WORKER_DIR", value))
+                .orElse(List.of(directory.toAbsolutePath().resolveSibling("work")));
+    }
+
+    private static List<Path> paths(String key, Value value) {
+        String blame = "framework_conf: " + value.where() + ": " + key + " ";
+        if (!value.doubt().isEmpty()) {
+            throw new BadInputException(blame + value.doubt() + INSTEAD);
+        }
+        List<Path> paths = new ArrayList<>();
+        for (String entry : value.text().split(",", -1)) {
+            String path = entry.strip().replaceFirst("^file:(//)?", "");
+            if (path.contains("\uFFFD")) {
+                throw new BadInputException(blame + "is not UTF-8 text" + INSTEAD);
+            } else if (path.startsWith("/")) {
+                paths.add(Path.of(path));
+            } else if (!path.isEmpty()) {
+                throw new BadInputException(blame + "has '" + path + "', which is not an absolute path" + INSTEAD);
+            }
+        }
+        return paths;
+    }
+
+    /** Empty for a missing file. Bytes that are not UTF-8 matter only in a value that is used. */
+    private static String textOf(Path file) {
+        try {
+            String text = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
+            if (text.contains("\0")) {
+                throw new BadInputException(file + ": not UTF-8 text; save it as UTF-8");
+            }
+            return text.replaceFirst("^\uFEFF", "");
+        } catch (IOException e) {
+            throw BadInputException.ofFile("framework_conf: cannot read " + file, e);
+        }
+    }
+}

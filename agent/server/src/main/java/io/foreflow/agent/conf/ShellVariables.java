@@ -1,0 +1,106 @@
+package io.foreflow.agent.conf;
+
+import io.foreflow.agent.conf.ShellWords.Command;
+import io.foreflow.agent.conf.ShellWords.Word;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The variables that a script such as {@code spark-env.sh} sets. It is not a shell: it understands an assignment of
+ * plain text that always runs, and casts doubt on any variable that something else may set.
+ */
+final class ShellVariables {
+    private static final Pattern ASSIGNMENT = Pattern.compile("(\\w+)(\\+?)=(.*)", Pattern.DOTALL);
+    private static final Pattern MENTION = Pattern.compile("(?<![\\w$])(\\w+)(?:(?:\\[.*?])?[:+]?=|$)");
+    private static final Set<String> DECLARING = Set.of("export", "readonly", "declare", "typeset");
+    private static final Set<String> OPENING = Set.of("if", "case", "for", "while", "until", "select", "{");
+    private static final Set<String> CLOSING = Set.of("fi", "esac", "done", "}");
+    private static final Set<String> JOINING = Set.of("then", "else", "elif", "do", "!");
+
+    private final Path file;
+    private final Map<String, Value> values = new HashMap<>();
+    /** Stands for every variable that has not been set since another script was run. */
+    private Optional<Value> others = Optional.empty();
+
+    private int depth;
+    /** Why no later line can be trusted, or empty. */
+    private String lost = "";
+
+    ShellVariables(Path file, String script) {
+        this.file = file;
+        ShellWords.split(script.replace("\r\n", "\n")).forEach(this::read);
+    }
+
+    Optional<Value> get(String name) {
+        return Optional.ofNullable(values.get(name)).or(() -> others);
+    }
+
+    private void read(Command command) {
+        String where = file + ":" + command.line();
+        List<Word> words = withoutKeywords(command.words());
+        if (words.isEmpty()) {
+            return;
+        }
+        String doubt = command.chained() || depth > 0 ? "depends on a condition or a command" : lost;
+        String name = words.get(0).text();
+        if (DECLARING.contains(name)
+                || words.stream()
+                        .allMatch(word -> ASSIGNMENT.matcher(word.text()).matches())) {
+            words.forEach(word -> assign(word, where, doubt));
+        } else if (name.equals("unset") && doubt.isEmpty()) {
+            words.forEach(word -> values.remove(word.text()));
+        } else if (words.stream()
+                .dropWhile(word -> word.text().contains("="))
+                .limit(1)
+                .anyMatch(ShellVariables::runsScript)) {
+            Value unknown = new Value("", where, "may be set by the script that this line runs");
+            values.replaceAll((key, value) -> new Value(value.text(), where, unknown.doubt()));
+            others = Optional.of(unknown);
+        } else if (!name.equals("echo")) {
+            words.stream()
+                    .flatMap(word -> MENTION.matcher(word.text()).results())
+                    .forEach(mention -> values.put(mention.group(1), new Value("", where, "is set by a command")));
+        }
+        if (name.equals("return") || name.equals("exit")) {
+            lost = "follows a '" + name + "'";
+        } else if (words.stream()
+                .anyMatch(word -> !word.literal() && word.text().matches("(?s)[^<]*<<[^<]*"))) {
+            lost = "follows a here-document";
+        }
+    }
+
+    private static boolean runsScript(Word word) {
+        return Set.of("source", ".", "eval").contains(word.text());
+    }
+
+    private List<Word> withoutKeywords(List<Word> words) {
+        int first = words.size() > 2 && words.get(0).text().equals("function") ? 2 : 0;
+        for (; first < words.size(); first++) {
+            String text = words.get(first).text();
+            if (OPENING.contains(text)) {
+                depth++;
+            } else if (CLOSING.contains(text)) {
+                depth = Math.max(0, depth - 1);
+            } else if (!JOINING.contains(text)) {
+                break;
+            }
+        }
+        return words.subList(first, words.size());
+    }
+
+    private void assign(Word word, String where, String doubt) {
+        Matcher assignment = ASSIGNMENT.matcher(word.text());
+        if (assignment.matches()) {
+            boolean plain = word.literal() && assignment.group(2).isEmpty();
+            values.put(
+                    assignment.group(1),
+                    new Value(assignment.group(3), where, plain ? doubt : "depends on a variable or an expansion"));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package io.foreflow.agent.doctor;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Json;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.status.StatusClient;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Asks the agent that runs on this host how it really is. */
+final class RunningAgent {
+    /** Longer than an election. */
+    private static final int LEASE_TRIES = 8;
+
+    private static final long LEASE_POLL_MILLIS = 500;
+
+    private final AgentConfig config;
+    private final Findings findings;
+
+    RunningAgent(AgentConfig config, Findings findings) {
+        this.config = config;
+        this.findings = findings;
+    }
+
+    /** Returns whether an agent, or a forwarder in its place, answers. */
+    boolean check() {
+        JsonNode status = ask("/api/status");
+        if (!status.has("mode")) {
+            return false;
+        }
+        String mode = status.path("mode").asText();
+        if (status.path("host").asInt() == config.host()) {
+            findings.ok("the agent is running, in mode " + mode);
+        } else {
+            findings.add(
+                    Level.FAIL,
+                    "another agent, host " + status.path("host") + ", has the status port",
+                    "run one agent on a host, and list every shuffle port under its 'gateway.services'");
+        }
+        ask("/api/problems")
+                .forEach(problem -> findings.add(Level.FAIL, problem.asText(), "mend that, and run 'foreflow drain'"));
+        if (!mode.equals("forwarding") && !config.controllers().isEmpty()) {
+            checkLease();
+        }
+        return true;
+    }
+
+    private void checkLease() {
+        for (int i = 0; i < LEASE_TRIES; i++) {
+            if (ask("/api/status").at("/control/session/leased").asBoolean()) {
+                findings.ok("the leader guides this host");
+                return;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LEASE_POLL_MILLIS));
+        }
+        findings.add(
+                Level.FAIL,
+                "no leader guides this host, so it works alone",
+                "start the controllers, or read in the leader's log why it refuses host " + config.host());
+    }
+
+    private JsonNode ask(String path) {
+        if (config.status().isEmpty()) {
+            return MissingNode.getInstance();
+        }
+        try (StatusClient client = new StatusClient(Network.of(config.tls()))) {
+            return Json.MAPPER.readTree(
+                    client.get(config.status().get(), path).join().body());
+        } catch (CompletionException | JsonProcessingException | BadInputException e) {
+            return MissingNode.getInstance();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.foreflow.agent.doctor;
+
+import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.agent.frameworks.Framework;
+import io.foreflow.agent.proxy.GatewayConfig.Service;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Durations;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Checks that Spark's settings lead its fetches through the agent, and let them outlast a hold or a restart. */
+final class SparkChecks {
+    private static final String PORT = "spark.shuffle.service.port";
+    private static final int USUAL_PORT = 7337;
+    /** A hung agent is noticed and replaced well within this. */
+    private static final long RETRIES_MIN_MILLIS = 10_000;
+    /** Twice the longest hold at a disk that keeps up with its queue. */
+    private static final long TIMEOUT_MIN_MILLIS = 120_000;
+
+    private final FrameworkConf conf;
+    private final List<Service> services;
+    private final Findings findings;
+    private final ConfValues spark;
+    private final boolean onYarn;
+
+    SparkChecks(FrameworkConf conf, List<Service> services, Findings findings) {
+        this.conf = conf;
+        this.services = services;
+        this.findings = findings;
+        this.spark = new ConfValues(conf::spark, findings);
+        this.onYarn = conf.framework() == Framework.YARN || conf.isSparkOnYarn();
+    }
+
+    /** Whether the agent stands beside a service that has kept its port, so that jobs come to it one by one. */
+    static boolean isBeside(Service service) {
+        return clientPort(service) != USUAL_PORT;
+    }
+
+    /** Returns whether every job is meant to go through the agent. */
+    boolean run() {
+        boolean whole = checkPort();
+        long retriesMillis = spark.number("spark.shuffle.io.maxRetries").orElse(3L)
+                * millis("spark.shuffle.io.retryWait").orElse(5_000L);
+        if (retriesMillis < RETRIES_MIN_MILLIS) {
+            findings.add(
+                    Level.WARN,
+                    "Spark retries for only " + retriesMillis + " ms, so an agent's restart may rerun maps",
+                    "set spark.shuffle.io.retryWait=1s and spark.shuffle.io.maxRetries=30");
+        } else if (conf.hasSparkDefaults()) {
+            findings.ok("Spark retries a fetch for " + retriesMillis / 1000 + " s");
+        }
+        Stream.of("spark.shuffle.io.connectionTimeout", "spark.network.timeout")
+                .filter(key -> spark.get(key).isPresent())
+                .findFirst()
+                .ifPresent(key ->
+                        spark.checkTimeout(key, millis(key).orElse(TIMEOUT_MIN_MILLIS), TIMEOUT_MIN_MILLIS, "120s"));
+        List.of("spark.network.crypto.enabled", "spark.authenticate.enableSaslEncryption", "spark.ssl.rpc.enabled")
+                .forEach(spark::checkReadable);
+        return whole;
+    }
+
+    private boolean checkPort() {
+        String enabled = "spark.shuffle.service.enabled";
+        boolean external = spark.isOn(enabled) || !conf.hasSparkDefaults();
+        long port = external
+                ? servicePort()
+                : spark.number("spark.blockManager.port").orElse(0L);
+        for (Service service : services) {
+            // An executor that finds its own port taken binds the next, and tells its peers that one.
+            if (clientPort(service) == port && (external || service.listen().isEmpty())) {
+                findings.ok("Spark's executors fetch from port " + port + ", which the agent serves");
+                return true;
+            }
+        }
+        for (Service service : services) {
+            if (external && service.server().port() == port) {
+                return checkCanary(service);
+            }
+        }
+        findings.add(
+                Level.FAIL,
+                "Spark's fetches would go around the agent, which serves ports "
+                        + services.stream().map(SparkChecks::clientPort).toList(),
+                "set " + enabled + "=true and " + PORT + " to the agent's");
+        return true;
+    }
+
+    /** Jobs use the service's own port. That is a mistake if the agent's port is where they were meant to go. */
+    private boolean checkCanary(Service service) {
+        String optIn = (onYarn ? "spark.hadoop." : "") + PORT + "=" + clientPort(service);
+        if (isBeside(service)
+                && spark.number(PORT)
+                        .filter(port -> port == clientPort(service))
+                        .isEmpty()) {
+            findings.add(
+                    Level.NOTE,
+                    "canary: only Spark jobs that set " + optIn + " go through the agent",
+                    "to take every job, put that in spark-defaults.conf");
+            return false;
+        }
+        findings.add(
+                Level.FAIL,
+                "Spark's fetches would go around the agent, to the service's own port "
+                        + service.server().port() + (onYarn ? ", since on YARN yarn-site.xml overrides " + PORT : ""),
+                "set " + optIn + " in spark-defaults.conf");
+        return true;
+    }
+
+    /** On YARN, executors prefer Hadoop's settings to Spark's for this one key. */
+    private long servicePort() {
+        Optional<Long> hadoops = onYarn
+                ? spark.number("spark.hadoop." + PORT).or(() -> new ConfValues(conf::hadoop, findings).number(PORT))
+                : Optional.empty();
+        return hadoops.or(() -> spark.number(PORT)).orElse((long) USUAL_PORT);
+    }
+
+    private static int clientPort(Service service) {
+        return service.listen().map(Address::port).orElse(service.port());
+    }
+
+    /** Spark reads a bare number as seconds for these keys, and takes "min" for minutes. */
+    private Optional<Long> millis(String key) {
+        return spark.parse(key, text -> Durations.parse(text.matches("\\d+") ? text + "s" : text.replace("min", "m"))
+                .toMillis());
+    }
+}
