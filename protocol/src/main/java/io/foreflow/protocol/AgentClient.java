@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AgentClient implements Reports, AutoCloseable {
     /** For the agent's status page. */
-    public record Status(Receiver.Status session, AgentReceiver.Counts transfers) {}
+    public record Status(Receiver.Status session, AgentReceiver.Counts transfers, boolean relayed) {}
 
     private final Connections connections;
     private final int host;
@@ -89,7 +89,10 @@ public final class AgentClient implements Reports, AutoCloseable {
     }
 
     public Status status() {
-        return new Status(receiver().status(), receiver().counts());
+        return new Status(
+                receiver().status(),
+                receiver().counts(),
+                connections.isRelayed(receiver().status().controller()));
     }
 
     /** Safe from any thread. */

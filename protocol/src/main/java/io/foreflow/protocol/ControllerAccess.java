@@ -12,11 +12,13 @@ import java.util.UUID;
  * How a receiver reaches the controllers, and what it tells them of itself.
  *
  * @param controllers every replica, in order of number; with none, there is never a lease
+ * @param relays those of an agent's rack, in order of preference
  */
-public record ControllerAccess(Network network, List<Address> controllers, TopologySummary topology) {
+public record ControllerAccess(
+        Network network, List<Address> controllers, List<Address> relays, TopologySummary topology) {
     /** For a switch. */
     public static ControllerAccess of(Network network, List<Address> controllers, Topology topology) {
-        return new ControllerAccess(network, controllers, summarise(topology));
+        return new ControllerAccess(network, controllers, List.of(), summarise(topology));
     }
 
     /** Takes a pass over the hosts, so keep the result. */
@@ -33,10 +35,11 @@ public record ControllerAccess(Network network, List<Address> controllers, Topol
     }
 
     /** The same, for the agent on one host. */
-    public ControllerAccess from(Topology.Host host) {
+    public ControllerAccess from(Topology.Host host, List<Address> itsRelays) {
         return new ControllerAccess(
                 network,
                 controllers,
+                itsRelays.stream().filter(network::allows).toList(),
                 topology.toBuilder()
                         .setHostName(host.name())
                         .setRack(host.rack())

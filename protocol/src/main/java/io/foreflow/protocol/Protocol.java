@@ -1,5 +1,6 @@
 package io.foreflow.protocol;
 
+import io.foreflow.wire.ToController;
 import java.util.concurrent.TimeUnit;
 
 /** The numbers that both ends of a session agree on. Changing one needs a new {@link #VERSION}. */
@@ -21,6 +22,16 @@ public final class Protocol {
     public static final int FROM_CONTROLLER_MAX_BYTES = 16 << 20;
 
     private Protocol() {}
+
+    /** Whether something waits for the answer. A relay holds the rest for longer, renewals above all. */
+    public static boolean isUrgent(ToController message) {
+        return switch (message.getBodyCase()) {
+            case NONCE -> message.getIndex() == 0;
+            case OBSERVATION -> message.getObservation().getReducersCount() > 0;
+            case HELLO, COUNTERS, CLOSE -> false;
+            default -> true;
+        };
+    }
 
     /** The nearest period of renewals that is allowed. */
     public static long clampRenewal(long wantedNanos) {

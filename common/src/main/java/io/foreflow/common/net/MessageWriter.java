@@ -39,12 +39,18 @@ public final class MessageWriter {
         if (unsent.isEmpty()) {
             return;
         }
+        writeOrCutOff(channel, encode(channel, unsent));
+        unsent.clear();
+    }
+
+    /** Writes and flushes, or else closes the connection of a peer that has stopped reading. */
+    public static void writeOrCutOff(Channel channel, ByteBuf bytes) {
         if (channel.isActive() && channel.bytesBeforeWritable() > UNSENT_MAX_BYTES) {
+            bytes.release();
             channel.eventLoop().execute(channel::close);
         } else {
-            channel.writeAndFlush(encode(channel, unsent));
+            channel.writeAndFlush(bytes);
         }
-        unsent.clear();
     }
 
     /** Encodes straight into the buffer that is sent, where Netty's own encoder would copy megabytes twice. */

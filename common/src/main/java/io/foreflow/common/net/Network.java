@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -48,6 +49,10 @@ public final class Network {
     public static final Network PLAIN = new Network(Optional.empty());
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    /** A handshake takes milliseconds, and a rack's worth at once would cost the leases that an event loop also serves. */
+    private static final Executor HANDSHAKES = Executors.newFixedThreadPool(
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2), new DefaultThreadFactory("handshakes", true));
 
     private record Contexts(SslContext server, SslContext client) {}
 
@@ -164,14 +169,27 @@ public final class Network {
     /** Blocks until bound. {@code setUp} adds each accepted connection's handlers, which see only decrypted bytes. */
     public Channel listen(EventLoopGroup loops, Address address, Consumer<Channel> setUp) {
         requireAllowed(address);
-        return bind(server(loops).childHandler(secured(tls.map(Contexts::server), setUp)), address);
+        return bind(
+                server(loops).childHandler(initializer(channel -> {
+                    secure(channel, true);
+                    setUp.accept(channel);
+                })),
+                address);
     }
 
     public ChannelFuture connect(EventLoopGroup loops, Address address, Consumer<Channel> setUp) {
         requireAllowed(address);
+        return connectUnsecured(loops, address, channel -> {
+            secure(channel, false);
+            setUp.accept(channel);
+        });
+    }
+
+    /** For a connection that only carries others, each of which is {@link #secure secured} by itself. */
+    public ChannelFuture connectUnsecured(EventLoopGroup loops, Address address, Consumer<Channel> setUp) {
         return client(loops)
                 .resolver(doubted.contains(address) ? BackgroundResolver.ANY : BackgroundResolver.FIRST)
-                .handler(secured(tls.map(Contexts::client), setUp))
+                .handler(initializer(setUp))
                 .connect(address.host(), address.port())
                 .addListener(connected -> {
                     if (!connected.isSuccess()) {
@@ -180,16 +198,29 @@ public final class Network {
                 });
     }
 
+    /** Adds TLS to the end of a pipeline, if there are certificates. */
+    public void secure(Channel channel, boolean asServer) {
+        tls.ifPresent(present -> channel.pipeline()
+                .addLast(
+                        asServer
+                                ? present.server().newHandler(channel.alloc(), HANDSHAKES)
+                                : present.client().newHandler(channel.alloc())));
+    }
+
+    /** Whether Foreflow's own connections may use an address: any with certificates, and otherwise only loopback. */
+    public boolean allows(Address address) {
+        if (tls.isEmpty() && !loopbackHosts.contains(address.host()) && address.isLoopback()) {
+            loopbackHosts.add(address.host());
+        }
+        return tls.isPresent() || loopbackHosts.contains(address.host());
+    }
+
     /** Refuses an address beyond loopback unless there are certificates. */
     public void requireAllowed(Address address) {
-        if (tls.isPresent() || loopbackHosts.contains(address.host())) {
-            return;
-        }
-        if (!address.isLoopback()) {
+        if (!allows(address)) {
             throw new BadInputException(address + " is not a loopback address, so it needs mutual TLS: "
                     + "make certificates with 'foreflow certs' and add the 'tls' section");
         }
-        loopbackHosts.add(address.host());
     }
 
     /**
@@ -213,13 +244,6 @@ public final class Network {
         } catch (SSLPeerUnverifiedException e) {
             return Optional.empty();
         }
-    }
-
-    private static ChannelInitializer<Channel> secured(Optional<SslContext> context, Consumer<Channel> setUp) {
-        return initializer(channel -> {
-            context.ifPresent(present -> channel.pipeline().addLast(present.newHandler(channel.alloc())));
-            setUp.accept(channel);
-        });
     }
 
     private static Contexts load(TlsFiles files) {

@@ -83,7 +83,9 @@ public final class Agent implements HostService {
         this.control = new AgentClient(
                 loop,
                 ControllerAccess.of(network, config.controllers(), topology)
-                        .from(topology.hosts().get(config.host())),
+                        .from(
+                                topology.hosts().get(config.host()),
+                                config.relay().relaysOf(topology, config.host())),
                 config.host(),
                 history,
                 statusServer.metrics());

@@ -6,6 +6,7 @@ import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
+import io.foreflow.protocol.relay.RelaySettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,9 @@ public record AgentConfig(
 
         @Setting(value = "Where the controllers take agents. With none, the agent works alone.", byDefault = "[]")
         List<Address> controllers,
+
+        @Setting(value = "The relays through which a large cluster's agents reach the controllers.", byDefault = "{}")
+        RelaySettings relay,
 
         @Setting("A cache server that reads ahead in place of the page cache, as an emulated disk does.")
         Optional<Address> cache,

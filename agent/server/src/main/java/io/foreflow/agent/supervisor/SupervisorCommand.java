@@ -66,28 +66,32 @@ public final class SupervisorCommand implements Callable<Integer> {
                         () -> front =
                                 new ProxyFront(config.gateway(), ListeningSockets.bind(address), FRONT_PATIENCE)));
         History history = HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host());
-        return new Supervisor(file, last, history, () -> follow(last)).run();
+        RelayKeeper relay = new RelayKeeper();
+        return new Supervisor(file, last, history, () -> parse(last).ifPresent(settings -> follow(settings, relay)))
+                .run();
     }
 
     private AgentConfig firstSettings() {
         try {
             return SettingsFile.read(file, AgentConfig.class).value();
         } catch (BadInputException e) {
-            return parse(new LastSettings(Optional.ofNullable(keep))).orElseThrow(() -> e);
+            return parse(new LastSettings(Optional.ofNullable(keep)))
+                    .map(HostSettings::agent)
+                    .orElseThrow(() -> e);
         }
     }
 
-    private void follow(LastSettings last) {
+    private void follow(HostSettings settings, RelayKeeper relay) {
+        relay.follow(settings);
         ProxyFront running = front;
         if (running != null) {
-            parse(last).flatMap(config -> config.gateway().proxy()).ifPresent(running::follow);
+            settings.agent().gateway().proxy().ifPresent(running::follow);
         }
     }
 
-    private static Optional<AgentConfig> parse(LastSettings last) {
+    private static Optional<HostSettings> parse(LastSettings last) {
         try {
-            return Optional.of(
-                    SettingsFile.parse(last.text(), HostSettings.class).agent());
+            return Optional.of(SettingsFile.parse(last.text(), HostSettings.class));
         } catch (BadInputException e) {
             LOG.debug("There are no last settings that this version can read: {}", e.getMessage());
             return Optional.empty();

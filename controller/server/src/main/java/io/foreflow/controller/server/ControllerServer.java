@@ -6,6 +6,8 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.protocol.relay.TrunkAcceptor;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
@@ -28,6 +30,7 @@ public final class ControllerServer implements AutoCloseable {
     private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
     private final EventLoopGroup loops;
     private final Controller controller;
+    private final MeterRegistry registry;
     private final StepThread leaderLoop = new StepThread();
     private final StepThread ledger = new StepThread();
     private final StepThread planning = new StepThread();
@@ -38,6 +41,7 @@ public final class ControllerServer implements AutoCloseable {
         int shards = Math.min(topology.hosts().size() / HOSTS_PER_SHARD, Math.min(cores / 2, SHARDS_MAX));
         this.loops = shards > 1 ? Network.crowdedLoops("shard", shards) : Network.eventLoops("shard", 1);
         loops.forEach(threads::add);
+        this.registry = registry;
         this.controller = new Controller(new Controller.Parts(
                 topology,
                 planners,
@@ -69,10 +73,15 @@ public final class ControllerServer implements AutoCloseable {
 
     /** Blocks until bound. */
     public Channel listen(Network network, Address address) {
-        return network.listen(
-                loops,
-                address,
-                channel -> PeerHandler.attach(channel, controller.shards().get(threads.indexOf(channel.eventLoop()))));
+        network.requireAllowed(address);
+        TrunkAcceptor acceptor = new TrunkAcceptor(channel -> {
+            network.secure(channel, true);
+            PeerHandler.attach(channel, controller.shards().get(threads.indexOf(channel.eventLoop())));
+        });
+        Gauge.builder("foreflow.controller.relays.connected", acceptor::trunks)
+                .description("Racks' relays that are connected to it")
+                .register(registry);
+        return Network.bind(Network.server(loops).childHandler(Network.initializer(acceptor::accept)), address);
     }
 
     @Override

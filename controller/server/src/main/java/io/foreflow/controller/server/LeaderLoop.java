@@ -29,6 +29,8 @@ final class LeaderLoop {
     /** A larger cluster is asked to renew less often, as far as the protocol allows. */
     private static final int RENEWALS_PER_SECOND = 40_000;
 
+    private static final int RELAYED_RENEWALS_PER_SECOND = Integer.getInteger("renewals", 160_000);
+
     private record Owed(PeerEvent.Reported report, long takenNanos) {}
 
     private final Term term;
@@ -41,7 +43,7 @@ final class LeaderLoop {
     private final SessionTable sessionTable;
     private final SilenceWatch silence;
     private final long electedNanos;
-    private final int renewalMillis;
+    private final int receivers;
     private final ShardOutbox outbox = new ShardOutbox();
     private final Queue<Owed> owed = new ArrayDeque<>();
     private final Queue<Session> joiners = new ArrayDeque<>();
@@ -59,8 +61,7 @@ final class LeaderLoop {
         this.meters = meters;
         this.sessionTable = new SessionTable(roster);
         this.electedNanos = parts.clockNanos().getAsLong();
-        this.renewalMillis = (int) TimeUnit.NANOSECONDS.toMillis(
-                Protocol.clampRenewal(TimeUnit.SECONDS.toNanos(roster.size()) / RENEWALS_PER_SECOND));
+        this.receivers = roster.size();
         this.silence = new SilenceWatch(roster.hosts(), electedNanos);
     }
 
@@ -154,10 +155,16 @@ final class LeaderLoop {
             Resume.Builder resume = Resume.newBuilder()
                     .setNextSequence(resumed.live().nextSequence())
                     .setOldestLiveSequence(resumed.live().firstLiveFrom(0))
-                    .setRenewalMillis(renewalMillis);
+                    .setRenewalMillis(renewalMillisOf(resumed.session()));
             outbox.send(resumed.session(), FromController.newBuilder().setResume(resume));
             forPlanner.add(resumed);
         }
+    }
+
+    private int renewalMillisOf(Session session) {
+        int perSecond = session.peer.isRelayed() ? RELAYED_RENEWALS_PER_SECOND : RENEWALS_PER_SECOND;
+        return (int)
+                TimeUnit.NANOSECONDS.toMillis(Protocol.clampRenewal(TimeUnit.SECONDS.toNanos(receivers) / perSecond));
     }
 
     private void end(Session session) {

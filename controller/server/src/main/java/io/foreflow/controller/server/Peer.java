@@ -58,6 +58,10 @@ public final class Peer {
         }
     }
 
+    boolean isRelayed() {
+        return connection.isRelayed();
+    }
+
     public void disconnected() {
         endSession();
         shard.remove(this);

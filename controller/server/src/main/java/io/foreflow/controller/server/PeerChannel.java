@@ -8,6 +8,11 @@ public interface PeerChannel {
     /** Whether the other end has proved that it is this node, or need not. */
     boolean isFrom(NodeId node);
 
+    /** Whether it comes through a relay, where a renewal costs no packet of its own. */
+    default boolean isRelayed() {
+        return false;
+    }
+
     /** May hold the message until {@link #flush}. */
     void send(FromController message);
 

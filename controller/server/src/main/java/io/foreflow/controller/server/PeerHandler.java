@@ -6,6 +6,7 @@ import io.foreflow.common.net.MessageReader;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.protocol.Protocol;
+import io.foreflow.protocol.relay.TrunkAcceptor;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import io.netty.channel.Channel;
@@ -22,6 +23,11 @@ final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
         @Override
         public boolean isFrom(NodeId node) {
             return Network.isFrom(channel, node);
+        }
+
+        @Override
+        public boolean isRelayed() {
+            return TrunkAcceptor.isRelayed(channel);
         }
 
         @Override

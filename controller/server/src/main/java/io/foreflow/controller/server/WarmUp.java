@@ -9,6 +9,7 @@ import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.protocol.AgentClient;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
+import io.foreflow.protocol.relay.RackRelay;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,6 +31,7 @@ final class WarmUp {
     private static final int LARGE_HOSTS = 200;
 
     private static final int AGENTS_MAX = 400;
+    private static final int AGENTS_PER_RELAY = 40;
 
     /** More than one, because closing a controller throws compiled code away the first time that it happens. */
     private static final int PASSES = 3;
@@ -71,8 +73,15 @@ final class WarmUp {
     private void runStorms(WarmUpController controller, EventLoopGroup loops, int storms) throws InterruptedException {
         int hosts = topology.hosts().size();
         int agents = Math.min(hosts, AGENTS_MAX);
+        List<Address> relays = List.of();
         for (int i = 0; i < agents; i++) {
-            addAgent(i * hosts / agents, loops.next());
+            if (i % AGENTS_PER_RELAY == 0) {
+                // Most come as a large cluster's do, and some straight, as after a fault.
+                relays = i == 0
+                        ? List.of()
+                        : List.of(new RackRelay(loops.next(), Address.loopback(0), access.controllers()).address());
+            }
+            addAgent(i * hosts / agents, relays, loops.next());
         }
         addLeaf(loops.next());
         for (int storm = 0; storm < storms; storm++) {
@@ -86,9 +95,9 @@ final class WarmUp {
         }
     }
 
-    private void addAgent(int host, EventLoop loop) {
+    private void addAgent(int host, List<Address> relays, EventLoop loop) {
         AgentClient client =
-                new AgentClient(loop, access.from(topology.hosts().get(host)), host, History.NONE, noMeters);
+                new AgentClient(loop, access.from(topology.hosts().get(host), relays), host, History.NONE, noMeters);
         WarmUpAgent warmUpAgent = new WarmUpAgent(host, topology.hosts().size(), client);
         client.start(warmUpAgent, end -> acknowledged.release());
         reporters.add(() -> loop.execute(warmUpAgent::report));

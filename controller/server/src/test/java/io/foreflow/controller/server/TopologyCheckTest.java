@@ -19,7 +19,7 @@ class TopologyCheckTest {
     private static Optional<TopologyCheck.Objection> judge(int host, List<Topology.Host> hosts) {
         Topology its = new Topology(OWN.spines(), OWN.nic(), OWN.uplink(), OWN.ruleCapacity(), hosts);
         TopologySummary summary = ControllerAccess.of(Network.PLAIN, List.of(), its)
-                .from(hosts.get(host))
+                .from(hosts.get(host), List.of())
                 .topology();
         return new TopologyCheck(OWN).judge(new NodeId(NodeId.Role.AGENT, host), summary);
     }

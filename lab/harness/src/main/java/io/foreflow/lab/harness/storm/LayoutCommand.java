@@ -42,7 +42,7 @@ public final class LayoutCommand implements Callable<Integer> {
         controllers.forEach(host -> replicas.add(new StormClusterFiles.Replica(next(host), next(host), next(host))));
         List<Address> loadAddresses = new ArrayList<>();
         loads.forEach(host -> loadAddresses.add(next(host)));
-        new StormClusterFiles(topology, replicas, loadAddresses, LOAD_THREADS, true)
+        new StormClusterFiles(topology, replicas, loadAddresses, LOAD_THREADS, hosts.usesRelays(), true)
                 .write(ReportFiles.prepare(directory.toAbsolutePath()));
 
         System.out.println("Copy " + directory + " to every machine. It holds private keys. Then run:");

@@ -80,7 +80,10 @@ final class LoadAgent implements Guidance {
 
     void addTo(Tally tally) {
         AgentClient.Status status = client.status();
-        tally.addAgent(status.session().lapses(), status.transfers().refusals(), malformed);
+        tally.addAgent(
+                status.session().lapses(),
+                status.transfers().refusals(),
+                malformed + status.transfers().announcedAgain());
         tally.addRecovery(firstLapsedNanos, placedAgainNanos);
         live.forEach(wave -> tally.addWave(host, wave, wave == live.getLast()));
     }

@@ -51,7 +51,8 @@ public final class LoadCommand implements Callable<Integer> {
             throw settings.errorAt("racks must name at least one rack, and only the topology's", "racks");
         }
         warmUp(config, topology);
-        groups = connect(Network.crowdedLoops("load", threadsOf(config)), config, topology);
+        groups =
+                connect(Network.crowdedLoops("load", threadsOf(config)), relayLoops("relay", config), config, topology);
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
@@ -70,10 +71,11 @@ public final class LoadCommand implements Callable<Integer> {
     /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
     private void warmUp(LoadConfig config, Topology topology) throws InterruptedException {
         EventLoopGroup loops = Network.crowdedLoops("warm-up", threadsOf(config));
+        EventLoopGroup relayLoops = relayLoops("warm-up", config);
         int hosts = topology.hosts().size();
         long deadlineNanos = System.nanoTime() + WARM_UP_PATIENCE.toNanos();
         try (WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT)) {
-            groups = connect(loops, config.against(controller.address()), topology);
+            groups = connect(loops, relayLoops, config.against(controller.address()), topology);
             for (int number = 0; number <= WARM_UP_STORMS; number++) {
                 while (!isSettled() && System.nanoTime() - deadlineNanos < 0) {
                     Thread.sleep(WARM_UP_POLL_MILLIS);
@@ -88,7 +90,13 @@ public final class LoadCommand implements Callable<Integer> {
             }
             all(group -> group.outcome(0)).join();
             Network.stop(loops);
+            Network.stop(relayLoops);
         }
+    }
+
+    /** A relay is a process of its own in a real rack, and so shares no thread with an agent. */
+    private static EventLoopGroup relayLoops(String name, LoadConfig config) {
+        return Network.crowdedLoops(name, (threadsOf(config) + 1) / 2);
     }
 
     private static int threadsOf(LoadConfig config) {
@@ -96,7 +104,8 @@ public final class LoadCommand implements Callable<Integer> {
         return Math.min(config.racks().size(), Math.min(config.threads(), cores));
     }
 
-    private static List<LoadGroup> connect(EventLoopGroup loops, LoadConfig config, Topology topology) {
+    private static List<LoadGroup> connect(
+            EventLoopGroup loops, EventLoopGroup relayLoops, LoadConfig config, Topology topology) {
         Function<NodeId, Network> networks = node -> Network.of(
                 config.tls().map(own -> Authority.filesOf(own.certificate().resolveSibling(""), node.toString())));
         List<LoadGroup> made = Stream.generate(
@@ -104,7 +113,9 @@ public final class LoadCommand implements Callable<Integer> {
                 .limit(threadsOf(config))
                 .toList();
         for (int i = 0; i < config.racks().size(); i++) {
-            made.get(i % made.size()).addRack(config.racks().get(i));
+            made.get(i % made.size())
+                    .addRack(
+                            config.racks().get(i), config.relays() ? Optional.of(relayLoops.next()) : Optional.empty());
         }
         config.spines().forEach(made.get(made.size() - 1)::addSpine);
         return made;

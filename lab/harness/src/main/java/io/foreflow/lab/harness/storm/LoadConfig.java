@@ -22,6 +22,9 @@ record LoadConfig(
         @Setting(value = "The most event loops. It never takes more than there are cores.", min = 1)
         int threads,
 
+        @Setting(value = "Whether each rack's agents go through a relay in this process.", byDefault = "true")
+        boolean relays,
+
         @Setting("Where it takes the driver's requests.") Address status,
 
         @Setting("Without TLS, the file of the secret that the driver must show.")
@@ -33,6 +36,6 @@ record LoadConfig(
     /** The same nodes, speaking in the clear to one controller on this machine. */
     LoadConfig against(Address controller) {
         return new LoadConfig(
-                topology, List.of(controller), racks, spines, threads, status, adminToken, Optional.empty());
+                topology, List.of(controller), racks, spines, threads, relays, status, adminToken, Optional.empty());
     }
 }

@@ -11,6 +11,7 @@ import io.foreflow.lab.emulator.switches.RuleTable;
 import io.foreflow.protocol.AgentClient;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
+import io.foreflow.protocol.relay.RackRelay;
 import io.foreflow.wire.TopologySummary;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -54,12 +56,16 @@ final class LoadGroup {
         this.summary = ControllerAccess.summarise(topology);
     }
 
-    void addRack(int rack) {
+    /** With no {@code relayLoop}, its agents go straight to the controllers. */
+    void addRack(int rack, Optional<EventLoop> relayLoop) {
+        List<Address> relays =
+                relayLoop.map(own -> new RackRelay(own, Address.loopback(0), controllers).address()).stream()
+                        .toList();
         tableByRack.put(rack, addSwitch(new NodeId(Role.LEAF, rack), topology.spines()));
         for (int host = 0; host < topology.hosts().size(); host++) {
             if (topology.rackOf(host) == rack) {
                 ControllerAccess access = accessOf(new NodeId(Role.AGENT, host))
-                        .from(topology.hosts().get(host));
+                        .from(topology.hosts().get(host), relays);
                 AgentClient client = new AgentClient(loop, access, host, History.NONE, noMeters);
                 LoadAgent agent = new LoadAgent(host, client);
                 agents.add(agent);
@@ -126,7 +132,7 @@ final class LoadGroup {
     }
 
     private ControllerAccess accessOf(NodeId node) {
-        return new ControllerAccess(networks.apply(node), controllers, summary);
+        return new ControllerAccess(networks.apply(node), controllers, List.of(), summary);
     }
 
     private RuleTable addSwitch(NodeId node, int ports) {

@@ -29,11 +29,11 @@ final class LocalCluster {
     private final List<Child> controllers = new ArrayList<>();
     private final List<Child> children = new ArrayList<>();
 
-    LocalCluster(Sandbox sandbox, Topology topology, boolean tls) throws IOException {
+    LocalCluster(Sandbox sandbox, Topology topology, boolean relays, boolean tls) throws IOException {
         int hosts = topology.hosts().size();
         int cores = Runtime.getRuntime().availableProcessors();
         int loads = (hosts + HOSTS_PER_LOAD - 1) / HOSTS_PER_LOAD;
-        requireFiles(Math.max(hosts, CONTROLLERS * hosts / loads) + SPARE_FILES);
+        requireFiles(Math.max(hosts, (relays ? 2 : 1) * CONTROLLERS * hosts / loads) + SPARE_FILES);
         StormClusterFiles layout = new StormClusterFiles(
                 topology,
                 Stream.generate(() ->
@@ -42,6 +42,7 @@ final class LocalCluster {
                         .toList(),
                 Stream.generate(sandbox::address).limit(loads).toList(),
                 Math.max(1, Math.min(16, cores / 2) / loads),
+                relays,
                 tls);
         directory = sandbox.directory("cluster");
         layout.write(directory);
@@ -67,10 +68,7 @@ final class LocalCluster {
     void strike(int controller, LeaderFault fault) {
         Child victim = controllers.get(controller);
         children.remove(victim);
-        switch (fault) {
-            case KILL -> victim.process().destroyForcibly();
-            case PAUSE -> Child.signal("STOP", List.of(victim.process().toHandle()));
-        }
+        fault.strike(victim.process().toHandle());
     }
 
     /** Throws, with the end of its log, if a process has died that was not struck. */

@@ -24,7 +24,12 @@ import java.util.stream.IntStream;
  * @param loadThreads for each load process
  */
 record StormClusterFiles(
-        Topology topology, List<Replica> controllers, List<Address> loads, int loadThreads, boolean tls) {
+        Topology topology,
+        List<Replica> controllers,
+        List<Address> loads,
+        int loadThreads,
+        boolean relays,
+        boolean tls) {
     static final int HOSTS_PER_RACK = 40;
     static final String CLUSTER_FILE = "cluster.yaml";
 
@@ -85,6 +90,7 @@ record StormClusterFiles(
                             shareOf(index, topology.countRacks()),
                             shareOf(index, topology.spines()),
                             loadThreads,
+                            relays,
                             loads.get(index),
                             token,
                             operator));

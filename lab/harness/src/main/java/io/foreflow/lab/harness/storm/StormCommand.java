@@ -61,6 +61,12 @@ public final class StormCommand implements Callable<Integer> {
             description = "Use the running processes of a 'bench layout', and its number of hosts.")
     private @Nullable Path clusterFile;
 
+    @Option(
+            names = "--leader-pid",
+            paramLabel = "PID",
+            description = "With --cluster and --fault: the leader's process, which must be on this machine.")
+    private @Nullable Long leaderPid;
+
     @Option(names = "--out", paramLabel = "DIR", description = "Where to write report.json and report.html.")
     private @Nullable Path out;
 
@@ -69,7 +75,7 @@ public final class StormCommand implements Callable<Integer> {
         checkOptions();
         Optional<Path> directory = Optional.ofNullable(out).map(ReportFiles::prepare);
         try {
-            StormReport report = clusterFile == null ? runHere() : run(clusterFile, () -> {}, Optional.empty());
+            StormReport report = clusterFile == null ? runHere() : run(clusterFile, () -> {}, strikeByPid());
             report.describe().forEach(System.out::println);
             directory.ifPresent(present -> ReportFiles.writeFigures(present, "Storms of announcements", report));
             return report.violations().isEmpty() ? 0 : 1;
@@ -90,9 +96,20 @@ public final class StormCommand implements Callable<Integer> {
         if (spread.compareTo(Duration.ofHours(1)) > 0) {
             throw new BadInputException("--spread must be at most 1h");
         }
-        if (clusterFile != null && fault != null) {
-            throw new BadInputException("--fault strikes only processes that the benchmark starts, so not --cluster's");
+        if (clusterFile != null && fault != null && leaderPid == null) {
+            throw new BadInputException(
+                    "with --cluster, --fault needs --leader-pid, and must run on the leader's machine");
         }
+    }
+
+    private Optional<IntConsumer> strikeByPid() {
+        if (fault == null || leaderPid == null) {
+            return Optional.empty();
+        }
+        LeaderFault chosen = fault;
+        ProcessHandle process = ProcessHandle.of(leaderPid)
+                .orElseThrow(() -> new BadInputException("--leader-pid: there is no process " + leaderPid));
+        return Optional.of(leader -> chosen.strike(process));
     }
 
     private int stormsKept() {
@@ -104,7 +121,7 @@ public final class StormCommand implements Callable<Integer> {
         try (Sandbox sandbox = Sandbox.open(0)) {
             System.out.println(
                     "Starting three controllers and " + topology.hosts().size() + " agents.");
-            LocalCluster cluster = new LocalCluster(sandbox, topology, tls);
+            LocalCluster cluster = new LocalCluster(sandbox, topology, hosts.usesRelays(), tls);
             Optional<IntConsumer> strike =
                     Optional.ofNullable(fault).map(chosen -> leader -> cluster.strike(leader, chosen));
             return run(cluster.clusterFile(), cluster::requireAlive, strike);

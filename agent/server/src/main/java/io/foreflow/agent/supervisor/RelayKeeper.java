@@ -1,0 +1,78 @@
+package io.foreflow.agent.supervisor;
+
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.agent.server.HostSettings;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a {@link RelayProcess} running for as long as this host's settings call for one. Safe from any thread. */
+final class RelayKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(RelayKeeper.class);
+
+    /** The rack's other relay serves meanwhile, so there is no hurry. */
+    private static final long CHECK_SECONDS = 2;
+
+    private final ScheduledExecutorService thread =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("relay-keeper", true));
+
+    // The thread's.
+    private List<String> arguments = List.of();
+    private @Nullable Process process;
+
+    RelayKeeper() {
+        thread.scheduleWithFixedDelay(this::startIfDown, CHECK_SECONDS, CHECK_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** A relay whose addresses are unchanged runs on, so that restarting an agent costs its rack nothing. */
+    void follow(HostSettings settings) {
+        thread.execute(() -> {
+            List<String> wanted = argumentsFor(settings);
+            if (!wanted.equals(arguments)) {
+                arguments = wanted;
+                if (process != null) {
+                    process.destroyForcibly().onExit().join();
+                    process = null;
+                }
+                startIfDown();
+            }
+        });
+    }
+
+    private static List<String> argumentsFor(HostSettings settings) {
+        AgentConfig agent = settings.agent();
+        return agent
+                .relay()
+                .listenAddress(settings.topology(), agent.host())
+                // Without TLS, a relay beyond loopback would open the controllers to anyone.
+                .filter(listen -> !agent.controllers().isEmpty() && (agent.tls().isPresent() || listen.isLoopback()))
+                .stream()
+                .flatMap(listen -> Stream.concat(Stream.of(listen), agent.controllers().stream()))
+                .flatMap(address -> Stream.of(address.host(), Integer.toString(address.port())))
+                .toList();
+    }
+
+    private void startIfDown() {
+        if (arguments.isEmpty() || (process != null && process.isAlive())) {
+            return;
+        }
+        if (process != null) {
+            LOG.warn("The relay (process {}) ended with status {}", process.pid(), process.exitValue());
+        }
+        try {
+            process = ChildJvm.running(RelayProcess.class, List.of(), arguments.toArray(String[]::new))
+                    .redirectOutput(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            LOG.info("Started this rack's relay (process {})", process.pid());
+        } catch (IOException e) {
+            LOG.warn("Cannot start the relay: {}", e.toString());
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package io.foreflow.controller.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageWriter;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.settings.Address;
+import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.protocol.relay.RackRelay;
+import io.foreflow.protocol.relay.RelayLink;
+import io.foreflow.wire.Hello;
+import io.foreflow.wire.ToController;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Agents behind real relays, with mutual TLS, on loopback. */
+class RelayTest {
+    @TempDir
+    Path certificates;
+
+    private final EventLoopGroup loops = Network.eventLoops("agents", 1);
+    private final EventLoopGroup relayLoops = Network.eventLoops("relays", 2);
+    private final MeterRegistry meters = new SimpleMeterRegistry();
+    private final ControllerServer server =
+            new ControllerServer(Fixtures.TOPOLOGY, Fixtures::planner, 1_000_000, History.NONE, meters);
+    private Address controller;
+
+    @BeforeEach
+    void lead() throws IOException {
+        server.start(new MemoryLog(server.controller(), Runnable::run), Throwable::printStackTrace);
+        server.controller().startLeading(1);
+        controller = addressOf(server.listen(networkOf("controller0"), Address.loopback(0)));
+    }
+
+    @AfterEach
+    void stop() {
+        Network.stop(loops);
+        Network.stop(relayLoops);
+        server.close();
+    }
+
+    @Test
+    void aRacksAgentsShareOneConnectionAndGetEveryAssignment() throws IOException {
+        RackRelay relay = relayTo(controller);
+        List<RecordedGuidance> heard = List.of(new RecordedGuidance(), new RecordedGuidance());
+        for (int host = 0; host < heard.size(); host++) {
+            AgentClient client = agent(host, heard.get(host), relay.address());
+            // Several frames' worth, each way.
+            loops.execute(() -> client.announce(Fixtures.batch(0, 16_000)));
+            awaitRelayed(client);
+        }
+
+        patiently().until(() -> heard.stream().allMatch(each -> each.assigned.size() == 16_000));
+        patiently().until(() -> server.controller().ledger().size() == 32_000);
+        assertThat(meters.get("foreflow.controller.relays.connected").gauge().value())
+                .isOne();
+    }
+
+    @Test
+    void anAgentMovesToTheStandbyThenGoesStraightAndComesBack() throws IOException {
+        RackRelay first = relayTo(controller);
+        RackRelay standby = relayTo(controller);
+        AgentClient client = agent(0, new RecordedGuidance(), first.address(), standby.address());
+        awaitRelayed(client);
+
+        first.close();
+        awaitRelayed(client);
+
+        standby.close();
+        patiently()
+                .until(() ->
+                        statusOf(client).session().leased() && !statusOf(client).relayed());
+
+        new RackRelay(relayLoops.next(), first.address(), List.of(controller));
+        awaitRelayed(client);
+    }
+
+    @Test
+    void aPausedRelayIsLeftForTheStandby() throws IOException {
+        EventLoop paused = relayLoops.next();
+        RackRelay first = new RackRelay(paused, Address.loopback(0), List.of(controller));
+        AgentClient client = agent(
+                0, new RecordedGuidance(), first.address(), relayTo(controller).address());
+        awaitRelayed(client);
+        long lapses = statusOf(client).session().lapses();
+
+        Semaphore resume = new Semaphore(0);
+        paused.execute(resume::acquireUninterruptibly);
+        try {
+            patiently().until(() -> statusOf(client).session().lapses() > lapses);
+            awaitRelayed(client);
+        } finally {
+            resume.release();
+        }
+    }
+
+    /** It is a real controller, with a real certificate of the cluster's, but not the one that the agent asked for. */
+    @Test
+    void aRelayThatLeadsElsewhereIsNotBelieved() throws IOException {
+        try (ControllerServer impostor = new ControllerServer(
+                Fixtures.TOPOLOGY, Fixtures::planner, 100, History.NONE, new SimpleMeterRegistry())) {
+            impostor.start(new MemoryLog(impostor.controller(), Runnable::run), Throwable::printStackTrace);
+            impostor.controller().startLeading(99);
+            RackRelay liar = relayTo(addressOf(impostor.listen(networkOf("agent3"), Address.loopback(0))));
+            AgentClient client = agent(0, new RecordedGuidance(), liar.address());
+
+            patiently().until(() -> statusOf(client).session().leased());
+            assertThat(statusOf(client).session().term()).isOne();
+        }
+    }
+
+    @Test
+    void aRelayCannotSpeakForAnotherRacksAgent() throws Exception {
+        Network network = networkOf("agent0");
+        CompletableFuture<Void> reached = new CompletableFuture<>();
+        ToController hello = ToController.newBuilder()
+                .setHello(Hello.newBuilder().setNode("agent3").setVersion(Protocol.VERSION))
+                .build();
+        Channel channel = network.connectUnsecured(
+                        loops,
+                        relayTo(controller).address(),
+                        made -> RelayLink.install(made, 0, () -> {
+                            network.secure(made, false);
+                            MessageWriter.send(made, hello).addListener(sent -> {
+                                if (sent.isSuccess()) {
+                                    reached.complete(null);
+                                }
+                            });
+                        }))
+                .sync()
+                .channel();
+
+        // Well before the controller would close it as idle.
+        assertThat(channel.closeFuture().await(8, TimeUnit.SECONDS)).isTrue();
+        assertThat(reached).as("TLS had come through to the controller").isCompleted();
+    }
+
+    @Test
+    void aPortThatTakesNoRelaysIsReachedStraight() throws IOException {
+        Address onlyTls =
+                addressOf(networkOf("controller0").listen(loops, Address.loopback(0), channel -> channel.pipeline()
+                        .addLast(CloseOnError.INSTANCE)));
+        AgentClient client = agent(0, new RecordedGuidance(), relayTo(onlyTls).address());
+
+        patiently().until(() -> statusOf(client).session().leased());
+        assertThat(statusOf(client).relayed()).isFalse();
+    }
+
+    private static ConditionFactory patiently() {
+        return await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(60));
+    }
+
+    private void awaitRelayed(AgentClient client) {
+        patiently().until(() -> statusOf(client), status -> status.session().leased() && status.relayed());
+    }
+
+    private AgentClient.Status statusOf(AgentClient client) {
+        return CompletableFuture.supplyAsync(client::status, loops).join();
+    }
+
+    private RackRelay relayTo(Address target) {
+        return new RackRelay(relayLoops.next(), Address.loopback(0), List.of(target));
+    }
+
+    private AgentClient agent(int host, Guidance guidance, Address... relays) throws IOException {
+        ControllerAccess access = ControllerAccess.of(networkOf("agent" + host), List.of(controller), Fixtures.TOPOLOGY)
+                .from(Fixtures.TOPOLOGY.hosts().get(host), List.of(relays));
+        AgentClient client = new AgentClient(loops.next(), access, host, History.NONE, new SimpleMeterRegistry());
+        client.start(guidance);
+        return client;
+    }
+
+    private static Address addressOf(Channel listening) {
+        return Address.loopback(((InetSocketAddress) listening.localAddress()).getPort());
+    }
+
+    private Network networkOf(String node) throws IOException {
+        return Network.of(
+                Optional.of(Authority.in(certificates).issue(NodeId.parse(node).orElseThrow())));
+    }
+}

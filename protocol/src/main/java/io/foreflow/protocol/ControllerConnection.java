@@ -1,0 +1,268 @@
+package io.foreflow.protocol;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageReader;
+import io.foreflow.common.net.MessageWriter;
+import io.foreflow.common.net.Network;
+import io.foreflow.protocol.relay.RelayLink;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps up a receiver's connection to one controller, through a relay if one will carry it. Its event loop owns it. */
+final class ControllerConnection {
+    private static final long RETRY_MIN_MILLIS = 50;
+    private static final long RETRY_MAX_MILLIS = 800;
+
+    /** Going back to a relay ends the session, so one that keeps failing is tried less and less often. */
+    private static final long RETURN_MIN_MILLIS = 2000;
+
+    private static final long RETURN_MAX_MILLIS = 60_000;
+
+    private final EventLoop loop;
+    private final ControllerAccess access;
+    private final int controller;
+    private final Receiver receiver;
+    private final Routes routes;
+    private @Nullable Attempt current;
+
+    /** Beside a current connection only if that is direct, and a relay is being tried again. */
+    private @Nullable Attempt dialling;
+
+    private @Nullable Future<?> nextDial;
+    private long retryMillis;
+    private long returnMillis;
+    private boolean closed;
+
+    ControllerConnection(EventLoop loop, ControllerAccess access, int controller, Receiver receiver) {
+        this.loop = loop;
+        this.access = access;
+        this.controller = controller;
+        this.receiver = receiver;
+        this.routes = new Routes(access.relays().size());
+    }
+
+    void start() {
+        dial();
+    }
+
+    boolean isRelayed() {
+        return current != null && current.link != null;
+    }
+
+    /** Holds the message until {@link #flush}, or drops it if there is no connection. */
+    void send(ToController message) {
+        if (current != null) {
+            current.writer().add(message);
+            current.urgent |= Protocol.isUrgent(message);
+        }
+    }
+
+    void flush() {
+        if (current != null) {
+            current.flush();
+        }
+    }
+
+    void reconnect() {
+        if (current != null) {
+            current.hangUp();
+        }
+    }
+
+    void close() {
+        closed = true;
+        reconnect();
+    }
+
+    private void dial() {
+        if (closed) {
+            return;
+        }
+        OptionalInt relay = routes.relay();
+        if (relay.isEmpty() && current != null) {
+            // The direct connection that it has will do for now.
+            routes.failed();
+            dialLater(nextReturnMillis());
+            return;
+        }
+        Network network = access.network();
+        Attempt attempt = new Attempt();
+        ChannelFuture connecting = relay.isEmpty()
+                ? network.connect(loop, access.controllers().get(controller), attempt::install)
+                : network.connectUnsecured(
+                        loop,
+                        access.relays().get(relay.getAsInt()),
+                        channel -> RelayLink.install(channel, controller, () -> {
+                            network.secure(channel, false);
+                            attempt.install(channel);
+                        }));
+        dialling = attempt;
+        connecting.channel().closeFuture().addListener(ended -> lost(attempt));
+    }
+
+    /** TLS has come through from end to end. This connection takes the place of a direct one, if there was one. */
+    private void adopt(Attempt attempt) {
+        Attempt direct = current;
+        if (direct != null) {
+            direct.hangUp();
+            lost(direct);
+        }
+        current = attempt;
+        dialling = null;
+        receiver.connected(controller, System.nanoTime());
+        if (closed) {
+            attempt.hangUp();
+        }
+    }
+
+    private void trusted(Attempt attempt, boolean welcome) {
+        retryMillis = welcome ? 0 : retryMillis;
+        if (attempt.link == null && !access.relays().isEmpty()) {
+            routes.lost();
+            dialLater(nextReturnMillis());
+        }
+    }
+
+    private void lost(Attempt attempt) {
+        if (attempt == current) {
+            current = null;
+            receiver.disconnected(controller, System.nanoTime());
+        } else if (attempt == dialling) {
+            dialling = null;
+        } else {
+            return;
+        }
+        if (dialling != null) {
+            return;
+        }
+        if (attempt.trusted) {
+            if (attempt.link != null) {
+                routes.lost();
+                returnMillis = attempt.hasLasted() ? 0 : returnMillis;
+            }
+        } else if (routes.failed()) {
+            dialLater(0);
+            return;
+        }
+        retryMillis = Math.min(RETRY_MAX_MILLIS, Math.max(RETRY_MIN_MILLIS, 2 * retryMillis));
+        dialLater(retryMillis);
+    }
+
+    private long nextReturnMillis() {
+        returnMillis = Math.min(RETURN_MAX_MILLIS, Math.max(RETURN_MIN_MILLIS, 2 * returnMillis));
+        return returnMillis;
+    }
+
+    /** Takes the place of any earlier plan to dial. */
+    private void dialLater(long aboutMillis) {
+        if (nextDial != null) {
+            nextDial.cancel(false);
+        }
+        if (!closed && !loop.isShuttingDown()) {
+            long millis = ThreadLocalRandom.current().nextLong(aboutMillis / 2, aboutMillis + 1);
+            nextDial = loop.schedule(this::dial, millis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** One connection, from dialling to its end. */
+    private final class Attempt extends SimpleChannelInboundHandler<FromController> {
+        private final long beganNanos = System.nanoTime();
+        private @Nullable MessageWriter writer;
+        private @Nullable RelayLink link;
+        private boolean urgent;
+        private boolean trusted;
+
+        void install(Channel channel) {
+            writer = new MessageWriter(channel);
+            link = channel.pipeline().get(RelayLink.class);
+            channel.pipeline()
+                    .addLast(
+                            new MessageReader(FromController.parser(), Protocol.FROM_CONTROLLER_MAX_BYTES),
+                            this,
+                            CloseOnError.INSTANCE);
+            if (channel.isActive()) {
+                adoptUnlessEncrypted(channel);
+            }
+        }
+
+        MessageWriter writer() {
+            return Objects.requireNonNull(writer);
+        }
+
+        boolean hasLasted() {
+            return System.nanoTime() - beganNanos > TimeUnit.MILLISECONDS.toNanos(RETURN_MAX_MILLIS);
+        }
+
+        void flush() {
+            if (link == null || urgent) {
+                writer().flush();
+            } else {
+                link.sendAsRoutine(writer()::flush);
+            }
+            urgent = false;
+        }
+
+        /** From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening. */
+        void hangUp() {
+            writer().channel().pipeline().firstContext().close();
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            adoptUnlessEncrypted(context.channel());
+        }
+
+        /** Probing waits for TLS. A controller that thousands reach at once is slow, and starting over makes it slower. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess() && this == dialling) {
+                adopt(this);
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FromController message) {
+            if (this != current) {
+                return;
+            }
+            if (!trusted) {
+                trust(context.channel(), message.getStanding());
+            }
+            receiver.received(controller, message, System.nanoTime());
+        }
+
+        private void adoptUnlessEncrypted(Channel channel) {
+            if (channel.pipeline().get(SslHandler.class) == null) {
+                adopt(this);
+            }
+        }
+
+        private void trust(Channel channel, Standing first) {
+            NodeId expected = new NodeId(NodeId.Role.CONTROLLER, controller);
+            if (!Network.isFrom(channel, expected)) {
+                throw new SecurityException(channel.remoteAddress() + " has no certificate for " + expected);
+            }
+            if (first.getVersion() != Protocol.VERSION) {
+                throw new IllegalStateException(expected + " speaks protocol version " + first.getVersion()
+                        + ", and this node " + Protocol.VERSION);
+            }
+            trusted = true;
+            trusted(this, first.getObjection().isEmpty());
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package io.foreflow.protocol.relay;
+
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageWriter;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a rack's connections to each controller over one trunk, so that the leader's packets grow with racks and not
+ * with hosts. Each agent's TLS passes through unread. A relay therefore has no key and no state worth keeping, and can
+ * only delay or drop what it carries, as any network may. One event loop owns it.
+ */
+public final class RackRelay implements AutoCloseable {
+    /** How long renewals wait for each other. It comes out of the stall that a lease can survive. */
+    public static final long ROUTINE_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("routine", 20_000));
+
+    /** How long announcements do. It adds to the time that they take to be placed. */
+    public static final long URGENT_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("urgent", 2000));
+
+    private static final long GREETING_PATIENCE_MILLIS = 3000;
+    private static final long REFUSED_WAIT_MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long REFUSED_WAIT_MAX_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final List<Upstream> controllers;
+    private final ChannelGroup channels;
+    private final Address address;
+
+    /** Blocks until it listens, so never call it on the loop. */
+    public RackRelay(EventLoop loop, Address listen, List<Address> controllers) {
+        this.loop = loop;
+        this.controllers = controllers.stream().map(Upstream::new).toList();
+        this.channels = new DefaultChannelGroup(loop, true);
+        Channel server = Network.bind(Network.server(loop).childHandler(Network.initializer(this::accept)), listen);
+        channels.add(server);
+        this.address = new Address(listen.host(), ((InetSocketAddress) server.localAddress()).getPort());
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    /** Blocks until every connection is closed. */
+    @Override
+    public void close() {
+        channels.close().awaitUninterruptibly();
+    }
+
+    private void accept(Channel agent) {
+        if (channels.size() > controllers.size() * Trunk.STREAMS_MAX) {
+            agent.close();
+            return;
+        }
+        channels.add(agent);
+        agent.pipeline().addLast(new Greeting(2, GREETING_PATIENCE_MILLIS, greeting -> {
+            int controller = greeting.readByte() == Greeting.LINK ? greeting.readUnsignedByte() : Integer.MAX_VALUE;
+            if (controller >= controllers.size()) {
+                agent.close();
+                return;
+            }
+            Link link = new Link(agent);
+            agent.pipeline().addLast(new Frame.Reader(), link, CloseOnError.INSTANCE);
+            controllers.get(controller).trunk().whenComplete((trunk, failure) -> {
+                if (trunk == null) {
+                    agent.close();
+                } else {
+                    link.begin(trunk);
+                }
+            });
+        }));
+    }
+
+    /** The way to one controller. The trunk is made when an agent asks, so it is there as soon as the controller is. */
+    private final class Upstream {
+
+        private final Address controller;
+        private @Nullable CompletableFuture<Trunk> trunk;
+        private long refusedWaitNanos;
+        private long refusedNanos;
+
+        Upstream(Address controller) {
+            this.controller = controller;
+        }
+
+        /** Completes on the loop. */
+        CompletableFuture<Trunk> trunk() {
+            if (trunk != null) {
+                return trunk;
+            }
+            if (refusedWaitNanos > 0 && System.nanoTime() - refusedNanos < refusedWaitNanos) {
+                return CompletableFuture.failedFuture(new IOException(controller + " takes no relays"));
+            }
+            CompletableFuture<Trunk> made = new CompletableFuture<>();
+            trunk = made;
+            ChannelFuture connecting =
+                    Network.PLAIN.connectUnsecured(loop, controller, channel -> awaitGreeting(channel, made));
+            channels.add(connecting.channel());
+            connecting.addListener(done -> connecting.channel().writeAndFlush(Unpooled.wrappedBuffer(Greeting.TRUNK)));
+            connecting.channel().closeFuture().addListener(closed -> lost(made, connecting.isSuccess()));
+            return made;
+        }
+
+        private void awaitGreeting(Channel channel, CompletableFuture<Trunk> made) {
+            channel.pipeline().addLast(new Greeting(Greeting.TRUNK.length, GREETING_PATIENCE_MILLIS, greeting -> {
+                if (Greeting.readTrunk(greeting)) {
+                    refusedWaitNanos = 0;
+                    made.complete(new Trunk(channel, (unused, number) -> channel.close()));
+                } else {
+                    channel.close();
+                }
+            }));
+        }
+
+        /** A controller that hangs up on a greeting may be of an earlier release, and logs each attempt. */
+        private void lost(CompletableFuture<Trunk> made, boolean connected) {
+            trunk = null;
+            if (made.completeExceptionally(new IOException(controller + " does not answer")) && connected) {
+                refusedNanos = System.nanoTime();
+                refusedWaitNanos =
+                        Math.min(REFUSED_WAIT_MAX_NANOS, Math.max(REFUSED_WAIT_MIN_NANOS, 2 * refusedWaitNanos));
+            }
+        }
+    }
+
+    /** One agent's connection to one controller. */
+    private static final class Link extends ChannelInboundHandlerAdapter implements Trunk.Stream {
+        private final Channel agent;
+        private @Nullable Trunk trunk;
+        private int number;
+
+        Link(Channel agent) {
+            this.agent = agent;
+        }
+
+        void begin(Trunk ready) {
+            trunk = ready;
+            agent.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {Greeting.LINK}));
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            Frame frame = (Frame) message;
+            if (trunk == null || !trunk.isOpen()) {
+                agent.close();
+            } else {
+                number = number == 0 ? trunk.open(this) : number;
+                trunk.send(
+                        number, frame.bytes(), frame.tag() == Frame.ROUTINE ? ROUTINE_HOLD_NANOS : URGENT_HOLD_NANOS);
+            }
+            frame.bytes().release();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            if (trunk != null) {
+                trunk.close(number);
+            }
+        }
+
+        @Override
+        public void received(ByteBuf bytes) {
+            MessageWriter.writeOrCutOff(agent, bytes);
+        }
+
+        @Override
+        public void ended() {
+            agent.close();
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.foreflow.protocol.relay;
+
+import io.foreflow.common.model.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Says which hosts run the relays for which. Every host works that out from the topology alone, and adding hosts at the
+ * end of a rack moves no relay.
+ */
+public final class RelayGroups {
+    /** A larger rack is split, as where a topology puts every host in one. */
+    static final int HOSTS_MAX = 64;
+
+    /** The first is used, and the second stands by. */
+    private static final int RELAYS = 2;
+
+    private RelayGroups() {}
+
+    /** The hosts whose relays this host's agent uses. None for a host that is alone in its rack. */
+    public static List<Integer> relaysOf(Topology topology, int host) {
+        int[] rack = IntStream.range(0, topology.hosts().size())
+                .filter(other -> topology.rackOf(other) == topology.rackOf(host))
+                .toArray();
+        int first = Arrays.binarySearch(rack, host) / HOSTS_MAX * HOSTS_MAX;
+        return rack.length - first < RELAYS
+                ? List.of()
+                : Arrays.stream(rack, first, first + RELAYS).boxed().toList();
+    }
+}

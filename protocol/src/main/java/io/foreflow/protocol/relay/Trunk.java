@@ -1,0 +1,159 @@
+package io.foreflow.protocol.relay;
+
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.Future;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of the connection between a relay and a controller. It carries a numbered stream for each agent, and gathers
+ * their bytes into few packets. Its channel's loop owns it.
+ */
+final class Trunk extends ChannelInboundHandlerAdapter {
+    /** Where a stream's bytes go. */
+    interface Stream {
+        void received(ByteBuf bytes);
+
+        /** The other end has closed it, or the trunk is lost. */
+        void ended();
+    }
+
+    /** Several times a relay's agents, since a closed stream may linger beside the one that replaces it. */
+    static final int STREAMS_MAX = 4 * RelayGroups.HOSTS_MAX;
+
+    private static final int KEEPALIVE_STREAM = 0;
+    private static final int KEEPALIVE_SECONDS = 1;
+
+    /** TCP alone would take minutes to notice a power cut. */
+    private static final int SILENCE_MAX_SECONDS = 3;
+
+    private final Channel channel;
+    private final ObjIntConsumer<Trunk> onOpened;
+    private final Int2ObjectMap<Stream> streams = new Int2ObjectOpenHashMap<>();
+    private final Runnable flush = this::flush;
+    private int lastNumber = KEEPALIVE_STREAM;
+    private @Nullable ByteBuf unsent;
+    private long dueNanos;
+    private @Nullable Future<?> timer;
+
+    /** {@code onOpened} is told of each stream that the other end begins, and may {@link #attach} it. */
+    Trunk(Channel channel, ObjIntConsumer<Trunk> onOpened) {
+        this.channel = channel;
+        this.onOpened = onOpened;
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, 256 << 10));
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(SILENCE_MAX_SECONDS, KEEPALIVE_SECONDS, 0),
+                        new Frame.Reader(),
+                        this,
+                        CloseOnError.INSTANCE);
+    }
+
+    /** Begins a stream, which must send before the next is begun. Returns its number. */
+    int open(Stream stream) {
+        attach(++lastNumber, stream);
+        return lastNumber;
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    void attach(int number, Stream stream) {
+        streams.put(number, stream);
+    }
+
+    /** The bytes leave within {@code holdNanos}, with all else that is waiting by then. The caller releases them. */
+    void send(int number, ByteBuf bytes, long holdNanos) {
+        if (!channel.isActive()) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        if (unsent == null || nowNanos + holdNanos - dueNanos < 0) {
+            dueNanos = nowNanos + holdNanos;
+            flushAfter(holdNanos);
+        }
+        if (unsent == null) {
+            unsent = channel.alloc().ioBuffer(4096);
+        }
+        Frame.write(unsent, number, bytes);
+    }
+
+    void close(int number) {
+        if (streams.remove(number) != null) {
+            send(number, Unpooled.EMPTY_BUFFER, 0);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        Frame frame = (Frame) message;
+        if (frame.tag() > lastNumber) {
+            lastNumber = frame.tag();
+            if (streams.size() < STREAMS_MAX) {
+                onOpened.accept(this, lastNumber);
+            } else {
+                send(lastNumber, Unpooled.EMPTY_BUFFER, 0);
+            }
+        }
+        boolean ends = !frame.bytes().isReadable();
+        Stream stream = ends ? streams.remove(frame.tag()) : streams.get(frame.tag());
+        if (stream != null && !ends) {
+            stream.received(frame.bytes());
+            return;
+        }
+        frame.bytes().release();
+        if (stream != null) {
+            stream.ended();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent idle && idle.state() == IdleState.READER_IDLE) {
+            context.close();
+        } else if (event instanceof IdleStateEvent) {
+            send(KEEPALIVE_STREAM, Unpooled.EMPTY_BUFFER, 0);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        List<Stream> lost = List.copyOf(streams.values());
+        streams.clear();
+        lost.forEach(Stream::ended);
+        flush();
+    }
+
+    private void flushAfter(long holdNanos) {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        timer = holdNanos == 0
+                ? channel.eventLoop().submit(flush)
+                : channel.eventLoop().schedule(flush, holdNanos, TimeUnit.NANOSECONDS);
+    }
+
+    private void flush() {
+        ByteBuf frames = unsent;
+        unsent = null;
+        timer = null;
+        if (frames != null) {
+            MessageWriter.writeOrCutOff(channel, frames);
+        }
+    }
+}
