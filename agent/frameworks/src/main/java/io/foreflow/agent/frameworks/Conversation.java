@@ -46,6 +46,17 @@ public interface Conversation extends AutoCloseable {
 
     void fromServer(ByteBuf bytes);
 
+    /**
+     * How many of the server's next bytes need not be shown, because they are in the midst of a block. A block's last
+     * byte is never among them, so the listener still hears of its end.
+     */
+    default long skippableBytes() {
+        return 0;
+    }
+
+    /** So many of those have gone to the client. */
+    default void skipped(int bytes) {}
+
     /** The client has sent its last byte, so whatever waits for a lookup must be passed on now. */
     default void clientEnded() {}
 

@@ -1,5 +1,7 @@
 package io.foreflow.agent.frameworks;
 
+import io.netty.buffer.Unpooled;
+import java.util.Random;
 import io.foreflow.common.model.Block;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -14,6 +16,7 @@ public final class Transcript implements Conversation.Listener {
     public final List<String> events = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();
     private long payloadBytes;
+    private boolean answering;
 
     @Override
     public void toServer(ByteBuf bytes) {
@@ -40,6 +43,7 @@ public final class Transcript implements Conversation.Listener {
 
     @Override
     public void blockStarted(Request request, int block) {
+        answering = true;
         events.add("started " + requests.indexOf(request));
     }
 
@@ -53,11 +57,24 @@ public final class Transcript implements Conversation.Listener {
     public void answered(Request request, boolean complete) {
         events.add((complete ? "answered " : "refused ") + requests.indexOf(request) + " with " + payloadBytes);
         payloadBytes = 0;
+        answering = false;
     }
 
     @Override
     public void becameOpaque() {
         events.add("opaque");
+    }
+
+    /** Gives the conversation the server's bytes in pieces, and skips some of those that it does not need. */
+    public void hearSkipping(Conversation conversation, byte[] bytes, Random random) {
+        for (int at = 0; at < bytes.length; ) {
+            int shown = Math.min(bytes.length - at, 1 + random.nextInt(40));
+            conversation.fromServer(Unpooled.wrappedBuffer(bytes, at, shown));
+            int skipped = (int) Math.min(conversation.skippableBytes(), random.nextInt(300));
+            conversation.skipped(skipped);
+            payloadBytes += answering ? skipped : 0;
+            at += shown + skipped;
+        }
     }
 
     private static void take(ByteBuf bytes, ByteArrayOutputStream out) {

@@ -41,6 +41,14 @@ public interface Duplex {
         write(bytes);
     }
 
+    /**
+     * Passes bytes that have arrived straight on to {@code other}, as payload, without the listener hearing them. Call it
+     * while being told of the bytes before them. Returns how many: none unless both are sockets and the other has room.
+     */
+    default int passTo(Duplex other, long maxBytes) {
+        return 0;
+    }
+
     /** Applies to all payload that leaves from now on, retransmissions too. The rate cap is the writer's to keep. */
     default void steer(Steering steering, boolean large) {}
 

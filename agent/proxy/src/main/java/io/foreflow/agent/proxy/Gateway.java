@@ -46,6 +46,11 @@ public final class Gateway implements AutoCloseable, MeterBinder {
             return BytesInTransit.unlimited();
         }
 
+        /** Asked once. Without one every byte is copied, so that the forwarder of last resort needs no JNA. */
+        default Optional<KernelPipe> pipe() {
+            return Optional.empty();
+        }
+
         /** Returns what overhears a new connection from a client on this host. */
         default Consumer<ByteBuf> departing() {
             return bytes -> {};
@@ -89,7 +94,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         this.loop = loop;
         this.interceptor = interceptor;
         BytesInTransit transit = interceptor.transit();
-        this.sockets = new Sockets(config, transit, loop);
+        this.sockets = new Sockets(config, transit, interceptor.pipe().orElse(null), loop);
         for (Service service : config.services()) {
             serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
         }

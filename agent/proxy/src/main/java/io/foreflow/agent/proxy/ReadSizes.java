@@ -2,7 +2,7 @@ package io.foreflow.agent.proxy;
 
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
-/** Sizes a socket's reads: up to a chunk while it has that much to give, and never more than there is memory for. */
+/** Sizes one socket's reads: up to a chunk while it has that much to give, and never more than there is memory for. */
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     private static final int GROWTH = 8;
     /** Slow, because a small reply usually has a block behind it. */
@@ -10,17 +10,22 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
 
     private final int chunkBytes;
     private final BytesInTransit transit;
+    private int nextBytes = BytesInTransit.READ_MIN_BYTES;
+    private boolean keptSmall;
 
     ReadSizes(int chunkBytes, BytesInTransit transit) {
         this.chunkBytes = chunkBytes;
         this.transit = transit;
     }
 
+    /** The next read need only find the start of a block, whose rest will be spliced. */
+    void keepNextSmall() {
+        keptSmall = true;
+    }
+
     @Override
     public ExtendedHandle newHandle() {
         return new MaxMessageHandle() {
-            private int nextBytes = BytesInTransit.READ_MIN_BYTES;
-
             @Override
             public int guess() {
                 return Math.min(Math.min(nextBytes, chunkBytes), transit.readMaxBytes());
@@ -28,7 +33,10 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
 
             @Override
             public void readComplete() {
-                if (lastBytesRead() == attemptedBytesRead()) {
+                if (keptSmall) {
+                    keptSmall = false;
+                    nextBytes = BytesInTransit.READ_MIN_BYTES;
+                } else if (lastBytesRead() == attemptedBytesRead()) {
                     nextBytes = Math.min(chunkBytes, GROWTH * nextBytes);
                 } else if (lastBytesRead() < nextBytes / 2) {
                     nextBytes = Math.max(BytesInTransit.READ_MIN_BYTES, nextBytes - nextBytes / SHRINK_DIVISOR);

@@ -79,6 +79,13 @@ public class Relay {
         client.write(bytes);
     }
 
+    /** How many of the server's next bytes may go to the client without {@link #fromServer} seeing them. */
+    protected long mayPassUnseen() {
+        return Long.MAX_VALUE;
+    }
+
+    protected void passedUnseen(int bytes) {}
+
     /** The last chance to write to the server. */
     protected void clientEnding() {}
 
@@ -125,7 +132,12 @@ public class Relay {
                 if (isClient) {
                     fromClient(bytes);
                 } else {
+                    boolean more = bytes.readableBytes() >= BytesInTransit.READ_MIN_BYTES;
                     fromServer(bytes);
+                    int passed = more && !closed ? server.passTo(client, mayPassUnseen()) : 0;
+                    if (passed > 0) {
+                        passedUnseen(passed);
+                    }
                 }
                 regulate();
             } catch (RuntimeException e) {

@@ -1,12 +1,13 @@
 package io.foreflow.agent.proxy;
 
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,7 +21,20 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     /** How long a client may stay silent after its server's last byte. Its host may have vanished without a word. */
     private static final long LINGER_SECONDS = 30;
 
-    private final SocketChannel channel;
+    private static final long FIRST_PROBE_MILLIS = 300;
+
+    /** Below this, the calls that splicing adds cost more than the copies that it saves. */
+    private static final int SPLICE_MIN_BYTES = 256 * 1024;
+
+    /** What a full socket would not take has to be copied after all, so this is kept well under a socket's buffer. */
+    private static final int SPLICE_STEP_BYTES = 256 * 1024;
+
+    /** Then the loop's other sockets have their turn. */
+    private static final int SPLICE_TURN_BYTES = 2 << 20;
+
+    private final EpollSocketChannel channel;
+    private final ReadSizes readSizes;
+    private final @Nullable KernelPipe pipe;
     private final Consumer<ByteBuf> overhear;
     private final BytesInTransit transit;
     private final Deferred flush;
@@ -31,12 +45,16 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     private boolean closed;
     private boolean wasFull;
     private boolean heard;
+    private boolean splicedInto;
     private int stuckBatches;
     private long heldBytes;
     private long unflushedBytes;
     private @Nullable ChannelFuture lastUnflushed;
 
-    SocketDuplex(SocketChannel channel, BytesInTransit transit, Consumer<ByteBuf> overhear) {
+    SocketDuplex(EpollSocketChannel channel, int chunkBytes, BytesInTransit transit, @Nullable KernelPipe pipe, Consumer<ByteBuf> overhear) {
+        this.pipe = pipe;
+        this.readSizes = new ReadSizes(chunkBytes, transit);
+        channel.config().setRecvByteBufAllocator(readSizes);
         this.channel = channel;
         this.transit = transit;
         this.overhear = overhear;
@@ -68,7 +86,12 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
 
     @Override
     public boolean isDelivering() {
-        return heldBytes > 0;
+        if (heldBytes > 0 || !channel.isActive()) {
+            return heldBytes > 0;
+        }
+        // The kernel has bytes on the wire, or is probing a client that has no room for more.
+        EpollTcpInfo tcp = channel.tcpInfo();
+        return tcp.unacked() > 0 || tcp.backoff() > 0 || tcp.lastDataSent() < FIRST_PROBE_MILLIS;
     }
 
     @Override
@@ -90,6 +113,45 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
             sendBatch();
         }
         flush.request();
+    }
+
+    @Override
+    public int passTo(Duplex other, long maxBytes) {
+        if (pipe == null || maxBytes < SPLICE_MIN_BYTES || !(other instanceof SocketDuplex target)) {
+            return 0;
+        }
+        int passed = 0;
+        long limit = Math.min(maxBytes, SPLICE_TURN_BYTES);
+        target.sendBatch();
+        while (passed < limit && target.heldBytes == 0 && channel.isActive() && target.channel.isActive()) {
+            int wanted = (int) Math.min(limit - passed, Math.min(SPLICE_STEP_BYTES, transit.readMaxBytes()));
+            int taken = pipe.fillFrom(channel.fd(), wanted);
+            if (taken == KernelPipe.FAILED) {
+                // The error has been collected, and the next read would take it for the end of the data.
+                reset();
+            } else if (taken > 0) {
+                passed += taken;
+                target.writeFrom(pipe);
+            }
+            if (taken < wanted) {
+                break;
+            }
+        }
+        if (passed > 0) {
+            readSizes.keepNextSmall();
+        }
+        return passed;
+    }
+
+    private void writeFrom(KernelPipe from) {
+        splicedInto = true;
+        if (!from.emptyInto(channel.fd())) {
+            reset();
+        }
+        ByteBuf rest = from.takeRest(channel.alloc());
+        if (rest.isReadable()) {
+            write(rest);
+        }
     }
 
     @Override
@@ -181,7 +243,8 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     }
 
     private boolean hasRoom() {
-        return channel.isWritable() && transit.admits(heldBytes);
+        // Whatever is read while bytes are stuck here has to be copied.
+        return channel.isWritable() && transit.admits(heldBytes) && !(splicedInto && stuckBatches > 0);
     }
 
     private void sendBatch() {

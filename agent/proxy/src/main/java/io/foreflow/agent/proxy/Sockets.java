@@ -1,5 +1,6 @@
 package io.foreflow.agent.proxy;
 
+import org.jspecify.annotations.Nullable;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.netty.bootstrap.Bootstrap;
@@ -14,7 +15,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -28,16 +29,24 @@ final class Sockets {
     private static final int SERVER_CONNECT_TIMEOUT_MILLIS = 120_000;
 
     private final BytesInTransit transit;
+    private final @Nullable KernelPipe pipe;
+    private final int chunkBytes;
     private final Bootstrap connector;
     private final ServerBootstrap acceptor;
 
+    /** For sockets that copy every byte. */
     Sockets(GatewayConfig config, BytesInTransit transit, EventLoop loop) {
+        this(config, transit, null, loop);
+    }
+
+    Sockets(GatewayConfig config, BytesInTransit transit, @Nullable KernelPipe pipe, EventLoop loop) {
+        this.pipe = pipe;
         this.transit = transit;
         this.connector = Network.client(loop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(Network.initializer(channel -> {}));
         this.acceptor = new ServerBootstrap().group(loop);
-        int chunkBytes = (int) config.chunk().bytes();
+        this.chunkBytes = (int) config.chunk().bytes();
         int windowBytes = (int) config.window().bytes();
         // Netty's default allocator would make and zero a fresh buffer for each large read.
         setOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
@@ -45,7 +54,6 @@ final class Sockets {
         setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         setOption(ChannelOption.SO_KEEPALIVE, true);
         setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(windowBytes / 4, windowBytes / 2));
-        setOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadSizes(chunkBytes, transit));
         config.socketBuffer().ifPresent(size -> {
             setOption(ChannelOption.SO_RCVBUF, (int) size.bytes());
             setOption(ChannelOption.SO_SNDBUF, (int) size.bytes());
@@ -86,7 +94,7 @@ final class Sockets {
 
     /** {@code overhear} sees everything that is read, before the listener does. */
     Duplex on(Channel channel, Consumer<ByteBuf> overhear) {
-        SocketDuplex duplex = new SocketDuplex((SocketChannel) channel, transit, overhear);
+        SocketDuplex duplex = new SocketDuplex((EpollSocketChannel) channel, chunkBytes, transit, pipe, overhear);
         channel.pipeline().addLast(duplex, CloseOnError.INSTANCE);
         return duplex;
     }

@@ -1,5 +1,6 @@
 package io.foreflow.agent.proxy;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -37,6 +38,7 @@ class GatewayTest {
     private static final Topology TOPOLOGY = Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1);
 
     private static final int MEMORY_BYTES = 100_000;
+    private static final KernelPipe PIPE = new KernelPipe();
 
     /** The ways to reach the server. Each has an address of its own, at the same port. */
     enum Way {
@@ -188,6 +190,11 @@ class GatewayTest {
                     public BytesInTransit transit() {
                         return transits.get(host);
                     }
+
+            @Override
+            public Optional<KernelPipe> pipe() {
+                return Optional.of(PIPE);
+            }
                 });
         gateways.add(gateway);
         gateway.start();

@@ -1,5 +1,6 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.proxy.KernelPipe;
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.proxy.BytesInTransit;
@@ -208,6 +209,11 @@ public final class Agent implements HostService {
         @Override
         public BytesInTransit transit() {
             return transit;
+        }
+
+        @Override
+        public Optional<KernelPipe> pipe() {
+            return Optional.of(new KernelPipe());
         }
 
         @Override

@@ -111,6 +111,11 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
                     meter.passedThrough(bytes.readableBytes());
                     super.fromServer(bytes);
                 }
+
+                @Override
+                protected void passedUnseen(int bytes) {
+                    meter.passedThrough(bytes);
+                }
             };
         }
         readClock();

@@ -30,6 +30,10 @@ final class ReadPacer {
         }
     }
 
+    boolean isCapped() {
+        return capBytesPerSecond > 0;
+    }
+
     long waitNanos(long nowNanos) {
         return capBytesPerSecond == 0 ? 0 : Math.max(0, readAtNanos - nowNanos);
     }

@@ -138,6 +138,27 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     public void payload(ByteBuf bytes) {
         int size = bytes.readableBytes();
         client.writePayload(bytes);
+        progressed(size);
+    }
+
+    @Override
+    protected long mayPassUnseen() {
+        return pacer.isCapped() ? 0 : opaque ? Long.MAX_VALUE : conversation.skippableBytes();
+    }
+
+    @Override
+    protected void passedUnseen(int bytes) {
+        if (!opaque) {
+            conversation.skipped(bytes);
+        }
+        if (streaming == null) {
+            meter.answered(bytes, dispatcher.nowNanos());
+        } else {
+            progressed(bytes);
+        }
+    }
+
+    private void progressed(int size) {
         pacer.read(size, dispatcher.nowNanos());
         dispatcher.counts().servedBytes += size;
         ServedFetch fetch = streaming;

@@ -93,6 +93,16 @@ final class HadoopConversation implements Conversation {
     }
 
     @Override
+    public long skippableBytes() {
+        return awaiting == Awaiting.PAYLOAD ? missingPayloadBytes - 1 : 0;
+    }
+
+    @Override
+    public void skipped(int bytes) {
+        missingPayloadBytes -= bytes;
+    }
+
+    @Override
     public void clientEnded() {
         resolved(List.of());
     }

@@ -58,6 +58,14 @@ final class FrameReader {
         }
     }
 
+    long skippableBytes() {
+        return Math.max(0, bodyBytesLeft - 1);
+    }
+
+    void skipped(int bytes) {
+        bodyBytesLeft -= bytes;
+    }
+
     boolean isInFrame() {
         return bodyBytesLeft > 0 || partialHead != null;
     }

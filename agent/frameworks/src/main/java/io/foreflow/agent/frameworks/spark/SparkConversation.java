@@ -79,6 +79,16 @@ final class SparkConversation implements Conversation {
     }
 
     @Override
+    public long skippableBytes() {
+        return server.skippableBytes();
+    }
+
+    @Override
+    public void skipped(int bytes) {
+        server.skipped(bytes);
+    }
+
+    @Override
     public void clientEnded() {
         if (streams.awaitsLookup()) {
             becomeOpaque();

@@ -116,6 +116,18 @@ public final class YarnAdapter implements Adapter {
         }
 
         @Override
+        public long skippableBytes() {
+            return chosen == null ? 0 : chosen.skippableBytes();
+        }
+
+        @Override
+        public void skipped(int bytes) {
+            if (chosen != null) {
+                chosen.skipped(bytes);
+            }
+        }
+
+        @Override
         public boolean awaitsReply() {
             return chosen != null && chosen.awaitsReply();
         }

@@ -77,6 +77,32 @@ class HadoopConversationTest implements HadoopConversation.Host {
         }
     }
 
+    @Property(seed = "1", tries = 100)
+    void skippingAnyPartOfABlockLosesNoEvent(@ForAll Random random) {
+        talk(random, REQUEST);
+        transcript.hearSkipping(conversation, REPLY.getBytes(ISO_8859_1), random);
+
+        assertThat(transcript.events)
+                .containsExactly("asked 0-1 of 100", "started 0", "started 0", "answered 0 with 400");
+        assertThat(conversation.awaitsReply()).isFalse();
+    }
+
+    /** Whole and broken heads and bodies, in any order and from either side. */
+    @Property(seed = "2", tries = 1000)
+    void noOrderOfMessagesChangesAByte(@ForAll Random random) {
+        List<String> pieces = List.of(
+                "", REQUEST, REQUEST, REPLY, REPLY, BODY, reply("401 No", ""), "HTTP/1.1 200 OK\r\n\r\n",
+                "HTTP/1.1 200 OK\r\nContent-Length: 999999999999999999\r\n\r\n", "GET " + "x".repeat(20_000));
+        List<String> turns = new ArrayList<>();
+        for (int left = 2 * random.nextInt(5); left > 0; left--) {
+            String piece = pieces.get(random.nextInt(pieces.size()));
+            turns.add(random.nextInt(4) == 0 ? piece.substring(0, random.nextInt(piece.length() + 1)) : piece);
+        }
+        turns.addAll(List.of("\r\n\r\n", "?"));
+
+        talk(random, turns.toArray(String[]::new));
+    }
+
     @Example
     void aChunkedReplyEndsTheLabelling() {
         talk(new Random(1), REQUEST, "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n");

@@ -299,6 +299,22 @@ class SparkConversationTest {
         assertThat(misses.heap.takenBytes()).isZero();
     }
 
+    @Property(seed = "5", tries = 300)
+    void skippingAnyPartOfABlockLosesNoEvent(@ForAll long seed) {
+        Random random = new Random(seed);
+        Transcript transcript = new Transcript();
+        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
+        for (int turn = 0; turn < TURNS.size(); turn++) {
+            if (turn % 2 == 0) {
+                conversation.fromClient(Unpooled.wrappedBuffer(TURNS.get(turn)));
+            } else {
+                transcript.hearSkipping(conversation, TURNS.get(turn), random);
+            }
+        }
+
+        assertThat(transcript.events).isEqualTo(play(TURNS, random).events);
+    }
+
     @Test
     void saysNothingAfterBeingClosedInMidBlock() {
         Transcript transcript = new Transcript();

@@ -1,0 +1,242 @@
+package io.foreflow.lab.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.proxy.ListeningSockets;
+import io.foreflow.agent.server.Agent;
+import io.foreflow.agent.server.HostSettings;
+import io.foreflow.agent.server.Problems;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.SettingsWriter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.network.shuffle.protocol.OpenBlocks;
+import org.apache.spark.network.util.MapConfigProvider;
+import org.apache.spark.network.util.TransportConf;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Crowds of awkward clients, before Spark's own service and an agent that has exactly the shipped JVM options. */
+@Tag("long")
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CrowdIT {
+    private static final String GATED = "scheduler: {streams_per_disk: 4, read_ahead: false}";
+    private static final int HEAD_BYTES = 21;
+    private static final int SMALL_BLOCK_BYTES = 2_000_000;
+    private static final int LARGE_BLOCK_BYTES = 40_000_000;
+
+    private final List<Reader> readers = new ArrayList<>();
+    private Process agent;
+    private int agentPort;
+
+    @TempDir
+    Path directory;
+
+    /** The agent's process. */
+    public static void main(String[] args) throws IOException {
+        new Agent(HostSettings.read(Path.of(args[0]))).start(ListeningSockets.OWN, new Problems());
+        System.out.println();
+        System.exit(System.in.read());
+    }
+
+    @AfterEach
+    void stop() throws IOException, InterruptedException {
+        agent.destroyForcibly().waitFor();
+        for (Reader reader : readers) {
+            reader.socket.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mode: active", GATED, "mode: observe", "mode: pass-through"})
+    void twoThousandSlowReadersAreAllServed(String settings) throws Exception {
+        start(settings);
+        List<Reader> reading = new ArrayList<>();
+        for (int i = 0; i < 2000; i++) {
+            reading.add(new Reader().ask("crowd", 0));
+        }
+        long beganNanos = System.nanoTime();
+
+        while (!reading.isEmpty()) {
+            Thread.sleep(20);
+            List<Reader> unfinished = new ArrayList<>();
+            for (Reader reader : reading) {
+                if (!reader.readSome()) {
+                    unfinished.add(reader);
+                }
+            }
+            reading = unfinished;
+        }
+
+        System.out.printf("%s: 2,000 slow readers took %s, %s%n", settings, since(beganNanos), peakMemory());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mode: active", GATED, "mode: observe", "mode: pass-through"})
+    void frozenReadersDelayAnotherApplicationByFiveSecondsAtMost(String settings) throws Exception {
+        start(settings);
+        for (int i = 0; i < 2000; i++) {
+            new Reader().ask("crowd", 1);
+        }
+
+        for (int round = 0; round < 3; round++) {
+            long beganNanos = System.nanoTime();
+            new Reader().ask("other", 0).readAll();
+            Duration took = since(beganNanos);
+            System.out.printf("%s: beside 2,000 frozen readers a fetch took %s, %s%n", settings, took, peakMemory());
+            assertThat(took).isLessThan(Duration.ofSeconds(5));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mode: active", "mode: observe", "mode: pass-through"})
+    void framesThatAreAnnouncedAndNeverSentCostNothing(String settings) throws Exception {
+        start(settings);
+        String before = peakMemory();
+        for (int i = 0; i < 160; i++) {
+            SocketChannel socket = new Reader().socket;
+            socket.write(ByteBuffer.allocate(10).putLong(4 << 20).put((byte) 3).rewind());
+            Thread.sleep(5);
+            socket.write(ByteBuffer.allocate(1));
+        }
+
+        new Reader().ask("other", 0).readAll();
+
+        System.out.printf("%s: 160 unfinished frames, from %s to %s%n", settings, before, peakMemory());
+    }
+
+    private void start(String settings) throws IOException {
+        ShuffleService service = new ShuffleService(new TransportConf(
+                "shuffle", new MapConfigProvider(Map.of("spark.shuffle.io.sendBuffer", "65536"))));
+        service.register(writeOutput("crowd", 1));
+        service.register(writeOutput("other", 2));
+        int servicePort = freePort();
+        service.listen(Address.loopback(servicePort));
+        agentPort = freePort();
+        Rate link = Rate.parse("10Gbit/s");
+        SettingsWriter.write(directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, link, link, 1));
+        // Small buffers in the kernel leave the backlog to the agent.
+        Path config = Files.writeString(directory.resolve("agent.yaml"), """
+                host: 0
+                topology: topology.yaml
+                framework: {name: spark, disks: [disk]}
+                gateway: {services: [{port: %d, listen: %d, server: %d}], socket_buffer: 128kB}
+                %s
+                """.formatted(agentPort, agentPort, servicePort, settings));
+        agent = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "@" + Path.of(System.getProperty("foreflow.home"), "agent", "jvm.options"),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        CrowdIT.class.getName(),
+                        config.toString())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        assertThat(agent.getInputStream().read()).isEqualTo('\n');
+    }
+
+    /** Each application's map has another number, so that the agent can tell their files apart. */
+    private ExecutorFiles writeOutput(String application, int map) throws IOException {
+        ExecutorFiles files = new ExecutorFiles(application, 0, List.of(directory.resolve("disk")));
+        MapOutputFiles output = new MapOutputFiles(files, map, new long[] {SMALL_BLOCK_BYTES, LARGE_BLOCK_BYTES});
+        output.writeData(partition -> BlockContents.of(0, map, partition));
+        output.commit();
+        return files;
+    }
+
+    private String peakMemory() throws IOException {
+        return Files.readAllLines(Path.of("/proc/" + agent.pid() + "/status")).stream()
+                .filter(line -> line.startsWith("VmHWM"))
+                .map(line -> Long.parseLong(line.replaceAll("\\D", "")) / 1000 + " MB resident")
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Duration since(long nanos) {
+        return Duration.ofMillis((System.nanoTime() - nanos) / 1_000_000);
+    }
+
+    private static int freePort() throws IOException {
+        try (ServerSocket probe = new ServerSocket(0)) {
+            return probe.getLocalPort();
+        }
+    }
+
+    /** Speaks Spark's protocol by hand, since Spark's own client cannot be told to stop reading. */
+    private final class Reader {
+        final SocketChannel socket = SocketChannel.open();
+        private final ByteBuffer got = ByteBuffer.allocate(16 * 1024);
+        private final ByteBuffer wanted = ByteBuffer.allocate(got.capacity());
+        private BlockContents contents;
+        private long blockBytes;
+        private long offset = -HEAD_BYTES;
+
+        Reader() throws IOException {
+            readers.add(this);
+            socket.setOption(StandardSocketOptions.SO_RCVBUF, 64 * 1024);
+            socket.connect(new InetSocketAddress("127.0.0.1", agentPort));
+        }
+
+        Reader ask(String application, int partition) throws IOException {
+            int map = application.equals("crowd") ? 1 : 2;
+            contents = BlockContents.of(0, map, partition);
+            blockBytes = partition == 0 ? SMALL_BLOCK_BYTES : LARGE_BLOCK_BYTES;
+            ByteBuffer call = new OpenBlocks(application, "0", new String[] {ExecutorFiles.blockId(map, partition)})
+                    .toByteBuffer();
+            socket.write(new ByteBuffer[] {head(3, 1, call.remaining(), call.remaining()), call});
+            ByteBuffer handle = ByteBuffer.wrap(socket.socket().getInputStream().readNBytes(HEAD_BYTES + 13));
+            socket.write(head(0, handle.getLong(HEAD_BYTES + 1), 0, 0));
+            socket.configureBlocking(false);
+            return this;
+        }
+
+        void readAll() throws IOException {
+            socket.configureBlocking(true);
+            while (!readSome()) {
+                Thread.onSpinWait();
+            }
+        }
+
+        /** Checks every byte, and returns whether the block is whole. */
+        boolean readSome() throws IOException {
+            if (socket.read(got.limit(offset < 0 ? HEAD_BYTES : (int) Math.min(got.capacity(), blockBytes - offset)))
+                    < 0) {
+                throw new IOException("cut at byte " + offset);
+            }
+            if (!got.hasRemaining()) {
+                if (offset >= 0) {
+                    contents.fill(wanted.clear().limit(got.limit()), offset);
+                    assertThat(got.rewind().mismatch(wanted.rewind())).isEqualTo(-1);
+                }
+                offset += got.limit();
+                got.clear();
+            }
+            return offset == blockBytes;
+        }
+
+        private static ByteBuffer head(int type, long id, int number, int bodyBytes) {
+            return ByteBuffer.allocate(HEAD_BYTES)
+                    .putLong(HEAD_BYTES + bodyBytes)
+                    .put((byte) type)
+                    .putLong(id)
+                    .putInt(number)
+                    .flip();
+        }
+    }
+}
