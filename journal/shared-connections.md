@@ -47,3 +47,27 @@ Tasks are now keyed by shuffle.
 
 A lighter scenario for small machines (scale 192, half the task slots) gave 47.9, 36.3 and 39.0 s for `stock`, `local` and
 `foreflow` on the same two vCPUs. The switches still waited for a core most of the time, so it was not kept.
+
+## Each request by itself
+
+Moving the most urgent stream to the front was not enough. Only the front request was known to a gate, and its deadline
+began when it got there. Four blocks under a 32 s brake left at 32, 64, 96 and 128 s, past Spark's timeout, and a request for an
+idle disk waited behind one for a busy disk.
+
+So the first option above was right after all, with a gate that knows about connections.
+
+| Where the rule "a connection has one disk stream" lives | Verdict |
+|---|---|
+| In the connection, which offers every stream's first request and withdraws the rest when one is released | One round of the scheduler can release several, and the simulator would need its own copy |
+| In the scheduler, which hears of each request once, with its connection and stream | Kept. The simulator runs the same code |
+
+The connection does not rely on the scheduler for either promise. It keeps each stream's order itself, because Spark matches
+downloads to replies by order alone and a mistake there is a wrong answer. And it sends any request 100 s after its arrival.
+
+A rate cap also held back the reply to another task's call, for 27 s in one case. A cap now ends when anything waits behind it.
+
+## Pushes
+
+With push-based shuffle, maps upload blocks over the connection that reducers fetch on. The parser took a client's frames
+whole, so that a released request could go between any two, and gave up at the first upload. Uploads now stream through, and a
+request that is released in the midst of one waits for its end. That fetch counts as held back meanwhile.

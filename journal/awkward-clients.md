@@ -1,0 +1,84 @@
+# Clients that stall, crowd, lie or vanish
+
+Commit 32c34be was tested with clients that behave. With others it ran out of memory, refused live blocks, believed
+refused calls and cut fetches in a drain. These are the decisions, by kind of fault.
+
+## Memory
+
+400 backed-up connections killed an agent in `observe`, and then the forwarder. Transit was allowed 1 GB, or any amount,
+in a JVM with 512 MB of direct memory. The lab hid it with an option of its own.
+
+| Option | Verdict |
+|---|---|
+| Only lower the limit | "Hold less than is free" halves the free memory with each frozen reader. After a few hundred, healthy connections read 1 kB at a time |
+| Count the whole buffer that a queued slice pins | Exact for sockets. But the tunnel's chunks are slices of one shared buffer, and a test's peak read 941 kB against a bound of 260 kB. Dropped |
+| A share of 32 MB divided by the number of backed-up sockets, under a limit of 256 MB | Kept. The total grows with the logarithm of the crowd, and a healthy connection beside 2,000 frozen ones still reads 16 kB at a time |
+
+Short reads are moved to buffers of their own size, but only while more than 32 sockets are backed up, so the usual path copies nothing.
+
+A frame's head was allocated at its announced length, so 160 connections that sent ten bytes each took 640 MB. Growing
+with what arrives mends that case but not its kind, since a client can also really send 4 MB less one byte, or open streams
+that it never reads. So heads, open calls and open streams all draw on one allowance, a third of the heap. What does not
+fit is passed on unlabelled.
+
+## Requests for deleted files
+
+[The TPC-H entry](tpch.md) explains why the agent renamed a request whose shuffle had gone: the server would close a
+connection that live tasks share. But the agent can be wrong about whose directory it is watching, and then it failed live
+blocks, in `observe` too.
+
+| Option | Verdict |
+|---|---|
+| Rename only for directories that the executor itself registered | Still a guess. Spark deletes and replaces an index when a map is run again |
+| Do nothing | Brings back the failure of query 19 |
+| Send the request unchanged, once the connection has been idle for 100 ms | Kept. A closed idle connection costs nobody anything, and a wrong guess cost 0.1 to 0.2 s in the case that used to fail |
+
+The price is a connection that is never idle. There the request goes at its deadline, and the other tasks pay one retry.
+
+## What the server has not accepted
+
+A reply names only its call's id. A client with no secret sent a harmless call and a registration under one id, and the
+agent took the first reply for the second's. Every call is now listed, pushes too, and a repeated id ends the parsing of
+that connection. Spark's client never repeats one.
+
+Hadoop has no call before the fetch, and its server checks the signature only as it starts to read.
+
+| Option | Verdict |
+|---|---|
+| Check the signature in the agent | It would need every job's secret |
+| Send every request on at once | No gate for Hadoop at all |
+| Believe each host after one accepted request for the job | With thousands of hosts, most of a job's first wave would pass the gate |
+| Believe a job after one accepted request, and doubt a host after one that was not accepted | Kept |
+
+A stranger can still cause reading ahead for the requests that it has open before its first refusal. The cache's memory
+bounds that. Requests that local reducers send through the proxy are still taken as a sign of a reducer before any server has
+seen them, because that early sign is all their use.
+
+## Encrypted connections
+
+They streamed in turns, three for each disk, and a turn ended after 120 ms of silence. A host therefore gave about 25 large
+replies a second for each disk, even from the page cache: 20.2 s against 2.0 s direct.
+
+| Option | Verdict |
+|---|---|
+| End a turn sooner | The end of a reply and a seek look alike from outside |
+| Take turns only when replies are slow | A server that is busy encrypting is slow too, and would be held to three threads |
+| No turns | Kept: 2.0 s against 2.1 s direct |
+
+No measurement had ever shown turns to gain anything, since the lab's disks cannot read encrypted requests and do not slow
+them. Only the last option was built. The code for turns is `OpaqueTurns` at 32c34be.
+
+## Draining
+
+The drain counted labelled fetches up to their last byte from the server. It now asks every connection. The hard one is a
+connection that cannot be parsed, where "the server spoke last and 2 s have passed" is the best evidence that there is. A
+disk that pauses for longer between two replies can still fool it.
+
+Holding new requests during a drain, to make a quiet moment, was rejected: the held ones are cut instead. A host that is never quiet needs the old and
+the new agent to run side by side, which is not built. The command says what it cut.
+
+## Vanished hosts
+
+When the server closed an idle connection, the agent closed its half and waited for the client's. `TCP_USER_TIMEOUT` would
+end that wait, but would also reset a frozen reader that a direct connection tolerates. The agent now closes after 30 s of
+silence instead, with an ordinary close, so the kernel still delivers what it has.
