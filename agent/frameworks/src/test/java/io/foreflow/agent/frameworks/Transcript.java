@@ -1,13 +1,13 @@
 package io.foreflow.agent.frameworks;
 
-import io.netty.buffer.Unpooled;
-import java.util.Random;
 import io.foreflow.common.model.Block;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 
 /** Writes down what a conversation says, and releases every piece. */
 public final class Transcript implements Conversation.Listener {

@@ -1,10 +1,10 @@
 package io.foreflow.agent.proxy;
 
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufAllocator;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +66,8 @@ public final class KernelPipe {
         ByteBuf rest = allocator.directBuffer(heldBytes);
         try {
             while (heldBytes > 0) {
-                int count = ends[0].read(rest.nioBuffer(rest.writerIndex(), heldBytes).slice(), 0, heldBytes);
+                int count = ends[0].read(
+                        rest.nioBuffer(rest.writerIndex(), heldBytes).slice(), 0, heldBytes);
                 rest.writerIndex(rest.writerIndex() + count);
                 heldBytes -= count;
             }

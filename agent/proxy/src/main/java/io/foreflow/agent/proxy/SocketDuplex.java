@@ -1,13 +1,13 @@
 package io.foreflow.agent.proxy;
 
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -51,7 +51,12 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     private long unflushedBytes;
     private @Nullable ChannelFuture lastUnflushed;
 
-    SocketDuplex(EpollSocketChannel channel, int chunkBytes, BytesInTransit transit, @Nullable KernelPipe pipe, Consumer<ByteBuf> overhear) {
+    SocketDuplex(
+            EpollSocketChannel channel,
+            int chunkBytes,
+            BytesInTransit transit,
+            @Nullable KernelPipe pipe,
+            Consumer<ByteBuf> overhear) {
         this.pipe = pipe;
         this.readSizes = new ReadSizes(chunkBytes, transit);
         channel.config().setRecvByteBufAllocator(readSizes);

@@ -1,6 +1,5 @@
 package io.foreflow.agent.proxy;
 
-import org.jspecify.annotations.Nullable;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.netty.bootstrap.Bootstrap;
@@ -19,6 +18,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens sockets to a framework's clients and servers, set up as {@link SocketDuplex} needs them. */
 final class Sockets {

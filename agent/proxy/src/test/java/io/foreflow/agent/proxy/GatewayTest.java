@@ -1,6 +1,5 @@
 package io.foreflow.agent.proxy;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +20,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -191,10 +191,10 @@ class GatewayTest {
                         return transits.get(host);
                     }
 
-            @Override
-            public Optional<KernelPipe> pipe() {
-                return Optional.of(PIPE);
-            }
+                    @Override
+                    public Optional<KernelPipe> pipe() {
+                        return Optional.of(PIPE);
+                    }
                 });
         gateways.add(gateway);
         gateway.start();

@@ -1,12 +1,12 @@
 package io.foreflow.agent.server;
 
-import io.foreflow.agent.proxy.KernelPipe;
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Fabric;
 import io.foreflow.agent.proxy.Gateway;
+import io.foreflow.agent.proxy.KernelPipe;
 import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.scheduler.PredictiveScheduler;

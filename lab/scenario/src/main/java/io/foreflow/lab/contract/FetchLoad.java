@@ -4,6 +4,9 @@ package io.foreflow.lab.contract;
 public enum FetchLoad {
     /** Large blocks, asked for 48 MB at a time as Spark does. */
     BULK(8_000_000, 8, 8, 8, 6),
+    /** Blocks too small to be worth splicing, as a wide shuffle has. */
+    MEDIUM(100_000, 50, 40, 16, 50),
+
     /** One small block at a time. Its time covers both of Spark's round trips. */
     SINGLE(10_000, 16, 200, 1, 1),
     /** Many small blocks at once. */

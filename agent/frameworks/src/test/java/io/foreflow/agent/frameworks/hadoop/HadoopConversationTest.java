@@ -91,8 +91,16 @@ class HadoopConversationTest implements HadoopConversation.Host {
     @Property(seed = "2", tries = 1000)
     void noOrderOfMessagesChangesAByte(@ForAll Random random) {
         List<String> pieces = List.of(
-                "", REQUEST, REQUEST, REPLY, REPLY, BODY, reply("401 No", ""), "HTTP/1.1 200 OK\r\n\r\n",
-                "HTTP/1.1 200 OK\r\nContent-Length: 999999999999999999\r\n\r\n", "GET " + "x".repeat(20_000));
+                "",
+                REQUEST,
+                REQUEST,
+                REPLY,
+                REPLY,
+                BODY,
+                reply("401 No", ""),
+                "HTTP/1.1 200 OK\r\n\r\n",
+                "HTTP/1.1 200 OK\r\nContent-Length: 999999999999999999\r\n\r\n",
+                "GET " + "x".repeat(20_000));
         List<String> turns = new ArrayList<>();
         for (int left = 2 * random.nextInt(5); left > 0; left--) {
             String piece = pieces.get(random.nextInt(pieces.size()));

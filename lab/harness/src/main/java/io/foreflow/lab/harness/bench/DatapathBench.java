@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 /** Spark's shuffle server with its files in memory, an agent in front of it, and Spark's client to load either. */
 final class DatapathBench {
     private static final int DISKS = 4;
+    private static final int AGENT_CORES = 2;
     private static final Rate LINK = Rate.parse("100Gbit/s");
 
     private final Sandbox sandbox;
@@ -54,10 +55,9 @@ final class DatapathBench {
 
     /** Each round has a fresh agent, and both routes are warmed up for as long as they are then measured. */
     Round measure(FetchLoad load, Duration time) throws IOException, InterruptedException {
-        int cores = load == FetchLoad.SMALL ? 2 : 1;
         Child agent = startAgent();
         try {
-            confine(agent, cores);
+            confine(agent, AGENT_CORES);
             Path results = sandbox.directory("results").resolve("load.json");
             Child client = sandbox.start(
                     "client",
@@ -69,7 +69,7 @@ final class DatapathBench {
             FetchLoad.Result[] both = Json.MAPPER.readValue(results.toFile(), FetchLoad.Result[].class);
             return new Round(
                     load,
-                    cores,
+                    AGENT_CORES,
                     both[0],
                     both[1],
                     1024 * Long.parseLong(statusOf(agent, "VmHWM").replace(" kB", "")));
@@ -92,7 +92,6 @@ final class DatapathBench {
                                         "services",
                                         List.of(Map.of("port", gateway.port(), "server", server, "listen", gateway))),
                         "framework", Map.of("disks", disks, "logs", List.of(logs)),
-                        "scheduler", Map.of("read_ahead", false),
                         "status", sandbox.address()));
         Child agent = sandbox.start("agent", Jvm.asShippedAgent("agent", "--config", config));
         agent.awaitListening(gateway);

@@ -6,6 +6,7 @@ import io.foreflow.lab.harness.bench.DatapathBench.Round;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.report.ReportFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,13 +22,13 @@ import picocli.CommandLine.Option;
 @Command(
         name = "datapath",
         description = "Measure an agent in front of Spark's shuffle server, against a direct connection.",
-        footer = "The agent is kept to one core with taskset, or to two for the small load.")
+        footer = "The agent is kept to two cores with taskset.")
 public final class DatapathCommand implements Callable<Integer> {
 
     @Option(
             names = "--load",
             split = ",",
-            defaultValue = "bulk,single,small",
+            defaultValue = "bulk,medium,single,small",
             description = "Default: ${DEFAULT-VALUE}.")
     private List<FetchLoad> loads;
 
@@ -48,9 +49,13 @@ public final class DatapathCommand implements Callable<Integer> {
         if (out != null) {
             ReportFiles.prepare(out);
         }
+        // BBR paces its packets with timers, which over loopback can halve the rates.
+        String congestionControl = Files.readAllLines(Path.of("/proc/sys/net/ipv4/tcp_congestion_control"))
+                .get(0);
         List<Round> rounds = new ArrayList<>();
         try (Sandbox sandbox = Sandbox.open(DatapathBench.bulkBytes())) {
             DatapathBench bench = new DatapathBench(sandbox);
+            System.out.println("TCP congestion control: " + congestionControl);
             System.out.printf(
                     "%-7s %-16s %7s %10s %8s %8s %10s %12s%n",
                     "load", "route", "GB/s", "fetches/s", "p50 ms", "p99 ms", "cores used", "resident MB");
@@ -66,7 +71,8 @@ public final class DatapathCommand implements Callable<Integer> {
             }
         }
         if (out != null) {
-            ReportFiles.writeFigures(out, "The agent's data path", Map.of("rounds", rounds));
+            ReportFiles.writeFigures(
+                    out, "The agent's data path", Map.of("congestion_control", congestionControl, "rounds", rounds));
         }
         return 0;
     }

@@ -122,8 +122,8 @@ class CrowdIT {
     }
 
     private void start(String settings) throws IOException {
-        ShuffleService service = new ShuffleService(new TransportConf(
-                "shuffle", new MapConfigProvider(Map.of("spark.shuffle.io.sendBuffer", "65536"))));
+        ShuffleService service = new ShuffleService(
+                new TransportConf("shuffle", new MapConfigProvider(Map.of("spark.shuffle.io.sendBuffer", "65536"))));
         service.register(writeOutput("crowd", 1));
         service.register(writeOutput("other", 2));
         int servicePort = freePort();
@@ -132,7 +132,8 @@ class CrowdIT {
         Rate link = Rate.parse("10Gbit/s");
         SettingsWriter.write(directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, link, link, 1));
         // Small buffers in the kernel leave the backlog to the agent.
-        Path config = Files.writeString(directory.resolve("agent.yaml"), """
+        Path config = Files.writeString(
+                directory.resolve("agent.yaml"), """
                 host: 0
                 topology: topology.yaml
                 framework: {name: spark, disks: [disk]}
