@@ -48,7 +48,7 @@ class BoundariesTest {
                 .and()
                 .resideOutsideOfPackages(packages("agent.tunnel"))
                 .and()
-                .haveNameNotMatching(".*\\.(Agent|Worker)")
+                .haveNameNotMatching(".*\\.(Agent|FallbackForwarder)")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(packages("agent.tunnel"))

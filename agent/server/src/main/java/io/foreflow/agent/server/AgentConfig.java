@@ -1,5 +1,6 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.scheduler.SchedulerSettings;
