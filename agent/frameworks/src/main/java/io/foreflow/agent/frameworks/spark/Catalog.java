@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * its log, from its registration with the shuffle service or, failing both, from a search for the files that reducers
  * ask for. The event loop owns it, and it reads no file there.
  */
-final class Catalog implements SparkConversation.Blocks {
+final class Catalog implements HostBlocks {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
     /** A search visits every disk, so a failed one is not repeated at once. */

@@ -65,8 +65,8 @@ final class OpenStreams {
         }
     }
 
-    private final SparkConversation.Blocks host;
-    private final SparkConversation.Misses misses;
+    private final HostBlocks host;
+    private final AllConversations all;
     private final Allowance memory;
     private final Conversation.Listener listener;
     private final Runnable lost;
@@ -79,13 +79,9 @@ final class OpenStreams {
 
     /** {@code lost} is run when the connection can no longer be followed, and must call {@link #giveUp}. */
     OpenStreams(
-            SparkConversation.Blocks host,
-            SparkConversation.Misses misses,
-            Allowance memory,
-            Conversation.Listener listener,
-            Runnable lost) {
+            HostBlocks host, AllConversations all, Allowance memory, Conversation.Listener listener, Runnable lost) {
         this.host = host;
-        this.misses = misses;
+        this.all = all;
         this.memory = memory;
         this.listener = listener;
         this.lost = lost;
@@ -102,7 +98,7 @@ final class OpenStreams {
                 || handle.chunks() != chunks
                 || byId.containsKey(handle.stream())
                 || !memory.take((long) chunks * BLOCK_BYTES)) {
-            misses.blocks += chunks;
+            all.unlabelledBlocks += chunks;
             return;
         }
         Stream stream = new Stream(chunks);
@@ -166,7 +162,7 @@ final class OpenStreams {
         } else if (host.namesDeleted(open)) {
             stream.state = State.FILES_GONE;
         } else {
-            misses.blocks += stream.chunks;
+            all.unlabelledBlocks += stream.chunks;
             remove(id, stream);
         }
         while (!deferred.isEmpty() && !awaitsLookup(deferred.getFirst())) {

@@ -25,7 +25,7 @@ public final class SparkAdapter implements Adapter {
     private final ShuffleNames shuffles = new ShuffleNames();
     private final Catalog catalog;
     private final Map<String, Reducers> applications = new Recent<>(APPLICATIONS_MAX);
-    private final SparkConversation.Misses misses = new SparkConversation.Misses();
+    private final AllConversations all = new AllConversations();
 
     public SparkAdapter(Deployment deployment, Observer observer) {
         this.deployment = deployment;
@@ -52,7 +52,7 @@ public final class SparkAdapter implements Adapter {
     @Override
     public Conversation serve(Conversation.Listener listener) {
         return new SparkConversation(
-                catalog, application -> reducersOf(application).coalescingSeen(), misses, listener);
+                catalog, application -> reducersOf(application).coalescingSeen(), all, listener);
     }
 
     @Override
@@ -67,7 +67,7 @@ public final class SparkAdapter implements Adapter {
 
     @Override
     public Sight sight() {
-        return new Sight(catalog.countOutputs(), misses.blocks, misses.connections, deployment.rescans());
+        return new Sight(catalog.countOutputs(), all.unlabelledBlocks, all.opaqueConnections, deployment.rescans());
     }
 
     @Override

@@ -2,8 +2,6 @@ package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Request;
-import io.foreflow.common.model.Block;
-import io.foreflow.common.model.MapOutput;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,32 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class SparkConversation implements Conversation {
     private static final long CONNECTION_HEAP_BYTES = 48 << 20;
 
-    /** What the host has. It is told only what the server has accepted, and so has authenticated. */
-    interface Blocks {
-        void registered(ExecutorId executor, List<String> directories, int subdirectories);
-
-        /** Gives all of the call's blocks or none, at once or after looking for their files. */
-        void resolve(Call.Open open, Consumer<List<Block>> then);
-
-        /** A wrong answer only delays a fetch. */
-        boolean wasDeleted(MapOutput output);
-
-        /** Whether the call names an output that was deleted lately. */
-        boolean namesDeleted(Call.Open open);
-    }
-
-    /** What all of an adapter's conversations could not label. */
-    static final class Misses {
-        /** Whatever does not fit in this passes unlabelled. */
-        final Allowance heap = new Allowance(Runtime.getRuntime().maxMemory() / 3);
-
-        long blocks;
-        long connections;
-    }
-
-    private final Blocks host;
+    private final HostBlocks host;
     private final Consumer<String> coalescing;
-    private final Misses misses;
+    private final AllConversations all;
     private final Listener listener;
     private final Allowance memory;
     private final FrameReader client;
@@ -56,16 +31,16 @@ final class SparkConversation implements Conversation {
     private boolean closed;
 
     /** {@code coalescing} hears of applications whose tasks read several partitions each. */
-    SparkConversation(Blocks host, Consumer<String> coalescing, Misses misses, Listener listener) {
+    SparkConversation(HostBlocks host, Consumer<String> coalescing, AllConversations all, Listener listener) {
         this.coalescing = coalescing;
         this.host = host;
-        this.misses = misses;
+        this.all = all;
         this.listener = listener;
-        this.memory = misses.heap.part(CONNECTION_HEAP_BYTES);
+        this.memory = all.heap.part(CONNECTION_HEAP_BYTES);
         this.client = new FrameReader(true, memory, new FromClient());
         this.server = new FrameReader(false, memory, new FromServer());
         this.calls = new OpenCalls(memory);
-        this.streams = new OpenStreams(host, misses, memory, listener, this::becomeOpaque);
+        this.streams = new OpenStreams(host, all, memory, listener, this::becomeOpaque);
     }
 
     @Override
@@ -123,7 +98,7 @@ final class SparkConversation implements Conversation {
         calls.clear();
         List<ByteBuf> unsent = streams.giveUp();
         if (!closed) {
-            misses.connections++;
+            all.opaqueConnections++;
             listener.becameOpaque();
             unsent.forEach(listener::toServer);
         }

@@ -85,7 +85,7 @@ final class Store {
     }
 
     boolean isDeleted(OutputId id) {
-        return listing != null && deleted.contains(id) && outputs.get(id) == null;
+        return deleted.contains(id) && outputs.get(id) == null;
     }
 
     boolean hasRoom() {

@@ -43,7 +43,7 @@ class SparkConversationTest {
         }
     }
 
-    private static final class Host implements SparkConversation.Blocks {
+    private static final class Host implements HostBlocks {
         final List<ExecutorId> registered = new ArrayList<>();
         final List<Consumer<Boolean>> lookups = new ArrayList<>();
 
@@ -93,7 +93,7 @@ class SparkConversationTest {
 
     private final Host host = new Host();
     private final Set<String> coalescing = new HashSet<>();
-    private final SparkConversation.Misses misses = new SparkConversation.Misses();
+    private final AllConversations all = new AllConversations();
 
     @Property(seed = "1", tries = 300)
     void labelsEveryKindOfFetchHoweverTheBytesAreCut(@ForAll long seed) {
@@ -132,7 +132,7 @@ class SparkConversationTest {
         byte[] flush = new byte[1 << 16];
         Arrays.fill(flush, (byte) -1);
         Transcript transcript = new Transcript();
-        try (Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript)) {
+        try (Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             for (int left = 70; left > 0 && !transcript.events.contains("opaque"); left--) {
                 sent.get(1).writeBytes(flush);
@@ -166,7 +166,7 @@ class SparkConversationTest {
                         join(chunk(50, 0, 100), chunk(51, 0, 10))),
                 new Random(1));
         assertThat(transcript.events).isEmpty();
-        assertThat(misses.blocks).isEqualTo(1);
+        assertThat(all.unlabelledBlocks).isEqualTo(1);
         assertThat(coalescing).isEmpty();
     }
 
@@ -191,7 +191,7 @@ class SparkConversationTest {
     })
     void requestsWaitInOrderForALookup(String outcome, String events) {
         Transcript transcript = new Transcript();
-        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
+        Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript);
         byte[] calls = join(call(1, fetch(WRITER, 0, SLOW_MAP, false, 1, 3)), call(2, fetch(WRITER, 0, 7, false, 2)));
         byte[] requests = join(Wire.askStreamed("50_0"), Wire.askStreamed("51_0"), ask(50, 1));
         feed(conversation, List.of(calls, join(handle(1, 50, 2), handle(2, 51, 1)), requests), new Random(1));
@@ -210,7 +210,7 @@ class SparkConversationTest {
         Transcript transcript =
                 play(List.of(TURNS.get(0), TURNS.get(1), Wire.filler(3), Wire.filler(700)), new Random(1));
         assertThat(transcript.events).containsExactly("opaque");
-        assertThat(misses.connections).isEqualTo(1);
+        assertThat(all.opaqueConnections).isEqualTo(1);
     }
 
     @Test
@@ -251,22 +251,22 @@ class SparkConversationTest {
         byte[] frame = call(1, new byte[4_000_000]);
         List<Conversation> conversations = new ArrayList<>();
         for (int i = 0; i < 160; i++) {
-            conversations.add(new SparkConversation(host, coalescing::add, misses, new Transcript()));
+            conversations.add(new SparkConversation(host, coalescing::add, all, new Transcript()));
             conversations.get(i).fromClient(Unpooled.wrappedBuffer(frame, 0, 10));
             conversations.get(i).fromClient(Unpooled.wrappedBuffer(frame, 10, 10));
         }
-        assertThat(misses.heap.takenBytes()).isLessThan(160 * 64);
+        assertThat(all.heap.takenBytes()).isLessThan(160 * 64);
 
         long others = Runtime.getRuntime().maxMemory() / 3 - 9_000_000;
-        misses.heap.take(others);
+        all.heap.take(others);
         conversations
                 .subList(0, 3)
                 .forEach(each -> each.fromClient(Unpooled.wrappedBuffer(frame, 20, frame.length - 21)));
-        assertThat(misses.connections).isOne();
+        assertThat(all.opaqueConnections).isOne();
 
-        misses.heap.give(others);
+        all.heap.give(others);
         conversations.forEach(Conversation::close);
-        assertThat(misses.heap.takenBytes()).isZero();
+        assertThat(all.heap.takenBytes()).isZero();
     }
 
     /** Well-formed frames of every kind, with few ids, in any order and from either side. */
@@ -296,14 +296,14 @@ class SparkConversationTest {
 
         play(turns, random);
 
-        assertThat(misses.heap.takenBytes()).isZero();
+        assertThat(all.heap.takenBytes()).isZero();
     }
 
     @Property(seed = "5", tries = 300)
     void skippingAnyPartOfABlockLosesNoEvent(@ForAll long seed) {
         Random random = new Random(seed);
         Transcript transcript = new Transcript();
-        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
+        Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript);
         for (int turn = 0; turn < TURNS.size(); turn++) {
             if (turn % 2 == 0) {
                 conversation.fromClient(Unpooled.wrappedBuffer(TURNS.get(turn)));
@@ -318,7 +318,7 @@ class SparkConversationTest {
     @Test
     void saysNothingAfterBeingClosedInMidBlock() {
         Transcript transcript = new Transcript();
-        Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript);
+        Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript);
         byte[] answer = chunk(50, 0, 200);
         feed(
                 conversation,
@@ -335,7 +335,7 @@ class SparkConversationTest {
 
     private Transcript play(List<byte[]> turns, Random random) {
         Transcript transcript = new Transcript();
-        try (Conversation conversation = new SparkConversation(host, coalescing::add, misses, transcript)) {
+        try (Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             assertThat(transcript.toServer.toByteArray()).isEqualTo(sent.get(0).toByteArray());
             assertThat(transcript.toClient.toByteArray()).isEqualTo(sent.get(1).toByteArray());

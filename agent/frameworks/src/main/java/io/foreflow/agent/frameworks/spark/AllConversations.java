@@ -1,0 +1,10 @@
+package io.foreflow.agent.frameworks.spark;
+
+/** What an adapter's conversations share. The event loop owns it. */
+final class AllConversations {
+    /** Whatever does not fit in this passes unlabelled. */
+    final Allowance heap = new Allowance(Runtime.getRuntime().maxMemory() / 3);
+
+    long unlabelledBlocks;
+    long opaqueConnections;
+}
