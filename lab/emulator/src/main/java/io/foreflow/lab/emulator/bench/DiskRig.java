@@ -44,6 +44,7 @@ final class DiskRig implements AutoCloseable {
                 0,
                 Address.loopback(0),
                 Address.loopback(((InetSocketAddress) server.localAddress()).getPort()),
+                List.of(),
                 new FrameworkSettings(Framework.SPARK, List.of(lab), List.of()),
                 model,
                 Optional.empty(),

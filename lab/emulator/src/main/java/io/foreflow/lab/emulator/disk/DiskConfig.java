@@ -6,6 +6,7 @@ import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.Size;
 import io.foreflow.lab.scenario.DiskModel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** One host's emulated disks. Sizes and rates are as they are to be emulated, and so after {@code scale}. */
@@ -16,6 +17,9 @@ public record DiskConfig(
 
         @Setting("The framework's own shuffle server, on loopback.")
         Address server,
+
+        @Setting(value = "Further shuffle servers that read the same disks.", byDefault = "[]")
+        List<Service> others,
 
         @Setting("The framework, and the directory that stands for each disk.")
         FrameworkSettings framework,
@@ -36,4 +40,11 @@ public record DiskConfig(
         Optional<Path> lab,
 
         @Setting("A directory to record when disks stood idle.")
-        Optional<Path> history) {}
+        Optional<Path> history) {
+    public record Service(
+            @Setting("Where its fetches arrive, on loopback.")
+            Address listen,
+
+            @Setting("Where it really listens, on loopback.")
+            Address server) {}
+}

@@ -80,13 +80,19 @@ public final class EmulatedDisks implements AutoCloseable {
     }
 
     private void listen() {
-        Network.PLAIN.requireAllowed(config.listen());
-        Network.PLAIN.requireAllowed(config.server());
-        long aheadBytes = SLICES_AHEAD * DiskArm.sliceBytes(config.model());
-        FetchProxy.Host host = new FetchProxy.Host(config.server(), adapter, drives, cache, aheadBytes);
         config.cache()
                 .ifPresent(address -> Network.PLAIN.listen(
                         loop, address, channel -> CacheSession.serve(channel, cache, this::driveOf)));
+        port = serve(config.listen(), config.server());
+        config.others().forEach(other -> serve(other.listen(), other.server()));
+    }
+
+    /** Returns the port that it listens on. */
+    private int serve(Address listen, Address server) {
+        Network.PLAIN.requireAllowed(listen);
+        Network.PLAIN.requireAllowed(server);
+        long aheadBytes = SLICES_AHEAD * DiskArm.sliceBytes(config.model());
+        FetchProxy.Host host = new FetchProxy.Host(server, adapter, drives, cache, aheadBytes);
         Channel listener = Network.bind(
                 Network.server(loop)
                         .childOption(ChannelOption.AUTO_READ, false)
@@ -94,8 +100,8 @@ public final class EmulatedDisks implements AutoCloseable {
                                 ChannelOption.SO_SNDBUF,
                                 Math.toIntExact(config.socketBuffer().bytes()))
                         .childHandler(Network.initializer(client -> FetchProxy.serve(host, client))),
-                config.listen());
-        port = ((InetSocketAddress) listener.localAddress()).getPort();
+                listen);
+        return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
     private void recordIdleness(History history) {

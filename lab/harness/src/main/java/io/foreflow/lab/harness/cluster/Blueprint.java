@@ -159,6 +159,10 @@ public final class Blueprint {
         settings.put("host", host);
         settings.put("listen", local(host, "disks"));
         settings.put("server", layout.server(host));
+        if (layout.hasTwoServers()) {
+            settings.put(
+                    "others", List.of(Map.of("listen", mapReduceDisks(host), "server", layout.mapReduceServer(host))));
+        }
         settings.put("framework", framework(host));
         settings.put("model", hardware.disk().scaled(scale));
         settings.put("cache", local(host, "cache"));
@@ -199,7 +203,16 @@ public final class Blueprint {
     }
 
     private Map<String, Object> gateway(int host) {
-        Map<String, Object> gateway = new LinkedHashMap<>(layout.usesProxy() ? proxy(host) : routes(host));
+        Map<String, Object> gateway = new LinkedHashMap<>();
+        List<Object> services = new ArrayList<>();
+        gateway.put("services", services);
+        if (layout.usesRoutes()) {
+            gateway.put("routes", routes(host, services));
+        }
+        if (layout.usesProxy()) {
+            gateway.put("proxy", proxy(host));
+            services.add(Map.of("port", layout.mapReduceServer(host).port(), "server", mapReduceDisks(host)));
+        }
         gateway.put("leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"));
         gateway.put("chunk", scaled(CHUNK_BYTES, CHUNK_MIN_BYTES));
         gateway.put("window", scaled(WINDOW_BYTES, WINDOW_MIN_BYTES));
@@ -209,18 +222,20 @@ public final class Blueprint {
 
     private Map<String, Object> proxy(int host) {
         List<Integer> ports = IntStream.range(0, hardware.hosts())
-                .mapToObj(to -> layout.server(to).port())
+                .mapToObj(to -> layout.mapReduceServer(to).port())
                 .toList();
         // Stock has no supervisor.
-        Map<String, Object> proxy = policy == Policy.STOCK
+        return policy == Policy.STOCK
                 ? Map.of("listen", layout.proxy(host), "ports", ports)
                 : Map.of("front", layout.proxy(host), "listen", local(host, "proxy"), "ports", ports);
-        return Map.of(
-                "services", List.of(Map.of("port", ports.get(host), "server", local(host, "disks"))), "proxy", proxy);
     }
 
-    private Map<String, Object> routes(int host) {
-        List<Object> services = new ArrayList<>();
+    private Address mapReduceDisks(int host) {
+        return local(host, layout.hasTwoServers() ? "other disks" : "disks");
+    }
+
+    /** Adds the services that the routes lead to. */
+    private List<Object> routes(int host, List<Object> services) {
         List<Object> routes = new ArrayList<>();
         services.add(Map.of("port", layout.shufflePort(), "server", local(host, "disks")));
         for (int port : layout.plainPorts()) {
@@ -234,7 +249,7 @@ public final class Blueprint {
                 routes.add(route(host, to, port));
             }
         }
-        return Map.of("services", services, "routes", routes);
+        return routes;
     }
 
     private Map<String, Object> route(int from, int to, int port) {

@@ -24,6 +24,8 @@ public final class HostLayout {
     private final String framework;
     private final int shufflePort;
     private final List<Integer> plainPorts;
+    private final int proxyPort;
+    private final List<Address> mapReduceServers;
     private List<Address> servers;
 
     /**
@@ -47,9 +49,9 @@ public final class HostLayout {
         this.framework = framework;
         this.shufflePort = places.port();
         this.plainPorts = Stream.generate(places::port).limit(plainPortCount).toList();
-        this.servers = Stream.generate(() -> Address.loopback(places.port()))
-                .limit(hosts())
-                .toList();
+        this.servers = newServers();
+        this.proxyPort = hasTwoServers() ? places.port() : shufflePort;
+        this.mapReduceServers = hasTwoServers() ? newServers() : servers;
     }
 
     /**
@@ -114,14 +116,29 @@ public final class HostLayout {
         return shufflePort;
     }
 
-    /** Whether clients name each {@link #server}'s own port and go through a {@link #proxy}, in place of routes. */
+    /** Where MapReduce's shuffle server must really listen. It is the {@link #server}, unless that is Spark's. */
+    public Address mapReduceServer(int host) {
+        return mapReduceServers.get(host);
+    }
+
+    /** Whether clients name each {@link #mapReduceServer}'s own port and go through a {@link #proxy}. */
     public boolean usesProxy() {
-        return framework.equals("hadoop");
+        return framework.equals("hadoop") || hasTwoServers();
+    }
+
+    /** Whether clients reach each {@link #server} at a {@link #routeAddress}. */
+    public boolean usesRoutes() {
+        return !framework.equals("hadoop");
+    }
+
+    /** Whether Spark and MapReduce share each host's disks. */
+    public boolean hasTwoServers() {
+        return framework.equals("yarn");
     }
 
     /** The HTTP proxy of a host's clients. */
     public Address proxy(int host) {
-        return new Address(address(host), shufflePort);
+        return new Address(address(host), proxyPort);
     }
 
     /** Carried from {@link #routeAddress} to the same port of the other host's {@link #address}. */
@@ -132,5 +149,11 @@ public final class HostLayout {
     /** The address at which one host reaches another, or itself. */
     public String routeAddress(int from, int to) {
         return from == to ? address(to) : places.loopback(1 + from, 1 + to);
+    }
+
+    private List<Address> newServers() {
+        return Stream.generate(() -> Address.loopback(places.port()))
+                .limit(hosts())
+                .toList();
     }
 }

@@ -77,7 +77,7 @@ public final class DemoCommand implements Callable<Integer> {
         try (LabCluster unmeasured = LabCluster.start(sandbox, layout, Policy.STOCK)) {
             installation.awaitReady();
             System.err.println("Warming up");
-            installation.warmUp(workload);
+            installation.warmUp(workload.jobs());
         }
         List<RunReport> reports = new ArrayList<>();
         for (int round = 0; round < rounds; round++) {
@@ -110,7 +110,7 @@ public final class DemoCommand implements Callable<Integer> {
         trial.cluster().awaitReady();
         progress.say("running " + workload.jobs().size() + " jobs");
         trial.begin(installation.hosts());
-        List<JobOutcome> jobs = installation.run(workload, job -> progress.say(trial.elapsed(), job + " ended"));
+        List<JobOutcome> jobs = installation.run(workload.jobs(), job -> progress.say(trial.elapsed(), job + " ended"));
         Outcomes outcomes = new Outcomes(jobs, workload.scenario().scale());
         jobs.stream().filter(JobOutcome::failed).forEach(job -> progress.say(job.name() + " " + job.problem()));
         progress.say(outcomes.summary());

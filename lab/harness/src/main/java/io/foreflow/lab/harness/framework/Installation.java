@@ -1,7 +1,7 @@
 package io.foreflow.lab.harness.framework;
 
 import io.foreflow.lab.harness.launch.Child;
-import io.foreflow.lab.scenario.Workload;
+import io.foreflow.lab.scenario.Job;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -11,10 +11,10 @@ public interface Installation {
     void awaitReady();
 
     /** Runs a little of each job, so that no policy pays for starting and compiling. Needs a cluster. */
-    void warmUp(Workload workload);
+    void warmUp(List<Job> jobs);
 
     /** Runs the jobs from now as time 0, and checks their answers. Reports each job's name as it ends. */
-    List<JobOutcome> run(Workload workload, Consumer<String> ended);
+    List<JobOutcome> run(List<Job> jobs, Consumer<String> ended);
 
     /** The process on each host that stands for its machine when a fault strikes. */
     List<Child> hosts();

@@ -90,6 +90,8 @@ public final class Driver {
         Records records = Records.of(order, batch.seed());
         if (order.says("sort")) {
             return new SortJob(order, records);
+        } else if (order.says("pipeline")) {
+            return new PipelineJob(order, records);
         } else if (order.says("join")) {
             return new JoinJob(order, records);
         }

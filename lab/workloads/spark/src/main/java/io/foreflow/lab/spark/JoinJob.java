@@ -3,7 +3,6 @@ package io.foreflow.lab.spark;
 import java.io.Serializable;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -42,8 +41,8 @@ record JoinJob(Batch.Order order, Records records) implements CheckedJob, Serial
         session.conf().set("spark.sql.shuffle.partitions", order.reducers());
         session.udf().register("customer_of", (UDF1<Long, Long>) this::customerOf, DataTypes.LongType);
         session.udf().register("payload", (UDF1<Long, byte[]>) records::payload, DataTypes.BinaryType);
-        view(session, "order_ids", records.count());
-        view(session, "customer_ids", customers());
+        Records.view(session, "order_ids", records.count(), order.mapHosts());
+        Records.view(session, "customer_ids", customers(), order.mapHosts());
         String query = """
                 WITH orders AS (SELECT customer_of(value) AS customer, payload(value) AS note FROM order_ids),
                      customers AS (SELECT value AS id, payload(~value) AS profile FROM customer_ids)
@@ -54,10 +53,5 @@ record JoinJob(Batch.Order order, Records records) implements CheckedJob, Serial
         Map<Long, Long> sums = new TreeMap<>();
         session.sql(query).collectAsList().forEach(row -> sums.put(row.getLong(0), row.getLong(1)));
         return sums;
-    }
-
-    private void view(SparkSession session, String name, long rows) {
-        session.createDataset(Records.ids(session, rows, order.mapHosts()).rdd(), Encoders.LONG())
-                .createOrReplaceTempView(name);
     }
 }

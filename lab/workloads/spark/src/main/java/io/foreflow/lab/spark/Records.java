@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import scala.Tuple2;
 import scala.collection.immutable.Seq;
@@ -72,6 +73,11 @@ record Records(long seed, long count, double[] sharesUpTo) implements Serializab
                 .toJavaRDD()
                 .flatMap(map -> LongStream.range(total * map / maps, total * (map + 1) / maps)
                         .iterator());
+    }
+
+    /** Gives SQL those {@link #ids} as a table, with the one column {@code value}. */
+    static void view(SparkSession session, String name, long total, List<String> hosts) {
+        session.createDataset(ids(session, total, hosts).rdd(), Encoders.LONG()).createOrReplaceTempView(name);
     }
 
     private static <T> Seq<T> seq(List<T> items) {

@@ -10,10 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** A Hadoop installation made from Maven's jars, with a configuration directory for each host and one for the rest. */
 final class HadoopHome {
-    private static final String OUTSIDE = "outside";
+    static final String OUTSIDE = "outside";
 
     /** Each of these overrides the defaults that are loaded just before it, so each gets every setting. */
     private static final List<String> SITE_FILES =
@@ -32,7 +33,12 @@ final class HadoopHome {
     private final String jars;
     private final String javaOptions;
 
-    HadoopHome(Sandbox sandbox, HostLayout layout, Map<String, String> overrides) throws IOException {
+    HadoopHome(
+            Sandbox sandbox,
+            HostLayout layout,
+            IntFunction<Map<String, Object>> additions,
+            Map<String, String> overrides)
+            throws IOException {
         this.sandbox = sandbox;
         this.layout = layout;
         home = sandbox.directory("hadoop");
@@ -45,7 +51,9 @@ final class HadoopHome {
         HadoopSettings settings = new HadoopSettings(sandbox, layout, jars);
         writeConfiguration(OUTSIDE, settings.forAll(), overrides);
         for (int host = 0; host < layout.hosts(); host++) {
-            writeConfiguration(layout.name(host), settings.forHost(host, javaOptions), overrides);
+            Map<String, Object> own = settings.forHost(host, javaOptions);
+            own.putAll(additions.apply(host));
+            writeConfiguration(layout.name(host), own, overrides);
         }
     }
 
@@ -75,15 +83,15 @@ final class HadoopHome {
     private Map<String, String> environment(String place) {
         return Map.of(
                 "JAVA_HOME", System.getProperty("java.home"),
-                "HADOOP_CONF_DIR", configuration(place).toString(),
+                "HADOOP_CONF_DIR", configuration(sandbox, place).toString(),
                 "JAVA_TOOL_OPTIONS", javaOptions);
     }
 
     private String classPath(String place) {
-        return configuration(place) + File.pathSeparator + jars;
+        return configuration(sandbox, place) + File.pathSeparator + jars;
     }
 
-    private Path configuration(String place) {
+    static Path configuration(Sandbox sandbox, String place) {
         return sandbox.directory("hadoop/conf/" + place);
     }
 
@@ -95,9 +103,9 @@ final class HadoopHome {
                 "  <property><name>%s</name><value>%s</value></property>\n".formatted(escape(name), escape(value))));
         xml.append("</configuration>\n");
         for (String file : SITE_FILES) {
-            Files.writeString(configuration(place).resolve(file), xml);
+            Files.writeString(configuration(sandbox, place).resolve(file), xml);
         }
-        Files.writeString(configuration(place).resolve("log4j.properties"), LOG_SETTINGS);
+        Files.writeString(configuration(sandbox, place).resolve("log4j.properties"), LOG_SETTINGS);
     }
 
     private static String escape(Object text) {

@@ -7,9 +7,9 @@ import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.LabFailure;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.scenario.Job;
-import io.foreflow.lab.scenario.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** A YARN cluster: a ResourceManager, and on each host a NodeManager with the ShuffleHandler. Every job is a sort. */
@@ -32,11 +33,16 @@ public final class HadoopInstallation implements Installation {
     private final Child resourceManager;
     private final List<Child> nodeManagers = new ArrayList<>();
 
-    public HadoopInstallation(Sandbox sandbox, HostLayout layout, Map<String, String> settings) {
+    /** {@code additions} gives the further settings of each host's NodeManager. */
+    public HadoopInstallation(
+            Sandbox sandbox,
+            HostLayout layout,
+            IntFunction<Map<String, Object>> additions,
+            Map<String, String> settings) {
         this.sandbox = sandbox;
         this.layout = layout;
         try {
-            home = new HadoopHome(sandbox, layout, settings);
+            home = new HadoopHome(sandbox, layout, additions, settings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -48,6 +54,11 @@ public final class HadoopInstallation implements Installation {
         }
     }
 
+    /** The {@code HADOOP_CONF_DIR} of a client that is outside the emulated hosts. */
+    public static Path clientConfiguration(Sandbox sandbox) {
+        return HadoopHome.configuration(sandbox, HadoopHome.OUTSIDE);
+    }
+
     @Override
     public void awaitReady() {
         resourceManager.await("start", () -> resourceManager.readLog().contains("Transitioned to active state"));
@@ -57,7 +68,7 @@ public final class HadoopInstallation implements Installation {
 
     /** Each task is a fresh JVM, so only the daemons can be warmed: a map on every host, and one reducer. */
     @Override
-    public void warmUp(Workload workload) {
+    public void warmUp(List<Job> jobs) {
         List<String> hosts =
                 IntStream.range(0, layout.hosts()).mapToObj(layout::name).toList();
         SortClient.Order order = new SortClient.Order("warm-up", 0, WARM_UP_BYTES, hosts, List.of(1.0));
@@ -68,13 +79,13 @@ public final class HadoopInstallation implements Installation {
     }
 
     @Override
-    public List<JobOutcome> run(Workload workload, Consumer<String> ended) {
+    public List<JobOutcome> run(List<Job> jobs, Consumer<String> ended) {
         long zeroMillis = System.currentTimeMillis();
         Map<Integer, SortClient> clients = new HashMap<>();
         Map<Integer, JobOutcome> outcomes = new TreeMap<>();
-        while (outcomes.size() < workload.jobs().size()) {
+        while (outcomes.size() < jobs.size()) {
             long nowNanos = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - zeroMillis);
-            for (Job job : workload.jobs()) {
+            for (Job job : jobs) {
                 SortClient client = clients.get(job.index());
                 if (client == null) {
                     if (nowNanos >= job.submitNanos() && outcomes.keySet().containsAll(job.after())) {
@@ -101,7 +112,7 @@ public final class HadoopInstallation implements Installation {
     @Override
     public String howToSubmit() {
         try {
-            return "Submit a job with:\n  " + home.writeSubmitScript() + " YOUR.jar [MAIN_CLASS] ARGUMENTS";
+            return "Submit a MapReduce job with:\n  " + home.writeSubmitScript() + " YOUR.jar [MAIN_CLASS] ARGUMENTS";
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -46,7 +46,7 @@ final class HadoopSettings {
                 "yarn.nodemanager.admin-env.JAVA_TOOL_OPTIONS",
                 "%s -Dhttp.proxyHost=%s -Dhttp.proxyPort=%d -Dhttps.proxyHost=%2$s -Dhttps.proxyPort=%3$d"
                         .formatted(javaOptions, proxy.host(), proxy.port()));
-        own.put("mapreduce.shuffle.port", layout.server(host).port());
+        own.put("mapreduce.shuffle.port", layout.mapReduceServer(host).port());
         own.put("yarn.nodemanager.hostname", name);
         for (String service : List.of("address", "localizer.address", "webapp.address")) {
             own.put("yarn.nodemanager." + service, name + ":" + sandbox.port());

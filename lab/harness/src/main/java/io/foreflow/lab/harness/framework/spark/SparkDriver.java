@@ -1,13 +1,13 @@
 package io.foreflow.lab.harness.framework.spark;
 
 import com.fasterxml.jackson.core.type.TypeReference;
-import io.foreflow.common.BadInputException;
 import io.foreflow.common.Json;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.framework.JobOutcome;
 import io.foreflow.lab.harness.launch.Child;
+import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.Sandbox;
-import io.foreflow.lab.scenario.Workload;
+import io.foreflow.lab.scenario.Job;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Gives batches of jobs to the lab's Spark application, which is in {@code lab/workloads/spark}. */
-final class SparkDriver {
+public final class SparkDriver {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final String ENDED = "ended ";
 
@@ -34,16 +34,15 @@ final class SparkDriver {
     private int batches;
     private int jobsEnded;
 
-    SparkDriver(Sandbox sandbox, HostLayout layout, SparkHome home, Child master, int cores) {
+    /** {@code check} is run while it waits for executors, and throws if they will never come. */
+    SparkDriver(Sandbox sandbox, HostLayout layout, Jvm submit, Runnable check) {
         this.layout = layout;
         this.sandbox = sandbox;
         child = sandbox.start(
                 "spark-driver",
-                home.outside(SparkInstallation.SUBMIT)
-                        .heapMegabytes(2048)
+                submit.heapMegabytes(2048)
                         .options("-XX:ActiveProcessorCount=4")
                         // Starts no job until every executor is there.
-                        .arguments("--conf", "spark.cores.max=" + cores)
                         .arguments("--conf", "spark.scheduler.minRegisteredResourcesRatio=1")
                         .arguments("--conf", "spark.scheduler.maxRegisteredResourcesWaitingTime=150s")
                         .arguments(
@@ -52,27 +51,26 @@ final class SparkDriver {
                                 "spark-internal",
                                 sandbox.directory("spark/scratch")));
         child.await("start its executors", () -> {
-            if (master.readLog().contains("requires more resource than any of Workers")) {
-                throw new BadInputException("--conf: an executor asks for more memory or cores than a host has");
-            }
+            check.run();
             return child.readLog().contains("driver ready");
         });
     }
 
-    void warmUp(Workload workload) {
-        for (JobOutcome job : run(workload, true, name -> {})) {
+    public void warmUp(List<Job> jobs) {
+        for (JobOutcome job : run(jobs, true, name -> {})) {
             if (job.failed()) {
                 throw child.failure("failed to warm up: " + job.name() + " " + job.problem());
             }
         }
     }
 
-    List<JobOutcome> run(Workload workload, boolean rehearsal, Consumer<String> ended) {
-        List<Order> orders = workload.jobs().stream()
+    public List<JobOutcome> run(List<Job> jobs, boolean rehearsal, Consumer<String> ended) {
+        List<Integer> indexes = jobs.stream().map(Job::index).toList();
+        List<Order> orders = jobs.stream()
                 .map(job -> new Order(
                         job.name(),
                         TimeUnit.NANOSECONDS.toMillis(job.submitNanos()),
-                        job.after(),
+                        job.after().stream().map(indexes::indexOf).toList(),
                         IntStream.range(0, job.maps())
                                 .mapToObj(map -> layout.name(job.mapHost(map)))
                                 .toList(),
@@ -86,7 +84,7 @@ final class SparkDriver {
         try {
             OutputStream input = child.process().getOutputStream();
             input.write(Json.MAPPER.writeValueAsBytes(
-                    new Batch(results.toString(), workload.scenario().seed(), rehearsal, orders)));
+                    new Batch(results.toString(), layout.scenario().seed(), rehearsal, orders)));
             input.write('\n');
             input.flush();
             boolean done;

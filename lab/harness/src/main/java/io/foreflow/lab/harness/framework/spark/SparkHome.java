@@ -2,24 +2,27 @@ package io.foreflow.lab.harness.framework.spark;
 
 import static io.foreflow.lab.harness.framework.HomeFiles.LOOPBACK;
 
-import io.foreflow.common.settings.Address;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.framework.HomeFiles;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.Sandbox;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A {@code SPARK_HOME} made from Maven's jars, and the settings that send its traffic through the lab. */
 final class SparkHome {
+    static final String SUBMIT = "org.apache.spark.deploy.SparkSubmit";
+
     /** What {@code spark-class} would pass. Spark adds them to its executors itself. */
     private static final List<String> OPENED_PACKAGES = List.of(
             "java.lang",
@@ -44,16 +47,26 @@ final class SparkHome {
 
     private final HostLayout layout;
     private final Path home;
-    private final Address master;
+    private final Map<String, Object> settings;
+    private final Optional<Path> hadoopConfiguration;
 
-    SparkHome(Sandbox sandbox, HostLayout layout, Map<String, String> overrides) throws IOException {
+    /** The settings say which cluster to use, and override the lab's. */
+    SparkHome(Sandbox sandbox, HostLayout layout, Map<String, Object> overrides, Optional<Path> hadoopConfiguration) {
         this.layout = layout;
         this.home = sandbox.directory("spark");
-        this.master = sandbox.address();
+        this.hadoopConfiguration = hadoopConfiguration;
+        this.settings = settings(sandbox, usesShuffleService(overrides));
+        settings.putAll(overrides);
+        try {
+            write(sandbox);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void write(Sandbox sandbox) throws IOException {
         Files.createFile(home.resolve("RELEASE"));
         HomeFiles.linkJars("lab/workloads/spark", sandbox.directory("spark/jars"));
-        Map<String, Object> settings = settings(sandbox, usesShuffleService(overrides));
-        settings.putAll(overrides);
         Files.write(
                 sandbox.directory("spark/conf").resolve("spark-defaults.conf"),
                 settings.entrySet().stream()
@@ -70,12 +83,25 @@ final class SparkHome {
         }
     }
 
-    static boolean usesShuffleService(Map<String, String> overrides) {
-        return Boolean.parseBoolean(overrides.getOrDefault(SERVICE_ENABLED, "true"));
+    static boolean usesShuffleService(Map<String, ?> overrides) {
+        return !"false".equalsIgnoreCase(String.valueOf(overrides.get(SERVICE_ENABLED)));
     }
 
-    Address master() {
-        return master;
+    static String jarsIn(Sandbox sandbox) {
+        return sandbox.directory("spark/jars") + "/*";
+    }
+
+    static String executorOptions(Sandbox sandbox) {
+        return EXECUTOR_OPTIONS + " -Djava.io.tmpdir=" + sandbox.directory("tmp");
+    }
+
+    /** The option that makes a JVM on this host reach the other hosts through the lab. */
+    static String viewOf(Sandbox sandbox, String hostName) {
+        return "-Djdk.net.hosts.file=" + sandbox.directory("spark").resolve("hosts-" + hostName);
+    }
+
+    Map<String, Object> settings() {
+        return settings;
     }
 
     /** A process outside the emulated hosts, which reaches them all directly. */
@@ -88,12 +114,17 @@ final class SparkHome {
         return jvm(mainClass, "hosts-" + layout.name(host), layout.name(host), layout.address(host));
     }
 
-    /** Writes a stand-in for the script that Spark's own distribution has, and returns its path. */
-    Path writeSubmitScript() throws IOException {
-        return HomeFiles.writeScript(
-                home.resolve("spark-submit"),
-                environment("hosts", "localhost", LOOPBACK),
-                String.join(" ", moduleOptions()) + " -cp '" + classPath() + "' " + SparkInstallation.SUBMIT);
+    /** Writes a stand-in for the script that Spark's own distribution has, and says how to use it. */
+    String howToSubmit() {
+        try {
+            Path script = HomeFiles.writeScript(
+                    home.resolve("spark-submit"),
+                    environment("hosts", "localhost", LOOPBACK),
+                    String.join(" ", moduleOptions()) + " -cp '" + classPath() + "' " + SUBMIT);
+            return "Submit a Spark job with:\n  " + script + " --class MAIN_CLASS YOUR.jar";
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Map<String, Object> settings(Sandbox sandbox, boolean usesService) {
@@ -101,7 +132,6 @@ final class SparkHome {
         byte[] secret = new byte[32];
         new SecureRandom().nextBytes(secret);
         Map<String, Object> settings = new TreeMap<>();
-        settings.put("spark.master", "spark://" + master);
         // The shuffle service listens on every interface, and has no setting to stop it.
         settings.put("spark.authenticate", true);
         settings.put("spark.authenticate.secret", HexFormat.of().formatHex(secret));
@@ -118,8 +148,7 @@ final class SparkHome {
         settings.put(
                 "spark.blockManager.port", usesService ? layout.plainPorts().get(0) : layout.shufflePort());
         settings.put("spark.executor.memory", "1g");
-        settings.put(
-                "spark.executor.extraJavaOptions", EXECUTOR_OPTIONS + " -Djava.io.tmpdir=" + sandbox.directory("tmp"));
+        settings.put("spark.executor.extraJavaOptions", executorOptions(sandbox));
         settings.put("spark.scheduler.mode", "FAIR");
         // Spark's own sizes, divided like every other byte count.
         settings.put("spark.reducer.maxSizeInFlight", Math.max(1, 48 / scale) + "m");
@@ -137,11 +166,16 @@ final class SparkHome {
     }
 
     private String classPath() {
-        return home.resolve("conf") + File.pathSeparator + home.resolve("jars") + "/*";
+        return home.resolve("conf") + File.pathSeparator + home.resolve("jars") + "/*"
+                + hadoopConfiguration
+                        .map(directory -> File.pathSeparator + directory)
+                        .orElse("");
     }
 
     private Map<String, String> environment(String hostsFile, String name, String address) {
-        return Map.of(
+        Map<String, String> all = new TreeMap<>();
+        hadoopConfiguration.ifPresent(directory -> all.put("HADOOP_CONF_DIR", directory.toString()));
+        all.putAll(Map.of(
                 "SPARK_HOME",
                 home.toString(),
                 "SPARK_CONF_DIR",
@@ -153,7 +187,8 @@ final class SparkHome {
                 "SPARK_LOCAL_HOSTNAME",
                 name,
                 "JAVA_TOOL_OPTIONS",
-                "-Djava.net.preferIPv4Stack=true -Djdk.net.hosts.file=" + home.resolve(hostsFile));
+                "-Djava.net.preferIPv4Stack=true -Djdk.net.hosts.file=" + home.resolve(hostsFile)));
+        return all;
     }
 
     private static String[] moduleOptions() {

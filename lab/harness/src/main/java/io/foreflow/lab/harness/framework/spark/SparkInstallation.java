@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.framework.spark;
 
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.framework.Installation;
@@ -7,28 +8,27 @@ import io.foreflow.lab.harness.framework.JobOutcome;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.Scenario;
-import io.foreflow.lab.scenario.Workload;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A standalone Spark cluster: a master, and on each host a worker with the external shuffle service. */
 public final class SparkInstallation implements Installation {
-    static final String SUBMIT = "org.apache.spark.deploy.SparkSubmit";
-
     /** Each executor on a host has a block manager port, which broadcasts use. */
     private static final int EXECUTORS_PER_HOST = 4;
 
     private final Sandbox sandbox;
     private final HostLayout layout;
     private final SparkHome home;
+    private final Address address;
     private final Child master;
     private final List<Child> workers = new ArrayList<>();
     private @Nullable SparkDriver driver;
@@ -36,12 +36,10 @@ public final class SparkInstallation implements Installation {
     public SparkInstallation(Sandbox sandbox, HostLayout layout, Map<String, String> settings) {
         this.sandbox = sandbox;
         this.layout = layout;
-        try {
-            home = new SparkHome(sandbox, layout, settings);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        Address address = home.master();
+        address = sandbox.address();
+        Map<String, Object> all = new HashMap<>(Map.of("spark.master", "spark://" + address));
+        all.putAll(settings);
+        home = new SparkHome(sandbox, layout, all, Optional.empty());
         master = sandbox.start(
                 "spark-master",
                 home.outside("org.apache.spark.deploy.master.Master")
@@ -65,13 +63,13 @@ public final class SparkInstallation implements Installation {
     }
 
     @Override
-    public void warmUp(Workload workload) {
-        driver().warmUp(workload);
+    public void warmUp(List<Job> jobs) {
+        driver().warmUp(jobs);
     }
 
     @Override
-    public List<JobOutcome> run(Workload workload, Consumer<String> ended) {
-        return driver().run(workload, false, ended);
+    public List<JobOutcome> run(List<Job> jobs, Consumer<String> ended) {
+        return driver().run(jobs, false, ended);
     }
 
     @Override
@@ -81,11 +79,7 @@ public final class SparkInstallation implements Installation {
 
     @Override
     public String howToSubmit() {
-        try {
-            return "Submit a job with:\n  " + home.writeSubmitScript() + " --class MAIN_CLASS YOUR.jar";
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return home.howToSubmit();
     }
 
     private Jvm worker(int host) {
@@ -95,7 +89,7 @@ public final class SparkInstallation implements Installation {
                 .options("-Dspark.shuffle.service.port=" + layout.server(host).port())
                 .arguments("--host", layout.name(host), "--port", 0, "--webui-port", 0)
                 .arguments("--cores", layout.scenario().cluster().reduceSlots(), "--memory", EXECUTORS_PER_HOST + "g")
-                .arguments("--work-dir", layout.logs(host), "spark://" + home.master());
+                .arguments("--work-dir", layout.logs(host), "spark://" + address);
     }
 
     private int cores() {
@@ -104,7 +98,16 @@ public final class SparkInstallation implements Installation {
 
     private SparkDriver driver() {
         if (driver == null) {
-            driver = new SparkDriver(sandbox, layout, home, master, cores());
+            driver = new SparkDriver(
+                    sandbox,
+                    layout,
+                    home.outside(SparkHome.SUBMIT).arguments("--conf", "spark.cores.max=" + cores()),
+                    () -> {
+                        if (master.readLog().contains("requires more resource than any of Workers")) {
+                            throw new BadInputException(
+                                    "--conf: an executor asks for more memory or cores than a host has");
+                        }
+                    });
         }
         return driver;
     }
