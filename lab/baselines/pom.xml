@@ -18,5 +18,10 @@
       <artifactId>foreflow-common</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-scheduler</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -22,6 +22,11 @@ public interface MapOutput {
         return false;
     }
 
+    /** Whether its application is known to fetch through the agent. If not, its files are left alone until it does. */
+    default boolean isFetchedThroughAgent() {
+        return true;
+    }
+
     /** Whether a second or more passes between the first sign of a reducer and its first fetch. */
     default boolean hasSlowStartingReducers() {
         return false;

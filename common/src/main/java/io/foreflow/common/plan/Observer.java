@@ -14,4 +14,7 @@ public interface Observer {
      * log line or from the reducer's first request: it may be wrong, and it may be repeated.
      */
     void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos);
+
+    /** That reducer has ended, and so has had whatever it reads straight from this host's files. */
+    default void reducerEnded(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {}
 }

@@ -1,45 +1,33 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.agent.scheduler.DiskMeter.Regime;
+import io.foreflow.agent.scheduler.SchedulerSettings.Alone;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which reads have one disk. It keeps as few streams flowing as will keep the disk busy, so that the
- * most urgent get it, and opens more only for a more urgent read or while the network holds the others back. Behind a
- * long block the less urgent streams yield, at a trickle, and take over the moment that it ends or is held back.
+ * Decides when one disk takes another stream, and which fetch is next. It keeps as few streams flowing as will keep the
+ * disk busy, so that the most urgent get it, and opens more only for a more urgent fetch or while the network holds the
+ * others back. Behind a long block the less urgent streams yield, at a trickle, and take over the moment that it ends
+ * or is held back.
  */
 final class DiskGate {
     /** Carries out the gate's decisions. */
     interface Valve {
-        /** The read's effective priority, or whether it yields, may have changed. */
+        /**
+         * The disk can take another stream, and this fetch is next if one is due. Returns whether anything has changed:
+         * that a stream was {@linkplain DiskGate#run begun}, or the fetch {@linkplain DiskGate#withdraw withdrawn}.
+         */
+        boolean use(int disk, @Nullable Read waiter, long nowNanos);
+
+        /** The fetch's effective priority, or whether it yields, may have changed. */
         void adjust(Read read);
-
-        /** The stream that serves a waiter whose turn has come. Any but itself has had it {@linkplain #passOver passed over}. */
-        Read streamFor(Read read, long nowNanos);
-
-        void open(Read read);
     }
 
-    /** Well inside frameworks' timeouts, with time left for the streams in the way to finish. */
-    private static final long WAIT_MAX_NANOS = 46_000_000_000L;
-
-    /**
-     * Hadoop fails a fetch after 180 s without a byte, so even a collapsed disk is better then. Spark needs a whole
-     * chunk, which a collapsed disk delivers later still, so its fetches keep their turn.
-     */
-    static final long HOLD_MAX_NANOS = 160_000_000_000L;
-
-    /** A trickle does not count with Spark, so a read stops yielding with half of those 120 s left. */
-    private static final long YIELD_MAX_NANOS = 60_000_000_000L;
-
-    /** A braked read is held this long, unless so much waits at its disk that holding it would risk the limit above. */
-    private static final long BRAKE_MAX_NANOS = 32_000_000_000L;
-
+    /** A brake holds nothing while so much waits at the disk that the fetch could become overdue. */
     private static final long BRAKE_QUEUE_MAX_NANOS = 10_000_000_000L;
 
     /** Stopping and starting a stream takes a moment, which only a long block repays. */
@@ -56,133 +44,167 @@ final class DiskGate {
     /** In order of arrival. */
     final List<Read> waiting = new ArrayList<>();
     /** Most urgent first, as of the last decision. */
-    final List<Read> running = new ArrayList<>();
+    private final List<DiskStream> running = new ArrayList<>();
 
     final DiskProfile profile;
+    private final int disk;
     private final DiskMeter meter;
+    private final Stalls stalls;
     private final Valve valve;
     private final boolean firstCome;
     /** A limit that was told is never exceeded. */
     private final boolean mayOverfill;
 
     private long turns;
-
     long waitingBytes;
-    long holdMaxNanos;
     /** This disk's part of the host's link, if every disk's queue were to drain together. */
-    double linkBytesPerSecond = Double.POSITIVE_INFINITY;
-    /** Something has happened since the last decision. */
-    boolean dirty;
+    private double linkBytesPerSecond = Double.POSITIVE_INFINITY;
 
-    DiskGate(Optional<Integer> toldLimit, double nicBytesPerSecond, boolean firstCome, Valve valve) {
-        this.profile = new DiskProfile(toldLimit, nicBytesPerSecond);
+    private long activeNanos;
+    /** Something has happened since the last decision. */
+    boolean undecided;
+    /** A load has failed since the last tick, and so would the next. */
+    boolean loadFailed;
+
+    DiskGate(int disk, SchedulerSettings settings, double nicBytesPerSecond, Valve valve) {
+        this.disk = disk;
+        this.profile = new DiskProfile(
+                settings.streamsPerDisk(),
+                nicBytesPerSecond,
+                settings.largeFetch().bytes());
         this.meter = new DiskMeter(profile);
-        this.firstCome = firstCome;
-        this.mayOverfill = toldLimit.isEmpty();
+        this.firstCome = settings.alone() == Alone.PLAIN;
+        this.mayOverfill = settings.streamsPerDisk().isEmpty();
+        this.stalls = new Stalls(mayOverfill ? settings.largeFetch().bytes() : 1);
         this.valve = valve;
     }
 
-    void enqueue(Read read, long nowNanos) {
-        read.stage = Read.Stage.WAITING;
-        read.readyNanos = nowNanos;
-        read.activeNanos = nowNanos;
-        waiting.add(read);
+    void enqueue(Read read) {
+        int at = waiting.size();
+        while (at > 0 && waiting.get(at - 1).arrivedNanos - read.arrivedNanos > 0) {
+            at--;
+        }
+        waiting.add(at, read);
         waitingBytes += read.sizeBytes;
     }
 
-    void run(Read read, long nowNanos) {
-        if (read.stage == Read.Stage.WAITING) {
-            stopWaiting(read);
-        } else {
-            read.readyNanos = nowNanos;
-            read.activeNanos = nowNanos;
+    void withdraw(Read read) {
+        waiting.remove(read);
+        waitingBytes -= read.sizeBytes;
+    }
+
+    void run(DiskStream stream, long nowNanos) {
+        turns++;
+        activeNanos = nowNanos;
+        running.add(stream);
+        if (stream instanceof Read read) {
+            Stalls.moved(read, nowNanos);
         }
-        read.stage = Read.Stage.RUNNING;
-        read.markNanos = nowNanos;
-        read.markRemainingBytes = read.remainingBytes;
-        running.add(read);
     }
 
     /** Returns whether there is something to decide. */
     boolean progressed(Read read, long bytes, long nowNanos) {
         if (bytes > 0) {
-            read.remainingBytes -= bytes;
-            read.activeNanos = nowNanos;
-            if (read.stage == Read.Stage.RUNNING) {
-                meter.progressed(bytes, nowNanos);
+            activeNanos = nowNanos;
+            meter.progressed(bytes, nowNanos);
+            if (stalls.progressed(read, nowNanos)) {
+                running.add(read);
+                return true;
             }
         }
         return profile.isCurious(running.size()) && meter.isRipe();
     }
 
-    void heldBack(Read read, boolean held) {
-        read.held = held;
-        if (held) {
+    void heldBack(Read read, boolean heldBack) {
+        read.heldBack = heldBack;
+        if (heldBack) {
             meter.streamHeldBack();
         }
     }
 
-    void remove(Read read) {
-        if (read.stage == Read.Stage.WAITING) {
-            stopWaiting(read);
-        } else if (running.remove(read)) {
-            meter.readEnded();
+    /** @param wasRead whether the disk gave all of its bytes */
+    void ended(DiskStream stream, boolean wasRead, long nowNanos) {
+        activeNanos = nowNanos;
+        if (running.remove(stream)) {
+            meter.ended(stream, wasRead, running.stream().allMatch(CacheRead.class::isInstance), nowNanos);
+        } else if (stream instanceof Read read) {
+            stalls.ended(read);
         }
     }
 
-    /** Takes out a waiter that will not need a stream of its own. */
-    void passOver(Read read, long nowNanos) {
-        noteHold(read, nowNanos);
-        stopWaiting(read);
+    void tick(double linkShareBytesPerSecond, long nowNanos) {
+        linkBytesPerSecond = linkShareBytesPerSecond;
+        loadFailed = false;
+        stalls.takeFrom(running, !waiting.isEmpty(), nowNanos);
     }
 
-    void noteHold(Read read, long nowNanos) {
-        if (!read.isStaging()) {
-            holdMaxNanos = Math.max(holdMaxNanos, nowNanos - read.activeNanos);
+    /** Whether nothing has begun, moved or ended for a long time. */
+    boolean isStuck(long nowNanos) {
+        return nowNanos - activeNanos > Deadlines.OVERDUE_NANOS;
+    }
+
+    long loadingBytes() {
+        long bytes = 0;
+        for (int i = 0; i < running.size(); i++) {
+            bytes += running.get(i) instanceof CacheRead load ? load.sizeBytes : 0;
         }
+        return bytes;
     }
 
-    private void stopWaiting(Read read) {
-        waiting.remove(read);
-        waitingBytes -= read.sizeBytes;
+    /** Whether there is a place for a stream that no fetch waits for, and no fetch is using the disk. */
+    boolean hasSpareTurn() {
+        for (int i = 0; i < running.size(); i++) {
+            if (running.get(i) instanceof Read read && !read.heldBack) {
+                return false;
+            }
+        }
+        return running.size() < profile.limit(true);
     }
 
-    boolean isIdle() {
-        return running.isEmpty() && waiting.isEmpty();
+    void forEachRead(Consumer<Read> action) {
+        for (DiskStream stream : running) {
+            if (stream instanceof Read read) {
+                action.accept(read);
+            }
+        }
+        stalls.forEach(action);
+        waiting.forEach(action);
+    }
+
+    int streams() {
+        return running.size();
+    }
+
+    DiskStatus status(long remainingBytes) {
+        return new DiskStatus(
+                disk,
+                running.size(),
+                waiting.size(),
+                profile.limit(true),
+                (long) profile.bytesPerSecond(),
+                profile.seeks(),
+                remainingBytes,
+                meter.reads,
+                meter.readBytes,
+                meter.idleWithWorkNanos);
     }
 
     void decide(long nowNanos) {
-        dirty = false;
         meter.account(nowNanos);
-        if (mayOverfill) {
-            letGoBeforeTimeouts(nowNanos);
-        }
         Read next = next(nowNanos);
-        while (next != null && admits(next)) {
-            open(next, nowNanos);
+        while ((next == null ? hasSpareTurn() : admits(next)) && valve.use(disk, next, nowNanos)) {
             next = next(nowNanos);
         }
         if (next != null && mayOverfill && profile.isRoomy()) {
             admitUrgentBeyondLimit(nowNanos);
             next = next(nowNanos);
         }
-        Read blocked = next != null && room(next) <= 0 ? next : null;
         if (!firstCome) {
-            pace(blocked, nowNanos);
+            pace(next != null && room(next) <= 0 ? next : null, nowNanos);
         }
-        meter.enter(regime(), running.size(), next != null, nowNanos);
-    }
-
-    private void letGoBeforeTimeouts(long nowNanos) {
-        for (int i = 0; i < waiting.size() && nowNanos - waiting.get(i).activeNanos >= HOLD_MAX_NANOS; ) {
-            Read read = waiting.get(i);
-            if (read.output.file.isKeptAliveByTrickle()) {
-                read.overdue = true;
-                open(read, nowNanos);
-            } else {
-                i++;
-            }
-        }
+        boolean idleWithWork = !waiting.isEmpty() && running.stream().allMatch(stream -> stream.heldBack);
+        meter.enter(regime(), running.size(), next != null, idleWithWork, nowNanos);
+        undecided = false;
     }
 
     /**
@@ -193,19 +215,11 @@ final class DiskGate {
         int limit = profile.limit(true);
         while (!waiting.isEmpty() && running.size() < 2 * limit) {
             Read best = Collections.min(waiting, Comparator.comparingLong(read -> read.rank));
-            if (running.stream().filter(read -> read.rank <= best.rank).count() >= limit) {
+            if (running.stream().filter(stream -> stream.rank <= best.rank).count() >= limit
+                    || !valve.use(disk, best, nowNanos)) {
                 return;
             }
-            open(best, nowNanos);
         }
-    }
-
-    private void open(Read read, long nowNanos) {
-        noteHold(read, nowNanos);
-        turns++;
-        Read stream = valve.streamFor(read, nowNanos);
-        run(stream, nowNanos);
-        valve.open(stream);
     }
 
     /** The most urgent waiter, or the oldest if otherwise one that came earlier could not start in time. */
@@ -213,8 +227,11 @@ final class DiskGate {
         if (waiting.isEmpty()) {
             return null;
         }
+        Read bystander = stalls.firstBystander(waiting);
         Read oldest = waiting.get(0);
-        if (firstCome || oldest.overdue) {
+        if (bystander != null) {
+            return bystander;
+        } else if (firstCome || oldest.overdue) {
             return oldest;
         }
         boolean mayBrake = queuedNanos() < BRAKE_QUEUE_MAX_NANOS;
@@ -224,19 +241,20 @@ final class DiskGate {
         long bytesAhead = 0;
         for (int i = 0; i < waiting.size(); i++) {
             Read read = waiting.get(i);
-            long ageNanos = nowNanos - read.activeNanos;
-            if ((best == null || read.rank < best.rank) && !(mayBrake && read.braked && ageNanos < BRAKE_MAX_NANOS)) {
+            long ageNanos = nowNanos - read.arrivedNanos;
+            boolean braked = mayBrake && read.braked && ageNanos < Deadlines.BRAKE_NANOS;
+            if ((best == null || read.rank < best.rank) && !braked) {
                 best = read;
                 bestOvertakenNanos = i == 0 ? 0 : waitNanos + nanosFor(read.sizeBytes);
             }
             waitNanos = Math.max(waitNanos, (double) ageNanos + nanosFor(bytesAhead));
             bytesAhead += read.sizeBytes;
         }
-        oldest.overdue = bestOvertakenNanos > WAIT_MAX_NANOS || (best == oldest && waitNanos > WAIT_MAX_NANOS);
+        oldest.overdue = (best == oldest ? waitNanos : bestOvertakenNanos) > Deadlines.OVERDUE_NANOS;
         boolean lowerTiersTurn = best != null
                 && oldest.tier() > best.tier()
                 && turns % LOWER_TIER_TURNS == 0
-                && (double) (nowNanos - oldest.activeNanos) + 2 * queuedNanos() > WAIT_MAX_NANOS;
+                && (double) (nowNanos - oldest.arrivedNanos) + 2 * queuedNanos() > Deadlines.OVERDUE_NANOS;
         return oldest.overdue || lowerTiersTurn ? oldest : best;
     }
 
@@ -253,7 +271,7 @@ final class DiskGate {
     private int room(Read next) {
         boolean busy = false;
         for (int i = 0; next.large && i < running.size(); i++) {
-            busy |= !running.get(i).held;
+            busy |= !running.get(i).heldBack;
         }
         return (busy ? profile.busyLimit() : profile.limit(next.large)) - running.size();
     }
@@ -269,10 +287,10 @@ final class DiskGate {
         int flowing = 0;
         int asUrgent = 0;
         for (int i = 0; i < running.size(); i++) {
-            Read read = running.get(i);
-            if (!read.held) {
+            DiskStream stream = running.get(i);
+            if (!stream.heldBack) {
                 flowing++;
-                asUrgent += rankOf(read) <= rankOf(next) ? 1 : 0;
+                asUrgent += rankOf(stream) <= rankOf(next) ? 1 : 0;
             }
         }
         // A mere standby leaves the last place free for something more urgent.
@@ -282,38 +300,42 @@ final class DiskGate {
 
     private void pace(@Nullable Read blocked, long nowNanos) {
         for (int i = 0; i < running.size(); i++) {
-            Read read = running.get(i);
-            read.effectiveRank = rankOf(read);
-            read.effectivePriority = priorityOf(read, nowNanos);
+            running.get(i).effectiveRank = rankOf(running.get(i));
+            if (running.get(i) instanceof Read read) {
+                read.effectivePriority = stalls.isSuspect(read, nowNanos) ? 0 : priorityOf(read, nowNanos);
+            }
         }
         if (blocked != null) {
             makeWayFor(blocked, nowNanos);
         }
-        sortRunning();
+        // Stable, so that of equals the one that is flowing keeps the disk.
+        running.sort(Comparator.comparingLong(stream -> stream.effectiveRank));
         int flowing = 0;
         for (int i = 0; i < running.size(); i++) {
-            Read read = running.get(i);
-            read.yielding = read.capBytesPerSecond > 0
-                    && nowNanos - read.readyNanos < YIELD_MAX_NANOS
-                    && flowing >= profile.width()
-                    && profile.isWidthKnown();
-            flowing += !read.held && isWorthYieldingTo(read) ? 1 : 0;
-            valve.adjust(read);
+            DiskStream stream = running.get(i);
+            if (stream instanceof Read read) {
+                read.yielding = read.capBytesPerSecond > 0
+                        && nowNanos - read.arrivedNanos < Deadlines.YIELD_NANOS
+                        && flowing >= profile.width()
+                        && profile.isWidthKnown();
+                valve.adjust(read);
+            }
+            flowing += !stream.heldBack && isWorthYieldingTo(stream) ? 1 : 0;
         }
     }
 
-    private boolean isWorthYieldingTo(Read read) {
+    private boolean isWorthYieldingTo(DiskStream stream) {
         double rate = profile.bytesPerSecond();
-        return rate > 0 && (double) read.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * rate && !profile.isRoomy();
+        return rate > 0 && (double) stream.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * rate && !profile.isRoomy();
     }
 
-    /** Lends a waiter's urgency to the stream in its way that is nearest its end. Starved streams would lock the disk. */
+    /** Lends a waiter's urgency to the fetch in its way that is nearest its end. Starved streams would lock the disk. */
     private void makeWayFor(Read blocked, long nowNanos) {
         Read nearest = null;
         for (int i = 0; i < running.size(); i++) {
-            Read read = running.get(i);
-            if (read.effectiveRank > rankOf(blocked)
-                    && (nearest == null || read.remainingBytes < nearest.remainingBytes)) {
+            if (running.get(i) instanceof Read read
+                    && read.effectiveRank > rankOf(blocked)
+                    && (nearest == null || read.remainingBytes() < nearest.remainingBytes())) {
                 nearest = read;
             }
         }
@@ -323,39 +345,26 @@ final class DiskGate {
         }
     }
 
-    /** Stable, so that of equals the one that is flowing keeps the disk. */
-    private void sortRunning() {
-        for (int i = 1; i < running.size(); i++) {
-            Read read = running.get(i);
-            int at = i;
-            for (; at > 0 && running.get(at - 1).effectiveRank > read.effectiveRank; at--) {
-                running.set(at, running.get(at - 1));
-            }
-            running.set(at, read);
-        }
-    }
-
-    private Regime regime() {
+    private DiskMeter.Regime regime() {
         boolean saturated = false;
         for (int i = 0; i < running.size(); i++) {
-            Read read = running.get(i);
-            if (read.isStaging()) {
-                return Regime.STAGING;
+            if (!(running.get(i) instanceof Read read)) {
+                return DiskMeter.Regime.LOADING;
             } else if (!read.large) {
-                return Regime.SMALL_READS;
+                return DiskMeter.Regime.SMALL_READS;
             }
-            saturated |= !read.held && !read.yielding;
+            saturated |= !read.heldBack && !read.yielding;
         }
-        return saturated ? Regime.SATURATED : Regime.SLACK;
+        return saturated ? DiskMeter.Regime.SATURATED : DiskMeter.Regime.SLACK;
     }
 
-    private static long rankOf(Read read) {
-        return read.overdue ? OVERDUE_RANK : read.rank;
+    private static long rankOf(DiskStream stream) {
+        return stream instanceof Read read && read.overdue ? OVERDUE_RANK : stream.rank;
     }
 
     /** Whatever has gone without payload for too long rises to the top class. */
     static int priorityOf(Read read, long nowNanos) {
-        read.silent = nowNanos - read.activeNanos > WAIT_MAX_NANOS;
+        read.silent = nowNanos - read.activeNanos > Deadlines.OVERDUE_NANOS;
         return read.overdue || read.silent ? 0 : read.priority;
     }
 }

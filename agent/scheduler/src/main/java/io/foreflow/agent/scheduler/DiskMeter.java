@@ -10,7 +10,7 @@ final class DiskMeter {
         /** Not the disk. */
         SLACK,
         /** A read into the cache. It waits for nothing but the disk, and reports no progress. */
-        STAGING,
+        LOADING,
         /** Some large stream waited for the disk. */
         SATURATED,
         SMALL_READS
@@ -61,6 +61,13 @@ final class DiskMeter {
     private double streamNanos;
     private long waitedNanos;
     private long diskBoundNanos;
+    private long loadEndedNanos;
+    private boolean idleWithWork;
+
+    // Totals, for operators.
+    long reads;
+    long readBytes;
+    long idleWithWorkNanos;
 
     DiskMeter(DiskProfile profile) {
         this.profile = profile;
@@ -71,8 +78,19 @@ final class DiskMeter {
         window.add(bytes, nowNanos);
     }
 
-    void readEnded() {
+    /** @param amongLoads whether nothing but loads shared the disk with it */
+    void ended(DiskStream stream, boolean wasRead, boolean amongLoads, long nowNanos) {
         stretchReads++;
+        reads += wasRead ? 1 : 0;
+        readBytes += wasRead ? stream.sizeBytes : 0;
+        if (stream instanceof CacheRead load) {
+            // Loads that overlap are counted one after the other.
+            long nanos = Math.min(nowNanos - load.startedNanos, Math.abs(nowNanos - loadEndedNanos));
+            loadEndedNanos = nowNanos;
+            if (wasRead && amongLoads) {
+                profile.loaded(load.sizeBytes, nanos);
+            }
+        }
     }
 
     /** The stretch may not have been the disk's doing. */
@@ -93,6 +111,7 @@ final class DiskMeter {
         accountedNanos = nowNanos;
         streamNanos += (double) streams * (double) nanos;
         waitedNanos += keptWaiting ? nanos : 0;
+        idleWithWorkNanos += idleWithWork ? nanos : 0;
         if (streams == 0) {
             restartWindow(nowNanos);
         } else if (isRipe()) {
@@ -110,18 +129,19 @@ final class DiskMeter {
     }
 
     /** Call after the streams may have changed. */
-    void enter(Regime next, int nextStreams, boolean nextKeptWaiting, long nowNanos) {
+    void enter(Regime next, int nextStreams, boolean nextKeptWaiting, boolean nextIdleWithWork, long nowNanos) {
         if (regime != next || (streams != nextStreams && next == Regime.SATURATED)) {
             closeStretch(nowNanos);
         }
         regime = next;
         streams = nextStreams;
         keptWaiting = nextKeptWaiting;
+        idleWithWork = nextIdleWithWork;
     }
 
     private void closeStretch(long nowNanos) {
         long nanos = nowNanos - stretchStartNanos;
-        if (regime == Regime.STAGING) {
+        if (regime == Regime.LOADING) {
             diskBoundNanos += nanos;
         } else if (regime == Regime.SMALL_READS) {
             profile.busyWithSmallReads(stretchReads, nanos);

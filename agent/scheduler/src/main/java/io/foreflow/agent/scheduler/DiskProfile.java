@@ -56,6 +56,13 @@ final class DiskProfile {
     /** No disk that seeks ends small reads this often. */
     private static final long SEEKLESS_READ_NANOS = 500_000;
 
+    /** Nor does one read a seek's worth of bytes this fast. */
+    private static final long SEEKLESS_LOAD_NANOS = 2_500_000;
+
+    /** What a load still counts for after the next, and how many seeks' worth it takes to tell anything. */
+    private static final double LOAD_MEMORY = 0.9;
+
+    private static final int LOAD_SEEKS_MIN = 5;
     private static final int SMALL_READS_PER_SAMPLE = 64;
     private static final int SEEKLESS_LIMIT = 128;
 
@@ -101,7 +108,14 @@ final class DiskProfile {
     private long smallNanos;
     private boolean seekless;
 
-    DiskProfile(Optional<Integer> toldLimit, double nicBytesPerSecond) {
+    private final long seekBytes;
+    private double loadedBytes;
+    private double loadedSeeks;
+    private double loadedNanos;
+    private double loadRate;
+
+    DiskProfile(Optional<Integer> toldLimit, double nicBytesPerSecond, long seekBytes) {
+        this.seekBytes = seekBytes;
         this.nicBytesPerSecond = nicBytesPerSecond;
         told = toldLimit.isPresent();
         limit = toldLimit.orElse(FIRST_LIMIT);
@@ -133,6 +147,11 @@ final class DiskProfile {
                 && saturation < SPARE_SHARE;
     }
 
+    /** Whether it behaves like a spinning disk, as it is taken to until it has shown otherwise. */
+    boolean seeks() {
+        return !seekless && !isRoomy();
+    }
+
     boolean isSeekless() {
         return seekless;
     }
@@ -158,7 +177,7 @@ final class DiskProfile {
 
     /** 0 until measured. A fast disk that never sets the pace counts for what it has been seen to give. */
     double bytesPerSecond() {
-        return samples < FIRST_SAMPLES && !(isRoomy() && isFast()) ? 0 : Math.max(usualRate, floorRate);
+        return samples < FIRST_SAMPLES && !(isRoomy() && isFast()) ? loadRate : Math.max(usualRate, floorRate);
     }
 
     /** The disk gave all that it could to this many large streams. */
@@ -205,11 +224,23 @@ final class DiskProfile {
         }
     }
 
+    /** The disk has read a range into the cache, with nothing else to do. */
+    void loaded(long bytes, long nanos) {
+        loadedBytes = LOAD_MEMORY * loadedBytes + (double) bytes;
+        loadedSeeks = LOAD_MEMORY * loadedSeeks + Math.max(1, (double) bytes / seekBytes);
+        loadedNanos = LOAD_MEMORY * loadedNanos + (double) Math.max(1, nanos);
+        if (loadedSeeks >= LOAD_SEEKS_MIN) {
+            seekless = loadedNanos < SEEKLESS_LOAD_NANOS * loadedSeeks;
+            loadRate = loadedBytes * 1e9 / loadedNanos;
+        }
+    }
+
     void busyWithSmallReads(int reads, long nanos) {
         smallReads += reads;
         smallNanos += nanos;
         if (smallReads >= SMALL_READS_PER_SAMPLE) {
-            seekless = smallNanos / smallReads < SEEKLESS_READ_NANOS;
+            // A fast disk can look slower behind a busy link, so it takes more to doubt it than to believe it.
+            seekless = smallNanos / smallReads < (seekless ? SEEKLESS_LOAD_NANOS : SEEKLESS_READ_NANOS);
             smallReads = 0;
             smallNanos = 0;
         }
@@ -234,6 +265,7 @@ final class DiskProfile {
     }
 
     private void learn(int streams, double rate) {
+        seekless &= rate * SEEKLESS_LOAD_NANOS > 1e9 * seekBytes;
         boolean fillsLink = rate >= HARMLESS_SHARE * nicBytesPerSecond;
         if (samples == 0 && streams > FIRST_LIMIT && !told && rate >= COLLAPSE_SHARE * floorRate && !fillsLink) {
             // Nothing shows whether fewer streams would give more, so go back and see.

@@ -15,6 +15,8 @@ public class Fetch {
     @Nullable
     Read read;
 
+    boolean wasReadAhead;
+
     public Fetch(Block block, int destination) {
         this.block = block;
         this.destination = destination;
@@ -26,10 +28,25 @@ public class Fetch {
 
     /**
      * The fetches that the server goes on to unasked once this one is released, in order. They are requested with it and
-     * are never ready, and a release of one of them means nothing.
+     * are never released.
      */
-    protected List<? extends Fetch> followers() {
+    public List<? extends Fetch> followers() {
         return List.of();
+    }
+
+    /** The socket that it came on, or null if it has one to itself. */
+    protected @Nullable Connection connection() {
+        return null;
+    }
+
+    /** Fetches of one stream on one connection are released in their order of arrival. */
+    protected long stream() {
+        return 0;
+    }
+
+    /** Whether it was sent from the cache. That is known once it has been released. */
+    public final boolean wasReadAhead() {
+        return wasReadAhead;
     }
 
     /** The reducer's host, or {@link #UNKNOWN_HOST} if the topology does not list it. */

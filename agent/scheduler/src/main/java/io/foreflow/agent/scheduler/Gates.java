@@ -1,198 +1,97 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.agent.scheduler.SchedulerSettings.Alone;
-import io.foreflow.common.model.Steering;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** A host's ready reads, at their disks' gates or served from the cache, and what the caller has been told of them. */
-final class Gates implements DiskGate.Valve {
+/** The gates of a host's disks. */
+final class Gates {
+    /** Of the most time that any of the host's disks needs for what it has left. */
+    private static final double BUSIEST_SHARE = 0.7;
+
     /** By disk. */
-    final List<DiskGate> all = new ArrayList<>();
+    final List<DiskGate> all;
 
-    private final List<DiskGate> dirty = new ArrayList<>();
-    /** Large fetches that are served from the cache, and so are at no gate. */
-    private final List<Read> cached = new ArrayList<>();
+    private final PerDisk<DiskGate> gates;
 
-    private final List<Read> cachedUnreleased = new ArrayList<>();
-    private final SchedulerSettings settings;
+    private final Deque<DiskGate> undecided = new ArrayDeque<>();
     private final double nicBytesPerSecond;
-    private final Guide guide;
-    private final Runs runs;
-    private final HostScheduler.Actions actions;
-    private long moves;
+    private final Inventory inventory;
 
-    Gates(SchedulerSettings settings, double nicBytesPerSecond, Guide guide, Runs runs, HostScheduler.Actions actions) {
-        this.runs = runs;
-        this.settings = settings;
+    Gates(SchedulerSettings settings, double nicBytesPerSecond, Inventory inventory, DiskGate.Valve valve) {
         this.nicBytesPerSecond = nicBytesPerSecond;
-        this.guide = guide;
-        this.actions = actions;
+        this.inventory = inventory;
+        gates = new PerDisk<>(disk -> new DiskGate(disk, settings, nicBytesPerSecond, valve));
+        all = gates.all();
     }
 
-    void addUpTo(int disk) {
-        while (all.size() <= disk) {
-            all.add(new DiskGate(settings.streamsPerDisk(), nicBytesPerSecond, settings.alone() == Alone.PLAIN, this));
+    DiskGate of(int disk) {
+        return gates.of(disk);
+    }
+
+    /** The disk's gate, which will decide again in the next {@link #decide}. */
+    DiskGate touch(int disk) {
+        DiskGate gate = of(disk);
+        if (!gate.undecided) {
+            gate.undecided = true;
+            undecided.add(gate);
         }
+        return gate;
     }
 
-    /** The read's gate, which will decide again in the next {@link #decide}. */
-    DiskGate changing(Read read) {
-        return touch(all.get(read.output.disk));
+    /** For when there may be something new to read ahead. */
+    void touchAll() {
+        for (int disk = 0; disk < all.size(); disk++) {
+            if (all.get(disk).hasSpareTurn()) {
+                touch(disk);
+            }
+        }
     }
 
     void progressed(Read read, long bytes, long nowNanos) {
-        DiskGate gate = all.get(read.output.disk);
-        if (gate.progressed(read, bytes, nowNanos)) {
-            touch(gate);
+        if (of(read.output.disk).progressed(read, bytes, nowNanos)) {
+            touch(read.output.disk);
         }
-    }
-
-    void ended(Read read, long nowNanos) {
-        // The longest holds are those that the client gave up on.
-        if (read.stage == Read.Stage.WAITING) {
-            changing(read).noteHold(read, nowNanos);
-        }
-        changing(read).remove(read);
-        cached.remove(read);
-    }
-
-    void serveFromCache(Read read) {
-        read.stage = Read.Stage.CACHED;
-        if (read.large) {
-            cached.add(read);
-        }
-        cachedUnreleased.add(read);
     }
 
     void decide(long nowNanos) {
-        for (int i = 0; i < cachedUnreleased.size(); i++) {
-            Read read = cachedUnreleased.get(i);
-            if (read.fetch.read != null) {
-                guide.apply(read);
-                adjust(read);
-                actions.release(read.fetch);
-            }
+        while (!undecided.isEmpty()) {
+            undecided.remove().decide(nowNanos);
         }
-        cachedUnreleased.clear();
-        for (int i = 0; i < dirty.size(); i++) {
-            dirty.get(i).decide(nowNanos);
-        }
-        dirty.clear();
     }
 
-    /** Ages every read, and shares the host's link out again among the disks' queues. */
+    /** Lets every gate age its fetches, and shares the host's link out again among the disks' queues. */
     void tick(long nowNanos) {
-        for (Read read : cached) {
-            read.effectivePriority = DiskGate.priorityOf(read, nowNanos);
-            adjust(read);
-        }
         double waitingBytes = 0;
         for (DiskGate gate : all) {
             waitingBytes += (double) gate.waitingBytes;
         }
-        for (DiskGate gate : all) {
-            gate.linkBytesPerSecond = gate.waitingBytes == 0
-                    ? nicBytesPerSecond
-                    : nicBytesPerSecond * (double) gate.waitingBytes / waitingBytes;
-            if (!gate.isIdle()) {
-                touch(gate);
-            }
-        }
-    }
-
-    /** For the reads whose sequence numbers lie in {@code [first, end)}. */
-    void revise(Consumer<Read> revision, long first, long end) {
         for (int disk = 0; disk < all.size(); disk++) {
-            DiskGate gate = all.get(disk);
-            boolean anyRunning = revise(gate.running, revision, first, end);
-            if (revise(gate.waiting, revision, first, end) || anyRunning) {
-                touch(gate);
-            }
-        }
-        if (revise(cached, revision, first, end)) {
-            cached.forEach(this::adjust);
+            DiskGate gate = touch(disk);
+            double share = gate.waitingBytes == 0 ? 1 : (double) gate.waitingBytes / waitingBytes;
+            gate.tick(share * nicBytesPerSecond, nowNanos);
         }
     }
 
-    void forEachRunning(Consumer<Read> action) {
-        all.forEach(gate -> gate.running.forEach(action));
+    /** Whether the disk has about as much left to read as any of the host's. */
+    boolean isAmongBusiest(int disk) {
+        long most = 0;
+        for (int other = 0; other < all.size(); other++) {
+            most = Math.max(most, inventory.remainingBytes(other));
+        }
+        return inventory.remainingBytes(disk) >= BUSIEST_SHARE * most;
     }
 
-    void rehash(Read read) {
-        moves++;
-        actions.rehash(read.fetch);
-    }
-
-    long moves() {
-        return moves;
-    }
-
-    long holdMaxNanos() {
-        return all.stream().mapToLong(gate -> gate.holdMaxNanos).max().orElse(0);
+    /** Every fetch that waits for a disk or is being read from one. */
+    void forEachRead(Consumer<Read> action) {
+        all.forEach(gate -> gate.forEachRead(action));
     }
 
     List<DiskStatus> statuses() {
-        List<DiskStatus> disks = new ArrayList<>();
-        for (DiskGate gate : all) {
-            long rate = (long) gate.profile.bytesPerSecond();
-            disks.add(new DiskStatus(
-                    disks.size(), gate.running.size(), gate.waiting.size(), gate.profile.limit(true), rate));
-        }
-        return disks;
-    }
-
-    @Override
-    public Read streamFor(Read read, long nowNanos) {
-        return settings.readAhead() ? runs.streamFor(read, all.get(read.output.disk), nowNanos) : read;
-    }
-
-    @Override
-    public void open(Read read) {
-        if (read.isStaging()) {
-            actions.readAhead(read.block());
-        } else {
-            actions.release(read.fetch);
-        }
-    }
-
-    @Override
-    public void adjust(Read read) {
-        Steering told = read.steering;
-        int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
-        long cap = read.yielding ? read.capBytesPerSecond : 0;
-        boolean same = told.basis() == read.basis
-                && told.label() == read.label
-                && told.priority() == priority
-                && told.rateCapBytesPerSecond() == cap;
-        if (same || read.isStaging()) {
-            return;
-        }
-        if (told.label() != read.label && read.remainingBytes < read.sizeBytes) {
-            moves++;
-        }
-        read.steering = new Steering(read.basis, read.label, priority, cap);
-        actions.steer(read.fetch, read.steering);
-    }
-
-    private static boolean revise(List<Read> list, Consumer<Read> revision, long first, long end) {
-        boolean any = false;
-        for (int i = 0; i < list.size(); i++) {
-            Read read = list.get(i);
-            if (read.sequence >= first && read.sequence < end) {
-                revision.accept(read);
-                any = true;
-            }
-        }
-        return any;
-    }
-
-    private DiskGate touch(DiskGate gate) {
-        if (!gate.dirty) {
-            gate.dirty = true;
-            dirty.add(gate);
-        }
-        return gate;
+        return IntStream.range(0, all.size())
+                .mapToObj(disk -> all.get(disk).status(inventory.remainingBytes(disk)))
+                .toList();
     }
 }

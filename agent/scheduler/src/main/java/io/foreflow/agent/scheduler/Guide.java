@@ -34,12 +34,29 @@ final class Guide {
     }
 
     /** As the operator's rules place a shuffle. With no plan all are equal. */
-    int tierOf(long shuffle) {
-        int row = plan == null ? StandingPlans.ABSENT : StandingPlans.rowOf(plan, shuffle, 0);
-        return plan == null || row == StandingPlans.ABSENT ? 0 : plan.getRank(row) >>> StandingPlans.TIER_SHIFT;
+    long tierOf(LocalShuffle shuffle) {
+        return plan == null ? 0 : rankOf(shuffle) >>> StandingPlans.TIER_SHIFT;
     }
 
-    boolean crossesRacks(Read read) {
+    long rankOf(LocalShuffle shuffle) {
+        return rankOf(shuffle, -1);
+    }
+
+    /** What a fetch of this reducer's would have. */
+    long rankOf(LocalShuffle shuffle, int firstPartition) {
+        if (plan == null) {
+            return shuffle.remainingBytes;
+        }
+        int row = StandingPlans.rowOf(plan, shuffle.id.key(), firstPartition);
+        return row == StandingPlans.ABSENT ? 0 : Integer.toUnsignedLong(plan.getRank(row));
+    }
+
+    /** The place in the order of gangs for one that has just begun. */
+    long turnOf(LocalShuffle shuffle, long nowNanos) {
+        return nowNanos;
+    }
+
+    private boolean crossesRacks(Read read) {
         int destination = read.fetch.destination();
         return destination != Fetch.UNKNOWN_HOST && topology.rackOf(destination) != rack;
     }

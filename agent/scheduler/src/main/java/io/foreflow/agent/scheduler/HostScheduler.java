@@ -10,7 +10,7 @@ import java.util.List;
  * Everything that one agent decides. One thread owns it; time and events come in, and decisions go out through {@link
  * Actions} and {@link io.foreflow.common.plan.Reports}. The agent and the simulator both run it.
  *
- * <p>A fetch is {@link #requested}, then {@link #ready}, then released, then {@link #ended}. It may end at any point.
+ * <p>A fetch is {@link #requested}, then released, then {@link #ended}. It may end at any point.
  */
 public interface HostScheduler extends Observer, Guidance {
     /** Carried out by the caller, which must not call back into the scheduler from within these methods. */
@@ -24,29 +24,18 @@ public interface HostScheduler extends Observer, Guidance {
         /** Moves a running fetch to a new flow key, and so perhaps to another hashed path. */
         void rehash(Fetch fetch);
 
-        /** Reads a range into the cache in one stream. The caller answers with {@link #readAheadEnded}. */
-        void readAhead(Block range);
+        /** Reads a range into the cache in one stream. The caller answers with {@link #loadEnded}. */
+        void load(Load load);
 
-        /** Gives up whatever the cache still holds of a range that was read ahead. */
+        /** Gives up whatever the cache holds of a range, however it came there. */
         void drop(Block range);
 
-        /** How much of the memory the caller needs now for bytes on their way. The cache gets only the rest. */
-        default long transitBytes() {
-            return 0;
-        }
+        /** How much the cache may hold now. It is asked often, and the answer may change at any time. */
+        long memoryBytes();
     }
 
     /** The request has arrived, though others may be ahead of it on its connection. */
     void requested(Fetch fetch, long nowNanos);
-
-    /** The server would start on it as soon as it is released. */
-    void ready(Fetch fetch, long nowNanos);
-
-    /**
-     * Whether an unreleased fetch should let one behind it on its connection go first. If so, the first is no longer
-     * {@link #ready}, until it is said to be again.
-     */
-    boolean givesWay(Fetch ahead, Fetch behind);
 
     /** The server has begun a requested fetch unasked. It counts as running, and is never released. */
     void started(Fetch fetch, long nowNanos);
@@ -66,7 +55,7 @@ public interface HostScheduler extends Observer, Guidance {
     /** The last byte has come from the server, or the fetch was given up. */
     void ended(Fetch fetch, boolean complete, long nowNanos);
 
-    void readAheadEnded(Block range, boolean complete, long nowNanos);
+    void loadEnded(Load load, Load.Outcome outcome, long nowNanos);
 
     /**
      * Acts on timers and sends batched reports. Call it after each batch of events, and again after the returned
@@ -75,7 +64,11 @@ public interface HostScheduler extends Observer, Guidance {
     long advance(long nowNanos);
 
     /** The memory that reading ahead has taken. */
-    long cachedBytes();
+    default long cachedBytes() {
+        return cacheCounts().heldBytes();
+    }
+
+    CacheCounts cacheCounts();
 
     SchedulerCounts counts();
 

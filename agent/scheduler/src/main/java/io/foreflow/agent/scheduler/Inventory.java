@@ -6,6 +6,7 @@ import io.foreflow.wire.Observation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Reference2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The map outputs on this host, and how much of each shuffle is still to be fetched from each disk. */
@@ -17,6 +18,8 @@ final class Inventory {
     private final Long2ObjectLinkedOpenHashMap<LocalShuffle> shuffles = new Long2ObjectLinkedOpenHashMap<>();
     private final ReferenceLinkedOpenHashSet<LocalShuffle> unreported = new ReferenceLinkedOpenHashSet<>();
     private final boolean reporting;
+    private long[] remainingBytesByDisk = new long[0];
+    private long liveBytes;
 
     Inventory(boolean reporting) {
         this.reporting = reporting;
@@ -37,15 +40,21 @@ final class Inventory {
         LocalOutput output = new LocalOutput(file, shuffle);
         outputs.put(file, output);
         shuffle.add(output);
+        liveBytes += shuffle.live ? output.remainingBytes : 0;
+        addRemaining(output.disk, output.remainingBytes);
         changed(shuffle);
         return output;
     }
 
     void remove(LocalOutput output) {
-        served(output, output.remainingBytes);
+        subtract(output, output.remainingBytes);
+        output.removed = true;
         outputs.remove(output.file);
         LocalShuffle shuffle = output.shuffle;
         shuffle.outputs.remove(output);
+        long sizeBytes = output.file.sizeBytes(0, output.file.partitions());
+        shuffle.sizeBytes -= sizeBytes;
+        liveBytes -= shuffle.live ? sizeBytes : 0;
         if (shuffle.outputs.isEmpty()) {
             shuffles.remove(shuffle.id.key());
         }
@@ -53,10 +62,37 @@ final class Inventory {
 
     void served(LocalOutput output, long bytes) {
         // A block may be fetched more than once.
-        long fresh = Math.min(bytes, output.remainingBytes);
+        subtract(output, Math.min(bytes, output.remainingBytes));
+    }
+
+    /** The whole file is to be fetched again. */
+    void unserve(LocalOutput output) {
+        subtract(output, output.remainingBytes - output.file.sizeBytes(0, output.file.partitions()));
+        changed(output.shuffle);
+    }
+
+    void setLive(LocalShuffle shuffle, boolean live) {
+        liveBytes += live == shuffle.live ? 0 : live ? shuffle.sizeBytes : -shuffle.sizeBytes;
+        shuffle.live = live;
+    }
+
+    /** The size of the shuffles that are being read ahead. */
+    long liveBytes() {
+        return liveBytes;
+    }
+
+    private void addRemaining(int disk, long bytes) {
+        if (disk >= remainingBytesByDisk.length) {
+            remainingBytesByDisk = Arrays.copyOf(remainingBytesByDisk, disk + 1);
+        }
+        remainingBytesByDisk[disk] += bytes;
+    }
+
+    private void subtract(LocalOutput output, long bytes) {
         LocalShuffle shuffle = output.shuffle;
-        output.remainingBytes -= fresh;
-        shuffle.addRemaining(output.file.disk(), -fresh);
+        output.remainingBytes -= bytes;
+        shuffle.addRemaining(output.disk, -bytes);
+        addRemaining(output.disk, -bytes);
         if (shuffle.reportedBytes - shuffle.remainingBytes > shuffle.reportedBytes / REPORT_STEP_DIVISOR) {
             changed(shuffle);
         }
@@ -73,11 +109,7 @@ final class Inventory {
     }
 
     long remainingBytes(int disk) {
-        long bytes = 0;
-        for (LocalShuffle shuffle : shuffles.values()) {
-            bytes += disk < shuffle.remainingBytesByDisk.length ? shuffle.remainingBytesByDisk[disk] : 0;
-        }
-        return bytes;
+        return disk < remainingBytesByDisk.length ? remainingBytesByDisk[disk] : 0;
     }
 
     boolean hasNews() {

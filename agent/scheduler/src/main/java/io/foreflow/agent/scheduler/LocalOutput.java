@@ -1,16 +1,30 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A map output on this host, and what has become of its large blocks. Small blocks leave no trace here. */
+/** A map output on this host, and what has become of its blocks. */
 final class LocalOutput {
     final MapOutput file;
     final LocalShuffle shuffle;
     final int disk;
     long remainingBytes;
+    /** The file has been deleted. */
+    boolean removed;
+    /** The cache's book of it. */
+    BlockCache.@Nullable Blocks blocks;
+
+    /** Its fetches that have been requested and have not ended. */
+    private final List<Read> asked = new ArrayList<>(0);
+
+    private @Nullable BitSet queuedGangs;
 
     /** Sequence numbers of predictions whose fetch has not come, by first partition. */
     private @Nullable Int2LongOpenHashMap awaited;
@@ -22,6 +36,46 @@ final class LocalOutput {
         this.shuffle = shuffle;
         this.disk = file.disk();
         this.remainingBytes = file.sizeBytes(0, file.partitions());
+    }
+
+    long sizeBytes(int partition) {
+        return file.sizeBytes(partition, partition + 1);
+    }
+
+    void asked(Read read) {
+        asked.add(read);
+    }
+
+    void answered(Read read) {
+        asked.remove(read);
+    }
+
+    void forEachAsked(Consumer<Read> action) {
+        asked.forEach(action);
+    }
+
+    boolean isAskedFor(int partition) {
+        for (int i = 0; i < asked.size(); i++) {
+            Block block = asked.get(i).block();
+            if (block.firstPartition() <= partition && partition < block.endPartition()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false if this gang's run is waiting for its turn already. */
+    boolean queueGang(int firstPartition) {
+        if (queuedGangs == null) {
+            queuedGangs = new BitSet();
+        }
+        boolean queued = queuedGangs.get(firstPartition);
+        queuedGangs.set(firstPartition);
+        return !queued;
+    }
+
+    void unqueueGang(int firstPartition) {
+        Objects.requireNonNull(queuedGangs).clear(firstPartition);
     }
 
     void await(int firstPartition, long sequence) {
@@ -68,7 +122,7 @@ final class LocalOutput {
     }
 
     boolean hasNothingLeftAt(int partition) {
-        return wasFetched(partition) || file.sizeBytes(partition, partition + 1) == 0;
+        return wasFetched(partition) || sizeBytes(partition) == 0;
     }
 
     boolean wasFetched(int partition) {

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** This host's part of one shuffle. */
 final class LocalShuffle {
@@ -29,12 +31,29 @@ final class LocalShuffle {
 
     long[] remainingBytesByDisk = new long[0];
     long remainingBytes;
-    /** A block that was read ahead has waited in vain, so no more are read before their reducers are known. */
-    boolean pastGuessing;
+    long sizeBytes;
     /** No partition of any output here is larger. */
     long partitionMaxBytes;
     /** What the planner last heard of {@link #remainingBytes}. */
     long reportedBytes;
+
+    // What reading ahead knows.
+    /** The partitions whose reducers have started. */
+    final BitSet seen = new BitSet(0);
+    /** It is being read ahead. */
+    boolean live;
+
+    long activeNanos;
+    long heldBytes;
+    /** They change with its files until its first reducer has started. */
+    @Nullable
+    Gangs gangs;
+    /** What has been fetched of it from the cache. */
+    long hitBytes;
+    /** How many requests in a row were for blocks that had been served, and the partition of the first. */
+    int repeats;
+
+    int firstRepeated;
 
     private long medianBytes = UNMEASURED;
 
@@ -44,6 +63,8 @@ final class LocalShuffle {
 
     void add(LocalOutput output) {
         outputs.add(output);
+        gangs = seen.isEmpty() ? null : gangs;
+        sizeBytes += output.remainingBytes;
         addRemaining(output.disk, output.remainingBytes);
         maps = Math.max(maps, output.file.place() + 1);
         medianBytes = UNMEASURED;
@@ -61,18 +82,18 @@ final class LocalShuffle {
     double timesMedian(int partition) {
         if (medianBytes == UNMEASURED) {
             long[] sample = IntStream.range(0, Math.min(partitions(), MEDIAN_SAMPLE_PARTITIONS))
-                    .mapToLong(this::sizeBytes)
+                    .mapToLong(at -> sizeBytes(at, at + 1))
                     .sorted()
                     .toArray();
             medianBytes = sample[sample.length / 2];
         }
-        return (double) sizeBytes(partition) / (double) Math.max(1, medianBytes);
+        return (double) sizeBytes(partition, partition + 1) / (double) Math.max(1, medianBytes);
     }
 
-    private long sizeBytes(int partition) {
+    long sizeBytes(int first, int end) {
         long bytes = 0;
         for (LocalOutput output : outputs) {
-            bytes += partition < output.file.partitions() ? output.file.sizeBytes(partition, partition + 1) : 0;
+            bytes += end <= output.file.partitions() ? output.file.sizeBytes(first, end) : 0;
         }
         return bytes;
     }

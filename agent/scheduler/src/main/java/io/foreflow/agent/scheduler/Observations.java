@@ -98,7 +98,7 @@ final class Observations {
             DiskGate gate = gates.get(disk);
             observation.addDisks(DiskState.newBuilder()
                     .setBytesPerSecond((long) gate.profile.bytesPerSecond())
-                    .setStreams(gate.running.size())
+                    .setStreams(gate.streams())
                     .setWaiting(gate.waiting.size())
                     .setQueuedMillis((int) (gate.queuedNanos() / 1e6)));
         }

@@ -146,7 +146,7 @@ final class Predictor {
                     "predicted",
                     read.predicted,
                     "lasted_us",
-                    (nowNanos - read.requestedNanos) / 1000);
+                    (nowNanos - read.arrivedNanos) / 1000);
         }
     }
 
@@ -176,7 +176,7 @@ final class Predictor {
                 .build();
     }
 
-    SchedulerCounts counts(long moves, long holdMaxNanos) {
+    SchedulerCounts counts(long moves, long holdMaxNanos, long deadlinesExpired) {
         return new SchedulerCounts(
                 arrivedBytes,
                 predictedBytes,
@@ -184,7 +184,8 @@ final class Predictor {
                 announcedBytes - fetchedBytes,
                 new LeadTimes(Arrays.stream(fetchesByLead).boxed().toList(), leadNanos),
                 moves,
-                holdMaxNanos);
+                holdMaxNanos,
+                deadlinesExpired);
     }
 
     private boolean isWorthPredicting(LocalShuffle shuffle, int first, int end) {
@@ -246,7 +247,6 @@ final class Predictor {
 
     private void assign(Read read, long sequence, long nowNanos) {
         read.sequence = sequence;
-        read.requestedNanos = nowNanos;
         newestArrival = Math.max(newestArrival, sequence);
         if (announcements.isSent(sequence)) {
             read.predicted = true;

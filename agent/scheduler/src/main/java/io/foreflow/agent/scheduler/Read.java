@@ -3,41 +3,48 @@ package io.foreflow.agent.scheduler;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.StandingPlans;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One stream that wants a disk, or has it. */
-final class Read {
+/** The scheduler's state for one fetch, from its request to its end. */
+final class Read extends DiskStream {
     static final long UNANNOUNCED = -1;
 
+    /** Who has it. Only {@link Fetches} changes this. */
     enum Stage {
-        REQUESTED,
+        /** It waits for the rest of its {@link Bundle}, or is a hit that waits for its turn on its connection. */
+        QUEUED,
+        /** A miss that waits for its turn on its connection. */
+        BLOCKED,
+        /** It waits for its blocks to arrive in the cache. */
+        LOADING,
+        /** It waits at its disk's gate. */
         WAITING,
+        /** Released, and read from the disk. */
         RUNNING,
-        /** It waits for its block to be read into the cache. */
-        STAGING,
-        /** Released, and served from the cache. */
-        CACHED
+        /** Released, and sent from the cache. */
+        CACHED,
+        ENDED
     }
 
     final Fetch fetch;
-    final LocalOutput output;
-    final long sizeBytes;
-    final boolean large;
+    final Connection connection;
+    final long arrivedNanos;
+    Stage stage = Stage.QUEUED;
+    /** The request for several blocks that it is part of. */
+    @Nullable
+    Bundle bundle;
+
+    long sentBytes;
+    /** When it arrived, or last made progress. */
+    long activeNanos;
+
+    // What Predictor knows.
     long sequence = UNANNOUNCED;
     /** It had been announced when it was requested. */
     boolean predicted;
 
-    long requestedNanos;
-    long sentBytes;
-    /** The request for several blocks that it is being read into the cache for. */
-    Bundles.@Nullable Bundle bundle;
-    /** Its request is one of the {@link MultiDiskAdmission}. */
-    boolean walks;
-    /** It has waited for one of the {@link Runs}. If that failed, it now goes alone. */
-    boolean joinedRun;
-
-    // What Guide has decided.
-    long rank;
+    // What Guide has decided, besides its rank.
     Steering.Basis basis = Steering.Basis.DEFAULT;
     int label = Steering.HASHED;
     int priority;
@@ -45,45 +52,37 @@ final class Read {
     /** Its shuffle is getting too far ahead of its slowest disk, so it waits a while even at an idle one. */
     boolean braked;
 
-    // What DiskGate knows and has decided.
-    Stage stage = Stage.REQUESTED;
-    long remainingBytes;
-    long readyNanos;
-
-    /** When it became ready, or last made progress. */
-    long activeNanos;
+    // What DiskGate has decided.
     /** It has waited so long that it goes before everything else. */
     boolean overdue;
-    /** It had gone without payload for too long when last looked at. */
+    /** It has gone without payload for so long that it has the top class. */
     boolean silent;
-    /** Its own rank, or that of a read that it stands in the way of. */
-    long effectiveRank;
 
     int effectivePriority;
-    boolean held;
     /** Capped, so that a more urgent stream has the disk. */
     boolean yielding;
+
+    // Where Stalls last saw it move.
+    long movedNanos;
+    long movedBytes;
+
     /** What the caller was last told. */
     Steering steering = Steering.DEFAULT;
 
-    // Where Rehasher last looked.
-    long markNanos;
-    long markRemainingBytes;
-
-    Read(Fetch fetch, LocalOutput output, long sizeBytes, boolean large) {
+    Read(Fetch fetch, LocalOutput output, long largeBytes, long nowNanos) {
+        super(output, fetch.block().sizeBytes(), fetch.block().sizeBytes() >= largeBytes);
         this.fetch = fetch;
-        this.output = output;
-        this.sizeBytes = sizeBytes;
-        this.large = large;
-        this.remainingBytes = sizeBytes;
+        this.connection = Objects.requireNonNullElseGet(fetch.connection(), Connection::new);
+        this.arrivedNanos = nowNanos;
+        this.activeNanos = nowNanos;
     }
 
-    /** It reads into the cache, so it reports no progress and takes no steering. */
-    boolean isStaging() {
-        return fetch instanceof Stager.Staging
-                || fetch instanceof SmallReads.Range
-                || fetch instanceof Bundles.Part
-                || fetch instanceof Runs.Run;
+    boolean isHeld() {
+        return stage != Stage.RUNNING && stage != Stage.CACHED && stage != Stage.ENDED;
+    }
+
+    long remainingBytes() {
+        return Math.max(0, sizeBytes - sentBytes);
     }
 
     long tier() {

@@ -9,7 +9,8 @@ package io.foreflow.agent.scheduler;
  * @param unfetchedBytes of those, the bytes that have not been fetched as announced
  * @param leads of the fetches that {@code predictedBytes} counts
  * @param moves path changes of running fetches
- * @param holdMaxNanos the longest that the gate held a fetch
+ * @param holdMaxNanos the longest that a fetch was held, from its arrival
+ * @param deadlinesExpired fetches and loads that were held until their last deadline, which only a fault should cause
  */
 public record SchedulerCounts(
         long largeBytes,
@@ -18,8 +19,13 @@ public record SchedulerCounts(
         long unfetchedBytes,
         LeadTimes leads,
         long moves,
-        long holdMaxNanos) {
-    public static final SchedulerCounts ZERO = new SchedulerCounts(0, 0, 0, 0, LeadTimes.NONE, 0, 0);
+        long holdMaxNanos,
+        long deadlinesExpired) {
+    public static final SchedulerCounts ZERO = new SchedulerCounts(0, 0, 0, 0, LeadTimes.NONE, 0, 0, 0);
+
+    public static SchedulerCounts ofMoves(long moves) {
+        return new SchedulerCounts(0, 0, 0, 0, LeadTimes.NONE, moves, 0, 0);
+    }
 
     public SchedulerCounts plus(SchedulerCounts other) {
         return new SchedulerCounts(
@@ -29,7 +35,8 @@ public record SchedulerCounts(
                 unfetchedBytes + other.unfetchedBytes,
                 leads.plus(other.leads),
                 moves + other.moves,
-                Math.max(holdMaxNanos, other.holdMaxNanos));
+                Math.max(holdMaxNanos, other.holdMaxNanos),
+                deadlinesExpired + other.deadlinesExpired);
     }
 
     public double predictedShare() {

@@ -21,7 +21,7 @@ public record SchedulerSettings(
         @Setting(value = "What the host does while no controller guides it.", byDefault = "adaptive")
         Alone alone,
 
-        @Setting(value = "Whether to read small blocks ahead of their fetches.", byDefault = "true")
+        @Setting(value = "Whether to read blocks ahead of their fetches.", byDefault = "true")
         boolean readAhead,
 
         @Setting(
@@ -41,8 +41,10 @@ public record SchedulerSettings(
     public enum Alone {
         /** Serves each disk's fetches as they come. */
         PLAIN,
-        /** Serves the smallest shuffle that it sees first, and rehashes slow fetches. */
-        ADAPTIVE
+        /** Serves the smallest shuffle that it sees first. */
+        ADAPTIVE,
+        /** For comparison: the same, and gives slow fetches a new hash. Only the emulated fabric can. */
+        REHASHING
     }
 
     private static final Size LARGE_FETCH = new Size(1_000_000);
@@ -74,7 +76,7 @@ public record SchedulerSettings(
     /** The best that a host can do with no controller, told the disks' knee. */
     public static SchedulerSettings localAdaptive(Size memory, int knee) {
         return new SchedulerSettings(
-                memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.ADAPTIVE, false, Optional.empty());
+                memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.REHASHING, false, Optional.empty());
     }
 
     public SchedulerSettings withReadAhead(boolean other) {

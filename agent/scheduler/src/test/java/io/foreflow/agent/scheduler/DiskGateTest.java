@@ -256,16 +256,13 @@ class DiskGateTest {
     }
 
     @Test
-    void aloneAHostServesItsSmallestShuffleFirstAndRehashesWhatIsSlow() {
+    void aloneAHostServesItsSmallestShuffleFirst() {
         TestHost alone = new TestHost(SchedulerSettings.localAdaptive(MEMORY, 4));
-        List<Pull> bulk = backlog(alone, alone.write(0, 30 * MB), 40);
+        backlog(alone, alone.write(0, 30 * MB), 40);
         Pull small = alone.request(alone.write(1, 10 * MB), 0);
-        bulk.get(20).networkRate = 5 * MB;
         alone.run(0.3);
-        assertThat(small.remainingBytes).isZero();
 
-        alone.run(8);
-        assertThat(bulk).filteredOn(pull -> pull.rehashes > 0).containsExactly(bulk.get(20));
+        assertThat(small.remainingBytes).isZero();
     }
 
     @Test

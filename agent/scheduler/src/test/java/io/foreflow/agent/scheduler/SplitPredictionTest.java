@@ -158,7 +158,7 @@ class SplitPredictionTest {
 
     @Test
     void aPieceDoesNotHideTheWholeRangeThatFollowsIt() {
-        host.scheduler.requested(new Fetch(new Block(outputs.get(0), 4, 6), 1), 0);
+        host.scheduler.requested(new TestHost.Pull(new Block(outputs.get(0), 4, 6), 1), 0);
         host.request(new Block(outputs.get(1), 2, 6), 1);
 
         assertThat(announced()).hasSize(11).containsOnly("40 MB to 1", "80 MB to 1");

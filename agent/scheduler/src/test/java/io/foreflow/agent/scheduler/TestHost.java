@@ -33,7 +33,6 @@ final class TestHost implements HostScheduler.Actions, Reports {
         double networkRate = Double.MAX_VALUE;
         Steering steering = Steering.DEFAULT;
         long remainingBytes;
-        int rehashes;
 
         Pull(Block block, int destination) {
             super(block, destination);
@@ -87,7 +86,6 @@ final class TestHost implements HostScheduler.Actions, Reports {
     Pull request(Block block, int destination) {
         Pull pull = new Pull(block, destination);
         scheduler.requested(pull, nowNanos);
-        scheduler.ready(pull, nowNanos);
         scheduler.advance(nowNanos);
         return pull;
     }
@@ -174,13 +172,16 @@ final class TestHost implements HostScheduler.Actions, Reports {
     }
 
     @Override
-    public void rehash(Fetch fetch) {
-        ((Pull) fetch).rehashes++;
+    public void rehash(Fetch fetch) {}
+
+    @Override
+    public long memoryBytes() {
+        return MEMORY.bytes();
     }
 
     @Override
-    public void readAhead(Block range) {
-        readAhead.add(range);
+    public void load(Load load) {
+        readAhead.add(load.range());
     }
 
     @Override

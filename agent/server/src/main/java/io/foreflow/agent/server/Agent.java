@@ -9,7 +9,7 @@ import io.foreflow.agent.proxy.Gateway;
 import io.foreflow.agent.proxy.KernelPipe;
 import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.Relay;
-import io.foreflow.agent.scheduler.PredictiveScheduler;
+import io.foreflow.agent.scheduler.Schedulers;
 import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
@@ -93,13 +93,11 @@ public final class Agent implements HostService {
         this.dispatcher = new Dispatcher(
                 timers,
                 new Dispatcher.Limits(
-                        config.gateway().chunk().bytes(),
                         config.scheduler().largeFetch().bytes(),
                         config.scheduler().memory().bytes()),
                 transit,
                 cache,
-                actions ->
-                        new PredictiveScheduler(config.scheduler(), topology, config.host(), actions, control, history),
+                actions -> Schedulers.create(config.scheduler(), topology, config.host(), actions, control, history),
                 observer -> Adapters.open(framework, timers::afterIo, observer));
     }
 

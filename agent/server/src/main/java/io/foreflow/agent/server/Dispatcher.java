@@ -9,6 +9,7 @@ import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.agent.scheduler.Load;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
@@ -44,10 +45,9 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     /**
      * The sizes that connections go by.
      *
-     * @param pipelineBytes what a server may still owe on a connection when its next request is offered
      * @param memoryBytes what reading ahead and bytes in transit may take together
      */
-    record Limits(long pipelineBytes, long largeBytes, long memoryBytes) {}
+    record Limits(long largeBytes, long memoryBytes) {}
 
     private final Timers timers;
     private final Limits limits;
@@ -143,12 +143,14 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     }
 
     @Override
-    public void readAhead(Block range) {
+    public void load(Load load) {
+        Block range = load.range();
         if (isActive()) {
             cache.read(adapter.fileOf(range.output()), range.offset(), range.sizeBytes())
-                    .thenAccept(complete -> timers.execute(() -> readAheadEnded(range, complete)));
+                    .thenAccept(complete -> timers.execute(
+                            () -> loadEnded(load, complete ? Load.Outcome.FROM_DISK : Load.Outcome.FAILED)));
         } else {
-            timers.after(REFUSAL_NANOS, () -> readAheadEnded(range, false));
+            timers.after(REFUSAL_NANOS, () -> loadEnded(load, Load.Outcome.FAILED));
         }
     }
 
@@ -158,8 +160,11 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     }
 
     @Override
-    public long transitBytes() {
-        return Math.max(transit.heldBytes(), limits.memoryBytes / TRANSIT_RESERVE_DIVISOR);
+    public long memoryBytes() {
+        if (!isActive()) {
+            return 0;
+        }
+        return limits.memoryBytes - Math.max(transit.heldBytes(), limits.memoryBytes / TRANSIT_RESERVE_DIVISOR);
     }
 
     @Override
@@ -245,10 +250,6 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         return mode == Mode.ACTIVE;
     }
 
-    long pipelineBytes() {
-        return limits.pipelineBytes;
-    }
-
     boolean isLarge(ServedFetch fetch) {
         return fetch.sizeBytes >= limits.largeBytes;
     }
@@ -276,9 +277,10 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         connections.remove(connection);
     }
 
-    private void readAheadEnded(Block range, boolean complete) {
-        counts.readAheadBytes += complete ? range.sizeBytes() : 0;
-        scheduler.readAheadEnded(range, complete, readClock());
+    private void loadEnded(Load load, Load.Outcome outcome) {
+        counts.readAheadBytes +=
+                outcome == Load.Outcome.FAILED ? 0 : load.range().sizeBytes();
+        scheduler.loadEnded(load, outcome, readClock());
         settle.request();
     }
 

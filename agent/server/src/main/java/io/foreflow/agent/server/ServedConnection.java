@@ -6,6 +6,7 @@ import io.foreflow.agent.measure.ConnectionMeter;
 import io.foreflow.agent.measure.Wait;
 import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Relay;
+import io.foreflow.agent.scheduler.Connection;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.server.ServedFetch.Stage;
 import io.foreflow.common.model.Block;
@@ -33,6 +34,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     static final long LAST_RESORT_IF_ANY_BYTE_COUNTS_NANOS = 170_000_000_000L;
 
     private final Dispatcher dispatcher;
+    /** What the scheduler keeps of it. */
+    final Connection scheduled = new Connection();
+
     private final HostScheduler scheduler;
     private final int clientHost;
     private final Conversation conversation;
@@ -194,27 +198,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             requests.releaseAll();
         }
         sendDue();
-        offerNext();
         regulate();
-    }
-
-    private @Nullable OpenRequest offered;
-
-    private void offerNext() {
-        OpenRequest next = requests.oldestHeld();
-        if (next != null
-                && next != offered
-                && (requests.lastSent() == null
-                        || (client.isWritable()
-                                && requests.fetches()
-                                                .takeWhile(fetch -> fetch.open != next)
-                                                .filter(fetch -> fetch.stage != Stage.ENDED)
-                                                .mapToLong(fetch -> fetch.sizeBytes - fetch.receivedBytes)
-                                                .sum()
-                                        <= dispatcher.pipelineBytes()))) {
-            offered = next;
-            scheduler.ready(next.first(), dispatcher.nowNanos());
-        }
     }
 
     void release(ServedFetch fetch) {

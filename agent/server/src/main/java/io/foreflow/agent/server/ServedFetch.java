@@ -1,6 +1,7 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.measure.FetchTiming;
+import io.foreflow.agent.scheduler.Connection;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
@@ -37,7 +38,17 @@ final class ServedFetch extends Fetch {
     }
 
     @Override
-    protected List<ServedFetch> followers() {
+    protected Connection connection() {
+        return owner.scheduled;
+    }
+
+    @Override
+    protected long stream() {
+        return open.request.stream();
+    }
+
+    @Override
+    public List<ServedFetch> followers() {
         int count = open.fetches.size();
         return count > 1 && open.first() == this ? open.fetches.subList(1, count) : List.of();
     }

@@ -34,7 +34,7 @@ class DispatcherTest {
     private boolean deaf;
     private final Dispatcher dispatcher = new Dispatcher(
             timers,
-            new Dispatcher.Limits(PIPELINE_BYTES, 1000, 0),
+            new Dispatcher.Limits(1000, 0),
             BytesInTransit.unlimited(),
             new PageCache(),
             this::overheard,
@@ -341,7 +341,11 @@ class DispatcherTest {
     private HostScheduler overheard(HostScheduler.Actions actions) {
         Topology topology = Topology.uniform(1, 2, 1, new Rate(1000), new Rate(1000), 1);
         HostScheduler real = new PredictiveScheduler(
-                SchedulerSettings.local(new Size(1 << 30), 2), topology, 0, actions, Reports.NONE);
+                SchedulerSettings.local(new Size(1L << 40), 2).scaledDown(500_000.0 / PIPELINE_BYTES),
+                topology,
+                0,
+                actions,
+                Reports.NONE);
         return (HostScheduler) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {HostScheduler.class}, (proxy, method, arguments) -> {
                     switch (method.getName()) {

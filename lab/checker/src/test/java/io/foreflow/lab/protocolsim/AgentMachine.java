@@ -6,6 +6,7 @@ import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Deferred;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.tunnel.Tunnel;
@@ -162,8 +163,13 @@ final class AgentMachine extends ReceiverNode implements Guidance, HostScheduler
     }
 
     @Override
-    public void readAhead(Block range) {
-        loop.schedule(() -> tell(it -> it.readAheadEnded(range, true, time.now())), 10 * MS);
+    public long memoryBytes() {
+        return SETTINGS.memory().bytes();
+    }
+
+    @Override
+    public void load(Load load) {
+        loop.schedule(() -> tell(it -> it.loadEnded(load, Load.Outcome.FROM_DISK, time.now())), 10 * MS);
     }
 
     @Override

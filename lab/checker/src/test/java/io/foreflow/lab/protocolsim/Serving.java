@@ -51,7 +51,6 @@ final class Serving implements Duplex.Listener {
         fetch = new ServedFetch(block, clientHost, this);
         agent.tell(scheduler -> {
             scheduler.requested(fetch, time.now());
-            scheduler.ready(fetch, time.now());
         });
     }
 

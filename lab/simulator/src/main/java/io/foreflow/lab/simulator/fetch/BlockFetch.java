@@ -61,11 +61,17 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
         this.sizeBytes = output.job().blockBytes(output.map(), reducer);
     }
 
+    @Override
+    protected long stream() {
+        return reducer;
+    }
+
     public int reducer() {
         return reducer;
     }
 
     /** The one that its request came on. */
+    @Override
     public Connection connection() {
         return Objects.requireNonNull(connection);
     }

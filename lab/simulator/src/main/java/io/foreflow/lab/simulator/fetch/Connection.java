@@ -7,7 +7,7 @@ import java.util.List;
  * One client's connection to one shuffle server, while it has requests open. The server answers one block at a time,
  * in the order in which the gate released them, so a block uses neither disk nor link until those before it are sent.
  */
-public final class Connection {
+public final class Connection extends io.foreflow.agent.scheduler.Connection {
     final Connections owner;
     final long client;
     /** In order of arrival. */

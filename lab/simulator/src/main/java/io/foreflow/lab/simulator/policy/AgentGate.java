@@ -3,6 +3,7 @@ package io.foreflow.lab.simulator.policy;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.SchedulerCounts;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
@@ -34,6 +35,7 @@ final class AgentGate implements Gate {
     private final Clock clock;
     private final Rack rack;
     private final int host;
+    private final long memoryBytes;
     private final Function<HostScheduler.Actions, HostScheduler> schedulers;
     private final DelayLine<BlockFetch> doubts;
     private final DeferredStep advancing;
@@ -46,11 +48,13 @@ final class AgentGate implements Gate {
     AgentGate(
             Rack rack,
             int host,
+            long memoryBytes,
             DelayLine<BlockFetch> doubts,
             Function<HostScheduler.Actions, HostScheduler> schedulers) {
         this.clock = rack.zone().clock();
         this.rack = rack;
         this.host = host;
+        this.memoryBytes = memoryBytes;
         this.doubts = doubts;
         this.schedulers = schedulers;
         this.scheduler = schedulers.apply(new Hands());
@@ -98,7 +102,6 @@ final class AgentGate implements Gate {
         rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
         scheduler().requested(fetch, clock.nowNanos());
         fetch.followers().forEach(follower -> scheduler.requested(follower, clock.nowNanos()));
-        scheduler.ready(fetch, clock.nowNanos());
     }
 
     @Override
@@ -215,9 +218,9 @@ final class AgentGate implements Gate {
         }
 
         @Override
-        public void readAhead(Block range) {
-            if (!rack.cache(host).read(range, () -> readAheadEnded(range, true))) {
-                clock.after(0, () -> readAheadEnded(range, false));
+        public void load(Load load) {
+            if (!rack.cache(host).read(load.range(), () -> loadEnded(load, Load.Outcome.FROM_DISK))) {
+                clock.after(0, () -> loadEnded(load, Load.Outcome.FAILED));
             }
         }
 
@@ -226,8 +229,13 @@ final class AgentGate implements Gate {
             rack.cache(host).drop(range);
         }
 
-        private void readAheadEnded(Block range, boolean complete) {
-            scheduler().readAheadEnded(range, complete, clock.nowNanos());
+        @Override
+        public long memoryBytes() {
+            return memoryBytes;
+        }
+
+        private void loadEnded(Load load, Load.Outcome outcome) {
+            scheduler().loadEnded(load, outcome, clock.nowNanos());
         }
     }
 }

@@ -1,8 +1,9 @@
 package io.foreflow.lab.simulator.policy;
 
-import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerCounts;
 import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.agent.scheduler.Schedulers;
+import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Size;
@@ -100,6 +101,7 @@ public final class Deployment {
         Map<String, Number> figures = new LinkedHashMap<>();
         if (controller instanceof ControlPlane plane) {
             figures.put("live_transfers_peak", plane.liveTransfersPeak());
+            figures.put("deadlines_expired", counts().deadlinesExpired());
             figures.putAll(counts().leads().figures());
         }
         return figures;
@@ -126,8 +128,10 @@ public final class Deployment {
             agents.add(new AgentGate(
                     racks.ofHost(host),
                     host,
+                    settings.memory().bytes(),
                     doubts.get(world.zoneNumber(cluster.rackOf(host))),
-                    actions -> new PredictiveScheduler(settings, topology, host, actions, reports.apply(host))));
+                    actions ->
+                            Schedulers.create(settings, topology, host, actions, reports.apply(host), History.NONE)));
         }
         return agents;
     }

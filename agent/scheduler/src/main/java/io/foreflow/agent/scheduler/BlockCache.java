@@ -1,0 +1,307 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one book of what has been read ahead: which blocks take memory, which loads are in flight, and what is dropped.
+ * It decides nothing. {@link ReadPolicy Policies} propose what to load, and {@link Evictions} what to give up.
+ *
+ * <p>The bytes themselves are in the operating system's cache, and the framework's server sends them. So a mistake here
+ * costs time, and never a byte.
+ */
+final class BlockCache {
+    /** Served blocks are dropped in batches, so that neighbours go in one call. */
+    private static final long DROP_INTERVAL_NANOS = 20_000_000;
+
+    /** Policies are asked again once this part of the memory has been freed, and not after every small block. */
+    private static final int FREED_DIVISOR = 64;
+
+    /** Where a range's bytes are. */
+    enum State {
+        ABSENT,
+        LOADING,
+        LOADED
+    }
+
+    /** One file's blocks, by partition. */
+    static final class Blocks {
+        /** Those that take memory. */
+        private final BitSet held = new BitSet(0);
+        /** Of the held ones, those whose load has not ended. */
+        private final BitSet loading = new BitSet(0);
+        /** Those that nobody is expected to ask for any more. */
+        private final BitSet done = new BitSet(0);
+        /** Those that have been served, and may still lie in the operating system's cache. */
+        private final BitSet undropped = new BitSet(0);
+    }
+
+    private final HostScheduler.Actions actions;
+    private final Inventory inventory;
+    /** Oldest first. */
+    private final ReferenceLinkedOpenHashSet<CacheRead> inFlight = new ReferenceLinkedOpenHashSet<>();
+
+    private final ReferenceLinkedOpenHashSet<LocalOutput> withUndropped = new ReferenceLinkedOpenHashSet<>();
+    private long droppedNanos;
+
+    private long heldBytes;
+    private long earlyBytes;
+    private long readBytes;
+    private long usedBytes;
+    private long wastedBytes;
+    private long version;
+    private long freedBytes;
+
+    BlockCache(HostScheduler.Actions actions, Inventory inventory) {
+        this.actions = actions;
+        this.inventory = inventory;
+    }
+
+    /** What it may hold now. It can shrink to less than it holds. */
+    long capacityBytes() {
+        return actions.memoryBytes();
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    long freeBytes() {
+        return capacityBytes() - heldBytes;
+    }
+
+    /** Of the held bytes, those whose reducers have not been seen. */
+    long earlyBytes() {
+        return earlyBytes;
+    }
+
+    /** Changes whenever some memory has been freed or a load ends, which is when a policy may have something new to propose. */
+    long version() {
+        return version;
+    }
+
+    CacheCounts counts() {
+        return new CacheCounts(readBytes, usedBytes, wastedBytes, heldBytes);
+    }
+
+    State stateOf(LocalOutput output, int first, int end) {
+        Blocks blocks = output.blocks;
+        if (blocks == null || blocks.held.isEmpty()) {
+            return State.ABSENT;
+        }
+        State state = State.LOADED;
+        for (int partition = first; partition < end; partition++) {
+            if (blocks.loading.get(partition)) {
+                state = State.LOADING;
+            } else if (!blocks.held.get(partition) && output.sizeBytes(partition) > 0) {
+                return State.ABSENT;
+            }
+        }
+        return state;
+    }
+
+    boolean holds(LocalOutput output, int partition) {
+        return output.blocks != null && output.blocks.held.get(partition);
+    }
+
+    boolean holdsAny(LocalOutput output, int first, int end) {
+        int partition = output.blocks == null ? -1 : output.blocks.held.nextSetBit(first);
+        return partition >= 0 && partition < end;
+    }
+
+    boolean isDone(LocalOutput output, int partition) {
+        return output.blocks != null && output.blocks.done.get(partition);
+    }
+
+    /** Whether the block is still to be fetched, and is not here. */
+    boolean lacks(LocalOutput output, int partition) {
+        return !holds(output, partition) && !isDone(output, partition) && output.sizeBytes(partition) > 0;
+    }
+
+    /** The first partition from this one on whose block it {@link #lacks}, or else the number of partitions. */
+    int nextLacking(LocalOutput output, int from) {
+        int partition = from;
+        while (partition < output.file.partitions() && !lacks(output, partition)) {
+            partition = output.blocks == null ? partition + 1 : output.blocks.done.nextClearBit(partition + 1);
+        }
+        return Math.min(partition, output.file.partitions());
+    }
+
+    /** Starts to read a range that fits, and of which nothing is held. */
+    CacheRead load(LocalOutput output, Block range, long nowNanos) {
+        int first = range.firstPartition();
+        int end = range.endPartition();
+        if (holdsAny(output, first, end)) {
+            throw new IllegalStateException("part of " + range + " is in the cache already");
+        }
+        Blocks blocks = blocksOf(output);
+        blocks.held.set(first, end);
+        blocks.loading.set(first, end);
+        for (int partition = first; partition < end; partition++) {
+            charge(output, partition, output.sizeBytes(partition));
+        }
+        CacheRead load = new CacheRead(output, range, nowNanos);
+        inFlight.add(load);
+        Load handle = new Load(range);
+        handle.state = load;
+        actions.load(handle);
+        return load;
+    }
+
+    /** Returns false if the load had been given up already. */
+    boolean loadEnded(CacheRead load, boolean complete) {
+        LocalOutput output = load.output;
+        int first = load.first;
+        int end = load.end;
+        if (!inFlight.remove(load)) {
+            drop(output, first, end);
+            return false;
+        }
+        Blocks blocks = blocksOf(output);
+        blocks.loading.clear(first, end);
+        version++;
+        if (complete) {
+            readBytes += load.sizeBytes;
+            // Blocks that it only passed over, or that have been served meanwhile.
+            wastedBytes += free(output, first, end, partition -> output.removed || blocks.done.get(partition));
+        } else {
+            free(output, first, end, partition -> true);
+        }
+        drop(output, first, end);
+        return true;
+    }
+
+    @Nullable
+    CacheRead oldestLoad() {
+        return inFlight.isEmpty() ? null : inFlight.first();
+    }
+
+    /** Call it just before a partition is marked as seen. */
+    void reducerSeen(LocalShuffle shuffle, int partition) {
+        if (shuffle.heldBytes > 0) {
+            for (LocalOutput output : shuffle.outputs) {
+                earlyBytes -= holds(output, partition) ? output.sizeBytes(partition) : 0;
+            }
+            version++;
+        }
+    }
+
+    /** Call it just before a partition is marked as not seen after all. */
+    void reducerForgotten(LocalShuffle shuffle, int partition) {
+        for (LocalOutput output : shuffle.outputs) {
+            earlyBytes += holds(output, partition) ? output.sizeBytes(partition) : 0;
+        }
+    }
+
+    /** Whether these blocks are still to be read. */
+    void setDone(LocalOutput output, int first, int end, boolean done) {
+        if (done || output.blocks != null) {
+            blocksOf(output).done.set(first, end, done);
+        }
+    }
+
+    /** A reducer has had these blocks. Those that another fetch has asked for stay. */
+    void served(LocalOutput output, int first, int end) {
+        Blocks blocks = blocksOf(output);
+        for (int partition = first; partition < end; partition++) {
+            blocks.done.set(partition, !output.isAskedFor(partition));
+        }
+        long bytes = free(output, first, end, blocks.done::get);
+        usedBytes += bytes;
+        output.shuffle.hitBytes += bytes;
+        blocks.undropped.set(first, end);
+        withUndropped.add(output);
+    }
+
+    /** Gives up the loaded blocks of a range that pass the test, and returns their size. */
+    long evict(LocalOutput output, int first, int end, IntPredicate test) {
+        long bytes = free(output, first, end, test);
+        if (bytes > 0) {
+            wastedBytes += bytes;
+            drop(output, first, end);
+        }
+        return bytes;
+    }
+
+    /** Lets the operating system have the served blocks' pages, unless there is room for all that may be read again. */
+    void dropServed(long nowNanos) {
+        if (Math.abs(nowNanos - droppedNanos) < DROP_INTERVAL_NANOS || inventory.liveBytes() <= capacityBytes()) {
+            return;
+        }
+        droppedNanos = nowNanos;
+        while (!withUndropped.isEmpty()) {
+            dropServed(withUndropped.first());
+        }
+    }
+
+    /** Gives up all of a file that no fetch has asked for. */
+    void forget(LocalOutput output) {
+        evict(output, 0, output.file.partitions(), partition -> output.removed || !output.isAskedFor(partition));
+        dropServed(output);
+    }
+
+    private void dropServed(LocalOutput output) {
+        BitSet undropped = withUndropped.remove(output) ? blocksOf(output).undropped : new BitSet(0);
+        for (int first = undropped.nextSetBit(0); first >= 0; first = undropped.nextSetBit(first)) {
+            drop(output, first, undropped.nextClearBit(first));
+        }
+    }
+
+    private long free(LocalOutput output, int first, int end, IntPredicate test) {
+        Blocks blocks = output.blocks;
+        if (blocks == null) {
+            return 0;
+        }
+        long bytes = 0;
+        for (int at = blocks.held.nextSetBit(first); at >= 0 && at < end; at = blocks.held.nextSetBit(at + 1)) {
+            if (!blocks.loading.get(at) && test.test(at)) {
+                blocks.held.clear(at);
+                charge(output, at, -output.sizeBytes(at));
+                bytes += output.sizeBytes(at);
+            }
+        }
+        freedBytes += bytes;
+        if (bytes > 0 && freedBytes >= heldBytes / FREED_DIVISOR) {
+            freedBytes = 0;
+            version++;
+        }
+        return bytes;
+    }
+
+    private void charge(LocalOutput output, int partition, long bytes) {
+        heldBytes += bytes;
+        output.shuffle.heldBytes += bytes;
+        earlyBytes += output.shuffle.seen.get(partition) ? 0 : bytes;
+    }
+
+    /**
+     * Drops the blocks of a range that are not held, each stretch together with the served blocks on either side of it.
+     * The kernel keeps a large page that lies partly outside of what it is told to drop.
+     */
+    private void drop(LocalOutput output, int first, int end) {
+        Blocks blocks = blocksOf(output);
+        for (int from = blocks.held.nextClearBit(first); from < end; ) {
+            int to = from;
+            while (to < output.file.partitions() && !blocks.held.get(to) && (to < end || blocks.done.get(to))) {
+                to++;
+            }
+            if (from == first) {
+                from = Math.max(blocks.held.previousSetBit(from), blocks.done.previousClearBit(from - 1)) + 1;
+            }
+            actions.drop(new Block(output.file, from, to));
+            blocks.undropped.clear(from, to);
+            from = blocks.held.nextClearBit(to);
+        }
+        blocks.undropped.clear(first, end);
+    }
+
+    private static Blocks blocksOf(LocalOutput output) {
+        if (output.blocks == null) {
+            output.blocks = new Blocks();
+        }
+        return output.blocks;
+    }
+}

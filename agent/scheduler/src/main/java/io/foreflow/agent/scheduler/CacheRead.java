@@ -1,0 +1,21 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+
+/** The scheduler's state for one {@link Load}. */
+final class CacheRead extends DiskStream {
+    final int first;
+    final int end;
+    final long startedNanos;
+
+    // What Evictions goes by.
+    long endedNanos;
+    long shuffleHitBytes;
+
+    CacheRead(LocalOutput output, Block range, long nowNanos) {
+        super(output, range.sizeBytes(), true);
+        this.first = range.firstPartition();
+        this.end = range.endPartition();
+        this.startedNanos = nowNanos;
+    }
+}

@@ -1,0 +1,63 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a critical reducer's blocks before it asks for them. A reducer keeps only a few fetches open, so it can draw on
+ * only a few disks at once. Blocks that are read ahead come from all of them, and then as fast as its link takes them.
+ */
+final class CriticalReducers implements ReadPolicy {
+    private static final int WANTED_MAX = 256;
+
+    private record Wanted(LocalOutput output, Block block) {}
+
+    private final BlockCache cache;
+    private final Guide guide;
+    private final List<Wanted> wanted = new ArrayList<>();
+
+    CriticalReducers(BlockCache cache, Guide guide) {
+        this.cache = cache;
+        this.guide = guide;
+    }
+
+    /** The planner has named a reducer. Only its predicted blocks are read. */
+    void want(LocalShuffle shuffle, int first, Announcements announcements) {
+        for (LocalOutput output : shuffle.outputs) {
+            long sequence = output.awaitedAt(first);
+            if (sequence != Read.UNANNOUNCED && wanted.size() < WANTED_MAX) {
+                wanted.add(
+                        new Wanted(output, new Block(output.file, first, first + announcements.partitions(sequence))));
+            }
+        }
+    }
+
+    void forgetAll() {
+        wanted.clear();
+    }
+
+    @Override
+    public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
+        Block best = null;
+        long bestRank = waiter == null ? Long.MAX_VALUE : waiter.overdue ? Long.MIN_VALUE : waiter.rank;
+        for (Iterator<Wanted> each = wanted.iterator(); each.hasNext(); ) {
+            Wanted next = each.next();
+            Block block = next.block;
+            if (next.output.disk != disk) {
+                continue;
+            }
+            if (next.output.awaitedAt(block.firstPartition()) == Read.UNANNOUNCED
+                    || cache.holdsAny(next.output, block.firstPartition(), block.endPartition())) {
+                each.remove();
+            } else if (block.sizeBytes() <= cache.freeBytes()) {
+                long rank = guide.rankOf(next.output.shuffle, block.firstPartition());
+                best = rank < bestRank ? block : best;
+                bestRank = Math.min(rank, bestRank);
+            }
+        }
+        return best;
+    }
+}

@@ -1,0 +1,28 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import org.jspecify.annotations.Nullable;
+
+/** One read from a disk into the cache. It is the handle by which the caller says that the read has ended. */
+public final class Load {
+    /** How a load ended. */
+    public enum Outcome {
+        FAILED,
+        /** The operating system had the bytes already, so the time that it took says nothing of the disk. */
+        WAS_CACHED,
+        FROM_DISK
+    }
+
+    private final Block range;
+
+    @Nullable
+    CacheRead state;
+
+    public Load(Block range) {
+        this.range = range;
+    }
+
+    public Block range() {
+        return range;
+    }
+}

@@ -1,0 +1,58 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the blocks of fetches that wait for their turn on a connection, unless a more urgent fetch wants the disk. The
+ * server answers a connection's requests one at a time, so without this each connection could keep only one disk busy.
+ */
+final class QueuedFetches implements ReadPolicy {
+    private final BlockCache cache;
+    private final Neighbours neighbours;
+    private final PerDisk<Set<Read>> queued = new PerDisk<>(disk -> new ReferenceLinkedOpenHashSet<>());
+
+    QueuedFetches(BlockCache cache, Neighbours neighbours) {
+        this.cache = cache;
+        this.neighbours = neighbours;
+    }
+
+    void add(Read read) {
+        queued.of(read.output.disk).add(read);
+    }
+
+    void remove(Read read) {
+        queued.of(read.output.disk).remove(read);
+    }
+
+    void forEach(Consumer<Read> action) {
+        queued.all().forEach(reads -> reads.forEach(action));
+    }
+
+    @Override
+    public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
+        if (queued.of(disk).isEmpty() || (waiter != null && waiter.overdue)) {
+            return null;
+        }
+        Read best = waiter;
+        long freeBytes = cache.freeBytes();
+        for (Read read : queued.of(disk)) {
+            if ((best == null || read.rank < best.rank) && 2 * read.sizeBytes <= freeBytes && isWorthReading(read)) {
+                best = read;
+            }
+        }
+        return best == waiter || best == null ? null : neighbours.around(best);
+    }
+
+    private boolean isWorthReading(Read read) {
+        Block block = read.block();
+        return !read.braked
+                && read.sizeBytes > 0
+                && !read.output.removed
+                && !cache.isDone(read.output, block.firstPartition())
+                && !cache.holdsAny(read.output, block.firstPartition(), block.endPartition());
+    }
+}

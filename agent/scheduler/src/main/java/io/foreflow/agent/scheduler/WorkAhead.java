@@ -1,0 +1,111 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.common.model.Block;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a disk that nobody waits for busy with what will be asked of it next, at any block size. Frameworks launch
+ * reducers in the order of their partitions, so it goes through a shuffle's files side by side from their beginnings.
+ */
+final class WorkAhead implements ReadPolicy {
+    /** The rest of the memory is kept for reducers that are running. */
+    private static final double MEMORY_SHARE = 0.8;
+
+    private final BlockCache cache;
+    private final Runs runs;
+    private final GangReads gangs;
+    private final Guide guide;
+    private final Gates gates;
+
+    /** How far one file has been looked at. Nothing is lacking before that. */
+    private static final class Cursor {
+        final LocalOutput output;
+        int partition;
+
+        Cursor(LocalOutput output) {
+            this.output = output;
+        }
+    }
+
+    /** By disk and shuffle, the files that may lack blocks, the one that is furthest behind first. */
+    private final PerDisk<Map<LocalShuffle, PriorityQueue<Cursor>>> unread =
+            new PerDisk<>(disk -> new LinkedHashMap<>());
+
+    WorkAhead(BlockCache cache, Runs runs, GangReads gangs, Guide guide, Gates gates) {
+        this.cache = cache;
+        this.runs = runs;
+        this.gangs = gangs;
+        this.guide = guide;
+        this.gates = gates;
+    }
+
+    /** The memory that blocks may have which no running reducer needs. */
+    static double spareBytes(BlockCache cache, GangReads gangs) {
+        return MEMORY_SHARE * cache.capacityBytes() - gangs.queuedBytes();
+    }
+
+    /** The file is to be read, from its beginning. */
+    void want(LocalOutput output) {
+        unread.of(output.disk)
+                .computeIfAbsent(
+                        output.shuffle, key -> new PriorityQueue<>(1, Comparator.comparingInt(at -> at.partition)))
+                .add(new Cursor(output));
+    }
+
+    void forget(LocalShuffle shuffle) {
+        unread.all().forEach(files -> files.remove(shuffle));
+    }
+
+    @Override
+    public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
+        long roomBytes = (long) spareBytes(cache, gangs) - cache.heldBytes();
+        if (waiter != null || roomBytes <= 0 || !gates.isAmongBusiest(disk)) {
+            return null;
+        }
+        Map<LocalShuffle, PriorityQueue<Cursor>> files = unread.of(disk);
+        while (!files.isEmpty()) {
+            LocalShuffle shuffle = Collections.min(files.keySet(), this::compare);
+            Cursor next = furthestBehind(Objects.requireNonNull(files.get(shuffle)));
+            if (next != null) {
+                Block range = rangeFrom(next.output, next.partition);
+                return range.sizeBytes() <= roomBytes ? range : null;
+            }
+            files.remove(shuffle);
+        }
+        return null;
+    }
+
+    /** Shuffles that are being read go first, in the plan's order. */
+    private int compare(LocalShuffle one, LocalShuffle other) {
+        int started = Boolean.compare(one.seen.isEmpty(), other.seen.isEmpty());
+        return started != 0 ? started : Long.compare(guide.rankOf(one), guide.rankOf(other));
+    }
+
+    private @Nullable Cursor furthestBehind(PriorityQueue<Cursor> files) {
+        for (Cursor file = files.peek(); file != null; file = files.peek()) {
+            int end = file.output.file.partitions();
+            int lacking = file.output.removed ? end : cache.nextLacking(file.output, file.partition);
+            if (lacking == file.partition && lacking < end) {
+                return file;
+            }
+            files.remove();
+            file.partition = lacking;
+            if (lacking < end) {
+                files.add(file);
+            }
+        }
+        return null;
+    }
+
+    private Block rangeFrom(LocalOutput output, int first) {
+        Gangs shape = gangs.gangsOf(output.shuffle);
+        int end = shape.areSingle() ? Integer.MAX_VALUE : shape.endOf(first);
+        return runs.extend(output, first, first + 1, 2 * runs.usualBytes, partition -> partition < end);
+    }
+}

@@ -1,0 +1,94 @@
+package io.foreflow.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.Policy;
+import io.foreflow.lab.simulator.policy.Tuning;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs the production scheduler and planner through whole random nights. To repeat one, run the long test with
+ * {@code -Dnights.first=SEED -Dnights=1}, or save the scenario that a failure prints.
+ */
+class RandomNightsTest {
+    private static final int FAILURES_SHOWN = 3;
+
+    @Test
+    void everyNightEndsAndLeavesNothingBehind() {
+        check(1, 200, Policy.FOREFLOW);
+    }
+
+    /** A baseline that hung would flatter the product. */
+    @Test
+    void soDoTheBaselinesNights() {
+        for (Policy policy : List.of(Policy.LOCAL, Policy.LOCAL_READAHEAD, Policy.VARYS)) {
+            check(1, 25, policy);
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void soDoNightsThatWereNeverTried() {
+        long first = Long.getLong("nights.first", ThreadLocalRandom.current().nextLong(1_000_000_000_000L));
+        int count = Integer.getInteger("nights", 2_000);
+        System.out.println("Random nights: -Dnights.first=" + first + " -Dnights=" + count);
+        check(first, count, Policy.FOREFLOW);
+    }
+
+    private static void check(long firstSeed, int count, Policy policy) {
+        List<Failure> failures = LongStream.range(firstSeed, firstSeed + count)
+                .parallel()
+                .mapToObj(seed -> play(seed, policy))
+                .flatMap(Optional::stream)
+                .toList();
+        failures.forEach(failure -> System.out.println(policy + ", seed " + failure.seed + ": " + failure.summary()));
+        assertThat(failures.stream().limit(FAILURES_SHOWN))
+                .as("%d of %d nights under %s", failures.size(), count, policy)
+                .isEmpty();
+    }
+
+    private static Optional<Failure> play(long seed, Policy policy) {
+        RandomNight night = new RandomNight(seed);
+        try {
+            Simulation simulation = new Simulation(night.scenario(), policy, Tuning.DEFAULT);
+            RunReport report = simulation.run(1);
+
+            assertThat(report.jobsFailed()).as("failed jobs").isZero();
+            assertThat(report.delivery().bytesVerified())
+                    .as("bytes delivered")
+                    .isEqualTo(report.delivery().bytesExpected());
+            assertThat(simulation.heldAfter(Duration.ofSeconds(5)))
+                    .as("what hosts still hold")
+                    .isEmpty();
+            if (!night.hasFaults()) {
+                // Timeouts and deadlines would let any hang end.
+                assertThat(report.counts()).as("with no fault").containsEntry("fetch_timeouts", 0L);
+                assertThat(report.counts().getOrDefault("deadlines_expired", 0L))
+                        .as("deadlines expired")
+                        .isEqualTo(0L);
+            }
+            return Optional.empty();
+        } catch (AssertionError | RuntimeException cause) {
+            return Optional.of(new Failure(seed, night, cause));
+        }
+    }
+
+    private record Failure(long seed, RandomNight night, Throwable cause) {
+        String summary() {
+            String where = cause instanceof AssertionError ? "" : " at " + cause.getStackTrace()[0];
+            return cause.toString().replaceAll("\\s+", " ") + where;
+        }
+
+        @Override
+        public String toString() {
+            return "\n" + summary() + "\n" + night;
+        }
+    }
+}
