@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ public record Topology(
     public Topology {
         Set<String> names = new HashSet<>();
         for (Host host : hosts) {
-            if (!names.add(host.name().toLowerCase(Locale.ROOT))) {
+            if (!host.retired() && !names.add(host.name().toLowerCase(Locale.ROOT))) {
                 throw new IllegalArgumentException("two hosts are named '" + host.name() + "'");
             }
         }
@@ -56,7 +57,17 @@ public record Topology(
             @Setting(
                     value = "Its rack, numbered from 0. The planner's memory grows with the square of the highest.",
                     max = 4095)
-            int rack) {
+            int rack,
+
+            @Setting(
+                    value =
+                            "Whether it has left the cluster. It keeps its line, so that the others keep their numbers.",
+                    byDefault = "false")
+            boolean retired) {
+
+        public Host(String name, String address, int rack) {
+            this(name, address, rack, false);
+        }
 
         /** Spells the address as a socket does, because agents know a client's host by comparing the two. */
         public Host {
@@ -88,12 +99,31 @@ public record Topology(
         return "127." + subnet / 256 + "." + subnet % 256 + "." + (1 + host % 250);
     }
 
+    /** The numbers of the hosts that have not retired. */
+    public IntStream serving() {
+        return IntStream.range(0, hosts.size()).filter(host -> !hosts.get(host).retired());
+    }
+
+    /** Why a node that runs with this topology cannot simply go on with the next, if it cannot. */
+    public Optional<String> findConflictWith(Topology next) {
+        for (int number = 0; number < hosts.size(); number++) {
+            Host host = hosts.get(number);
+            if (number >= next.hosts.size() || !next.hosts.get(number).name().equals(host.name())) {
+                return Optional.of(host.name() + " is no longer host " + number
+                        + "; add hosts at the end, and mark those that leave 'retired: true'");
+            } else if (next.rackOf(number) != host.rack()) {
+                return Optional.of(host.name() + " is in another rack, which takes a restart");
+            }
+        }
+        return next.spines == spines ? Optional.empty() : Optional.of("the spines differ, which takes a restart");
+    }
+
     /** A sentence for each host whose connections would be taken for another's. */
     public List<String> findSharedAddresses() {
         Map<String, String> namesByAddress = new HashMap<>();
         List<String> shared = new ArrayList<>();
         for (Host host : hosts) {
-            String other = namesByAddress.putIfAbsent(host.address(), host.name());
+            String other = host.retired() ? null : namesByAddress.putIfAbsent(host.address(), host.name());
             if (other != null) {
                 shared.add(other + " and " + host.name() + " have one address, " + host.address()
                         + ", so their fetches cannot be told apart");

@@ -6,6 +6,7 @@ import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.StateMachine;
+import io.foreflow.controller.raft.StateMachine.Snapshot;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.TransferTable;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -65,17 +67,21 @@ public final class Controller implements StateMachine {
 
     private record Tenure(Term term, LeaderLoop leaderLoop, PlannerFeed feed) {}
 
-    private final Parts parts;
     private final Ledger ledger;
     private final BurstBackoff ledgerBackoff;
     private final Meters meters;
     private final List<IoShard> shards;
 
+    /** The leader loop replaces these by the next ones. */
+    private volatile Parts parts;
+
+    private volatile Parts nextParts;
     private volatile long leadingTerm;
     private volatile @Nullable Tenure tenure;
     private volatile Leadership leadership = Leadership.NONE;
 
     // The leader loop's.
+    private TopologyCheck topologyCheck;
     private long roundNanos;
     private long sweptNanos;
 
@@ -83,10 +89,10 @@ public final class Controller implements StateMachine {
         this.parts = parts;
         this.ledger = new Ledger(parts.history());
         this.meters = new Meters(parts.registry());
-        Roster roster = Roster.of(parts.topology());
-        TopologyCheck topologyCheck = new TopologyCheck(parts.topology());
+        this.nextParts = parts;
+        this.topologyCheck = new TopologyCheck(parts.topology());
         this.shards = parts.shards().stream()
-                .map(thread -> new IoShard(thread, roster, topologyCheck, meters, parts.wakeLeader()))
+                .map(thread -> new IoShard(thread, topologyCheck, meters, parts.wakeLeader()))
                 .toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
@@ -100,6 +106,23 @@ public final class Controller implements StateMachine {
 
     public Ledger ledger() {
         return ledger;
+    }
+
+    /**
+     * Goes on with a topology that keeps every host's number. A leader starts afresh within its term: every receiver
+     * joins again, as after an election. Safe from any thread.
+     */
+    public void changeTopology(Topology topology, Supplier<Planner> planners) {
+        nextParts = new Parts(
+                topology,
+                planners,
+                parts.transfersMax(),
+                parts.shards(),
+                parts.wakeLeader(),
+                parts.wakePlanner(),
+                parts.clockNanos(),
+                parts.history(),
+                parts.registry());
     }
 
     /** As of the last cycle. Safe from any thread. */
@@ -195,19 +218,25 @@ public final class Controller implements StateMachine {
     private @Nullable Tenure followLog(ReplicatedLog log) {
         Tenure held = tenure;
         long wanted = leadingTerm;
-        if (wanted == (held == null ? 0 : held.term().number)) {
+        boolean sameTerm = wanted == (held == null ? 0 : held.term().number);
+        if (!nextParts.equals(parts)) {
+            parts = nextParts;
+            topologyCheck = new TopologyCheck(parts.topology());
+        } else if (sameTerm) {
             return held;
         }
-        Tenure next = wanted == 0 ? null : begin(wanted, log);
+        AtomicLong sequence = sameTerm && held != null ? held.term().sequence() : new AtomicLong();
+        Tenure next = wanted == 0 ? null : begin(wanted, sequence, log);
+        TopologyCheck check = topologyCheck;
         tenure = next;
-        shards.forEach(shard -> shard.lead(next == null ? null : next.term()));
+        shards.forEach(shard -> shard.lead(next == null ? null : next.term(), check));
         return next;
     }
 
-    private Tenure begin(long number, ReplicatedLog log) {
+    private Tenure begin(long number, AtomicLong sequence, ReplicatedLog log) {
         Admission admission = new Admission(() -> ledger.size() >= parts.transfersMax());
         Term term =
-                new Term(number, log.replicaCount(), admission, parts.planners().get());
+                new Term(number, log.replicaCount(), admission, parts.planners().get(), sequence);
         long nowNanos = parts.clockNanos().getAsLong();
         PlannerFeed feed = new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), meters, nowNanos);
         Proposals proposals = new Proposals(log, number, meters, parts.wakeLeader());

@@ -3,8 +3,8 @@ package io.foreflow.controller.server;
 import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.model.TopologyWatch;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.JobRule;
@@ -36,6 +36,7 @@ public final class ControllerNode implements AutoCloseable {
     private final ReplicatedLog log;
     private volatile boolean warmedUp;
     private final Watch watch;
+    private final TopologyWatch topologyWatch;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
         this(config, logs, config.planner()::jobs);
@@ -43,7 +44,8 @@ public final class ControllerNode implements AutoCloseable {
 
     ControllerNode(ControllerConfig config, LogStarter logs, Supplier<List<JobRule>> jobRules)
             throws InterruptedException {
-        Topology topology = SettingsFile.read(config.topology(), Topology.class).value();
+        Topology topology = Topology.read(config.topology());
+        topologyWatch = new TopologyWatch(config.topology(), topology);
         Network network = Network.of(config.tls());
         id = config.replica().id();
         server = new ControllerServer(
@@ -56,6 +58,8 @@ public final class ControllerNode implements AutoCloseable {
         server.listen(network, config.listen());
         log = logs.start(config.replica(), network, server.controller(), failure::complete);
         server.start(log, failure::complete);
+        topologyWatch.start(next ->
+                server.controller().changeTopology(next, () -> new ClusterPlanner(config.planner(), next, jobRules)));
         registerGauges();
         watch = new Watch(
                 status,
@@ -83,6 +87,7 @@ public final class ControllerNode implements AutoCloseable {
     @Override
     public void close() {
         status.close();
+        topologyWatch.close();
         watch.close();
         log.close();
         server.close();

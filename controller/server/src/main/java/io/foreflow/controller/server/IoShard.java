@@ -25,8 +25,6 @@ public final class IoShard {
 
     private record Ask(Session session, long nonce, long round) {}
 
-    final Roster roster;
-    final TopologyCheck topologyCheck;
     final Meters meters;
 
     private final Executor thread;
@@ -35,12 +33,12 @@ public final class IoShard {
     private final Queue<Ask> asks = new ArrayDeque<>();
     private final List<Peer> unflushed = new ArrayList<>();
     private @Nullable Term term;
+    private TopologyCheck topologyCheck;
     private int sparePackets = SPARE_PACKETS_MIN;
 
-    IoShard(Executor thread, Roster roster, TopologyCheck topologyCheck, Meters meters, Runnable wakeLeader) {
+    IoShard(Executor thread, TopologyCheck topologyCheck, Meters meters, Runnable wakeLeader) {
         this.topologyCheck = topologyCheck;
         this.thread = thread;
-        this.roster = roster;
         this.meters = meters;
         this.wakeLeader = wakeLeader;
     }
@@ -54,8 +52,9 @@ public final class IoShard {
 
     // From other threads.
 
-    void lead(@Nullable Term next) {
+    void lead(@Nullable Term next, TopologyCheck check) {
         run(() -> {
+            topologyCheck = check;
             term = next;
             asks.clear();
             peers.forEach(Peer::termChanged);
@@ -87,6 +86,10 @@ public final class IoShard {
     @Nullable
     Term term() {
         return term;
+    }
+
+    TopologyCheck topologyCheck() {
+        return topologyCheck;
     }
 
     void awaitQuorum(Session session, long nonce) {

@@ -141,7 +141,7 @@ public final class Peer {
     }
 
     private void checkTopology(NodeId claimed, Hello hello) throws BadMessageException {
-        Optional<TopologyCheck.Objection> found = shard.topologyCheck.judge(claimed, hello.getTopology());
+        Optional<TopologyCheck.Objection> found = shard.topologyCheck().judge(claimed, hello.getTopology());
         if (found.isEmpty()) {
             return;
         }
@@ -164,7 +164,8 @@ public final class Peer {
         if (message.getSession() > lastSessionId && term != null && message.getIndex() == 0 && message.hasNonce()) {
             endSession();
             lastSessionId = message.getSession();
-            session = new Session(message.getSession(), from, shard.roster.slotOf(from), term, this);
+            session = new Session(
+                    message.getSession(), from, shard.topologyCheck().roster().slotOf(from), term, this);
         }
         Session current = session;
         if (current == null || current.id != message.getSession() || message.getIndex() > current.received) {

@@ -19,14 +19,20 @@ final class Term {
     /** The planning thread owns it, and replaces it if it fails. Shards call only {@link Planner#choose}. */
     volatile Planner planner;
 
-    private final AtomicLong sequence = new AtomicLong();
+    private final AtomicLong sequence;
     private final AtomicLong rounds = new AtomicLong();
 
-    Term(long number, int replicaCount, Admission admission, Planner planner) {
+    /** @param sequence goes on from an earlier {@code Term} of the same number, as when the topology has changed */
+    Term(long number, int replicaCount, Admission admission, Planner planner, AtomicLong sequence) {
+        this.sequence = sequence;
         this.replicaCount = replicaCount;
         this.planner = planner;
         this.number = number;
         this.admission = admission;
+    }
+
+    AtomicLong sequence() {
+        return sequence;
     }
 
     /** Taken as a message is sent, so each receiver sees epochs rise, across its sessions and restarts too. */

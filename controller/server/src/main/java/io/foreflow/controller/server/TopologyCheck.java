@@ -24,6 +24,10 @@ final class TopologyCheck {
         this.own = ControllerAccess.summarise(topology);
     }
 
+    Roster roster() {
+        return roster;
+    }
+
     Optional<Objection> judge(NodeId node, TopologySummary its) {
         if (roster.slotOf(node) < 0) {
             return Optional.of(new Objection(node + " is no agent or switch of the controller's topology", true));

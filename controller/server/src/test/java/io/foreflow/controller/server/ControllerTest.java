@@ -2,7 +2,10 @@ package io.foreflow.controller.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.model.Topology;
+import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.Planner;
+import io.foreflow.controller.planner.PlannerSettings;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +39,29 @@ class ControllerTest {
         rig.pass(2);
         assertThat(agent.receiver.counts().acknowledged()).isEqualTo(3);
         assertThat(ledger.size()).isEqualTo(3);
+    }
+
+    @Test
+    void takesANewHostWithinItsTermAndLosesNoTransferOverIt() {
+        agent.announce(0, 2);
+        rig.pass(20);
+        rig.committing = false;
+        agent.announce(2, 3);
+        rig.pass(5);
+
+        Topology grown = Topology.uniform(3, 2, 2, Fixtures.TOPOLOGY.nic(), Fixtures.TOPOLOGY.uplink(), 4000);
+        rig.controller.changeTopology(grown, () -> new ClusterPlanner(PlannerSettings.DEFAULT, grown));
+        rig.pass(5);
+        rig.committing = true;
+        Rig.Agent added = rig.start(5);
+        rig.pass(500);
+        added.announce(0, 1);
+        rig.pass(20);
+
+        assertThat(agent.leased).isTrue();
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(5);
+        assertThat(added.assigned).containsExactly(0L);
+        assertThat(ledger.size()).isEqualTo(6);
     }
 
     @Test

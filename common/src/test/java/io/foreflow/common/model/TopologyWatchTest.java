@@ -1,0 +1,43 @@
+package io.foreflow.common.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TopologyWatchTest {
+    private static final String A = "{name: a, address: 192.0.2.1, rack: 0}";
+    private static final String B = "{name: b, address: 192.0.2.2, rack: 1}";
+
+    private final List<Topology> heard = new ArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void followsHostsThatComeAndRetireButNoRenumbering() throws IOException {
+        Path file = write(A);
+        try (TopologyWatch watch = new TopologyWatch(file, Topology.read(file))) {
+            for (String hosts : List.of(A, A + ", " + B, "{", B)) {
+                write(hosts);
+                watch.look(heard::add);
+            }
+            assertThat(heard).singleElement().isEqualTo(watch.current());
+            assertThat(watch.refusal().orElseThrow()).contains("a is no longer host 0");
+
+            write(A.replace("}", ", retired: true}") + ", " + B);
+            watch.look(heard::add);
+            assertThat(watch.current().serving()).containsExactly(1);
+            assertThat(watch.refusal()).isEmpty();
+        }
+    }
+
+    private Path write(String hosts) throws IOException {
+        return Files.writeString(directory.resolve("topology.yaml"), "{uplink: 1Gbit/s, hosts: [" + hosts + "]}");
+    }
+}
