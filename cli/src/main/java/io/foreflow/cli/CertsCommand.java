@@ -8,8 +8,11 @@ import io.foreflow.common.net.Authority;
 import io.foreflow.common.settings.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,14 +21,39 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "certs",
         description = {
-            "Make a certificate authority, and a certificate for every node and for an operator.",
-            "Files that exist are kept, so run it again after adding hosts."
-        })
+            "Make, renew or shut out the certificates of nodes and of an operator.",
+            "With a topology it makes those that are missing, so run it again after adding hosts."
+        },
+        footer = "Running nodes take up new files within seconds.")
 final class CertsCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "TOPOLOGY", description = "The cluster's topology file.")
-    private Path topologyFile;
+    /** At most one is given. */
+    static final class Change {
+        @Option(
+                names = "--renew",
+                paramLabel = "NODE",
+                split = ",",
+                description = "Give these nodes, such as agent7, new keys and certificates. 'all' means every node"
+                        + " that is not shut out.")
+        List<String> renew = List.of();
 
-    @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where the PEM files go.")
+        @Option(
+                names = "--shut-out",
+                paramLabel = "NODE",
+                split = ",",
+                description = "List every certificate of these nodes in authority.pem as refused.")
+        List<String> shutOut = List.of();
+
+        @Option(names = "--new-authority", description = "Sign with a new authority, and go on trusting the old one.")
+        boolean newAuthority;
+
+        @Option(names = "--drop-old-authority", description = "Trust only the newest authority.")
+        boolean dropOldAuthority;
+    }
+
+    @Parameters(paramLabel = "TOPOLOGY", arity = "0..1", description = "The cluster's topology file.")
+    private @Nullable Path topologyFile;
+
+    @Option(names = "--out", paramLabel = "DIR", required = true, description = "Where the PEM files are kept.")
     private Path directory;
 
     @Option(
@@ -35,31 +63,84 @@ final class CertsCommand implements Callable<Integer> {
             description = "Replicas (default: ${DEFAULT-VALUE}).")
     private int controllers;
 
+    @Option(
+            names = "--controller-names",
+            paramLabel = "HOST",
+            split = ",",
+            description = "Host names or addresses by which browsers reach the controllers, for their certificates.")
+    private List<String> controllerNames = List.of();
+
+    @ArgGroup
+    private @Nullable Change change;
+
     @Override
     public Integer call() {
+        try {
+            if (change != null && topologyFile == null) {
+                System.out.println(apply(change, Authority.existing(directory)));
+            } else if (change == null && topologyFile != null) {
+                System.out.println(issueMissing(
+                        SettingsFile.read(topologyFile, Topology.class).value()));
+            } else {
+                throw new BadInputException(
+                        "give either a TOPOLOGY, or one of --renew, --shut-out, --new-authority and --drop-old-authority");
+            }
+        } catch (IOException e) {
+            throw BadInputException.ofFile("cannot write certificates to " + directory, e);
+        }
+        return 0;
+    }
+
+    private String issueMissing(Topology topology) throws IOException {
         if (controllers < 1) {
             throw new BadInputException("--controllers must be at least 1");
         }
-        Topology topology = SettingsFile.read(topologyFile, Topology.class).value();
         Map<Role, Integer> counts = Map.of(
                 Role.CONTROLLER, controllers,
                 Role.AGENT, topology.hosts().size(),
                 Role.LEAF, topology.countRacks(),
                 Role.SPINE, topology.spines(),
                 Role.OPERATOR, 1);
-        try {
-            Authority authority = Authority.in(directory);
-            for (Map.Entry<Role, Integer> count : counts.entrySet()) {
-                for (int index = 0; index < count.getValue(); index++) {
-                    authority.issue(new NodeId(count.getKey(), index));
-                }
+        Authority authority = Authority.in(directory);
+        for (Map.Entry<Role, Integer> count : counts.entrySet()) {
+            for (int index = 0; index < count.getValue(); index++) {
+                NodeId node = new NodeId(count.getKey(), index);
+                authority.issue(node, hostNamesOf(node));
             }
-        } catch (IOException e) {
-            throw BadInputException.ofFile("cannot write certificates to " + directory, e);
         }
-        System.out.println(
-                "Certificates are in " + directory + ". Give each node authority.pem and its own .pem and .key.");
-        System.out.println("Keep authority.key off the cluster.");
-        return 0;
+        return "Certificates are in " + directory + ". Give each node authority.pem and its own .pem and .key.\n"
+                + "Keep authority.key off the cluster.";
+    }
+
+    private String apply(Change asked, Authority authority) throws IOException {
+        if (asked.newAuthority) {
+            authority.replace();
+            return "A new authority signs from now on. Give every node authority.pem, and then run --renew all.";
+        } else if (asked.dropOldAuthority) {
+            authority.dropEarlier();
+            return "Only the newest authority is trusted. Give every node authority.pem.";
+        } else if (!asked.shutOut.isEmpty()) {
+            for (NodeId node : parse(asked.shutOut)) {
+                authority.shutOut(node);
+            }
+            return "Shut out " + String.join(", ", asked.shutOut) + ". Give every other node authority.pem.";
+        }
+        List<NodeId> nodes = asked.renew.equals(List.of("all")) ? authority.nodes() : parse(asked.renew);
+        for (NodeId node : nodes) {
+            authority.renew(node, hostNamesOf(node));
+        }
+        return "Renewed " + nodes.size() + " certificate(s). Give each of those nodes its own .pem and .key.";
+    }
+
+    private List<String> hostNamesOf(NodeId node) {
+        return node.role() == Role.CONTROLLER ? controllerNames : List.of();
+    }
+
+    private static List<NodeId> parse(List<String> names) {
+        return names.stream()
+                .map(name -> NodeId.parse(name)
+                        .orElseThrow(() -> new BadInputException(
+                                "'" + name + "' is not a node such as agent7, controller0 or operator0")))
+                .toList();
     }
 }

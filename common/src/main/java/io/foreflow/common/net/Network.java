@@ -21,9 +21,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
@@ -40,7 +37,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Opens Foreflow's own connections: in the clear on loopback, and with mutual TLS anywhere else. */
@@ -54,21 +50,19 @@ public final class Network {
     private static final Executor HANDSHAKES = Executors.newFixedThreadPool(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), new DefaultThreadFactory("handshakes", true));
 
-    private record Contexts(SslContext server, SslContext client) {}
-
-    private final Optional<Contexts> tls;
+    private final Optional<Tls> tls;
     /** So that reconnecting from an event loop looks nothing up. */
     private final Set<String> loopbackHosts = ConcurrentHashMap.newKeySet();
 
     /** A name may have several addresses, of which only some answer. These have failed at their first. */
     private final Set<Address> doubted = ConcurrentHashMap.newKeySet();
 
-    private Network(Optional<Contexts> tls) {
+    private Network(Optional<Tls> tls) {
         this.tls = tls;
     }
 
     public static Network of(Optional<TlsFiles> files) {
-        return new Network(files.map(Network::load));
+        return new Network(files.map(Tls::new));
     }
 
     /** With the operator's certificate from a directory that {@code foreflow certs} wrote, or without TLS. */
@@ -200,11 +194,7 @@ public final class Network {
 
     /** Adds TLS to the end of a pipeline, if there are certificates. */
     public void secure(Channel channel, boolean asServer) {
-        tls.ifPresent(present -> channel.pipeline()
-                .addLast(
-                        asServer
-                                ? present.server().newHandler(channel.alloc(), HANDSHAKES)
-                                : present.client().newHandler(channel.alloc())));
+        tls.ifPresent(present -> present.secure(channel, asServer, HANDSHAKES));
     }
 
     /** Whether Foreflow's own connections may use an address: any with certificates, and otherwise only loopback. */
@@ -246,25 +236,8 @@ public final class Network {
         }
     }
 
-    private static Contexts load(TlsFiles files) {
-        try {
-            return new Contexts(
-                    SslContextBuilder.forServer(
-                                    files.certificate().toFile(), files.key().toFile())
-                            .trustManager(files.authority().toFile())
-                            .clientAuth(ClientAuth.REQUIRE)
-                            .protocols("TLSv1.3")
-                            .build(),
-                    // A certificate names a node and not a host, so isFrom takes the place of the host name check.
-                    SslContextBuilder.forClient()
-                            .keyManager(
-                                    files.certificate().toFile(), files.key().toFile())
-                            .trustManager(files.authority().toFile())
-                            .endpointIdentificationAlgorithm(null)
-                            .protocols("TLSv1.3")
-                            .build());
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new BadInputException("tls: " + e.getMessage(), e);
-        }
+    /** When this node's certificate ends, in seconds since 1970, or 0 without TLS. */
+    public long certificateExpiry() {
+        return tls.map(present -> present.expiry().getEpochSecond()).orElse(0L);
     }
 }

@@ -3,6 +3,7 @@ package io.foreflow.common.status;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -40,10 +41,15 @@ public final class StatusServer implements AutoCloseable {
 
     /** Answers {@code /health}. */
     public StatusServer health(Executor owner, BooleanSupplier healthy) {
-        return get(
-                "/health",
-                owner,
-                query -> healthy.getAsBoolean() ? Reply.text(Reply.OK, "ok") : Reply.text(503, "not ready"));
+        return healthUnless(owner, () -> healthy.getAsBoolean() ? "" : "not ready");
+    }
+
+    /** Answers {@code /health} with the problem, unless that is empty. */
+    public StatusServer healthUnless(Executor owner, Supplier<String> problem) {
+        return get("/health", owner, query -> {
+            String found = problem.get();
+            return found.isEmpty() ? Reply.text(Reply.OK, "ok") : Reply.text(503, found);
+        });
     }
 
     /** The state must not change after it is returned, because it is written out on another thread. */
@@ -66,6 +72,11 @@ public final class StatusServer implements AutoCloseable {
     public StatusServer listen(Optional<Address> address, Network network, Optional<Path> adminToken) {
         if (address.isPresent()) {
             new JvmMemoryMetrics().bindTo(metrics);
+            if (network.certificateExpiry() > 0) {
+                Gauge.builder("foreflow.certificate.expiry.timestamp.seconds", network::certificateExpiry)
+                        .description("When this node's certificate, or the authority that signed it, expires")
+                        .register(metrics);
+            }
             get("/metrics", Runnable::run, query -> new Reply(Reply.OK, "text/plain; version=0.0.4", metrics.scrape()));
             Optional<String> token = adminToken.map(AdminToken::readOrCreate);
             network.listen(loop, address.get(), channel -> channel.pipeline()

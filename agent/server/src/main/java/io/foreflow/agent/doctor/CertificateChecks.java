@@ -3,47 +3,36 @@ package io.foreflow.agent.doctor;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Certificates;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.settings.Address;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** Checks that a node's certificate is its own, is from its authority, and has time left. */
+/** Checks a node's certificate as other nodes will: by itself, and in a handshake with each controller that is up. */
 final class CertificateChecks {
-    private static final Duration NOTICE = Duration.ofDays(30);
+    /** In TLS 1.3 a client's handshake ends before the server has judged it, so a refusal comes as a close. */
+    private static final long REFUSAL_MILLIS = 500;
 
     private CertificateChecks() {}
 
-    static void run(TlsFiles files, NodeId node, Instant now, Findings findings) {
-        String reissue =
-                "delete " + node + "'s files where the authority is, run 'foreflow certs', and copy the new ones";
+    static void run(TlsFiles files, NodeId node, List<Address> controllers, Instant now, Findings findings) {
         try {
-            Network.of(Optional.of(files));
-            X509Certificate certificate = read(files.certificate());
-            certificate.verify(read(files.authority()).getPublicKey());
-            String subject = certificate.getSubjectX500Principal().getName();
-            Instant expiry = certificate.getNotAfter().toInstant();
-            if (!subject.equals("CN=" + node)) {
-                findings.add(
-                        Level.FAIL,
-                        files.certificate() + " is for " + subject,
-                        "use " + node + ".pem and " + node + ".key");
-            } else if (expiry.isBefore(now.plus(NOTICE))) {
-                findings.add(
-                        expiry.isBefore(now) ? Level.FAIL : Level.WARN,
-                        files.certificate() + " is valid until " + expiry,
-                        reissue);
-            } else {
-                findings.ok(node + "'s certificate is valid until " + expiry);
+            if (checkOwn(Certificates.read(files), node, now, findings)) {
+                greetAll(Network.of(Optional.of(files)), controllers, now, findings);
             }
             if (Files.getPosixFilePermissions(files.key()).contains(PosixFilePermission.OTHERS_READ)) {
                 findings.add(Level.WARN, "anyone can read " + files.key(), "chmod 600 " + files.key());
@@ -53,14 +42,78 @@ final class CertificateChecks {
                     Level.FAIL,
                     "cannot use the files under 'tls': " + e.getMessage(),
                     "copy them from the directory that 'foreflow certs' wrote");
-        } catch (GeneralSecurityException e) {
-            findings.add(Level.FAIL, files.certificate() + " is not signed by " + files.authority(), reissue);
         }
     }
 
-    private static X509Certificate read(Path file) throws IOException, GeneralSecurityException {
-        try (InputStream in = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    private static boolean checkOwn(Certificates certificates, NodeId node, Instant now, Findings findings) {
+        String subject = certificates.own().getSubjectX500Principal().getName();
+        Optional<String> fault = certificates.findFault(now);
+        Certificates.Expiry expiry = certificates.expiry();
+        if (!subject.equals("CN=" + node)) {
+            findings.add(
+                    Level.FAIL,
+                    certificates.files().certificate() + " is for " + subject,
+                    "use " + node + ".pem and " + node + ".key");
+            return false;
+        } else if (fault.isPresent()) {
+            findings.add(Level.FAIL, fault.get(), howToRenew(node));
+            return false;
+        } else if (Certificates.isNear(expiry.time(), now)) {
+            findings.add(Level.WARN, expiry.file() + " is valid until " + expiry.time(), howToRenew(node));
+        } else {
+            findings.ok(node + "'s certificate is valid until " + expiry.time());
         }
+        return true;
+    }
+
+    private static void greetAll(Network network, List<Address> controllers, Instant now, Findings findings)
+            throws IOException {
+        EventLoopGroup loop = Network.eventLoops("doctor", 1);
+        try {
+            for (int index = 0; index < controllers.size(); index++) {
+                greet(network, loop, new NodeId(NodeId.Role.CONTROLLER, index), controllers.get(index), now, findings);
+            }
+        } finally {
+            Network.stop(loop);
+        }
+    }
+
+    private static void greet(
+            Network network, EventLoopGroup loop, NodeId controller, Address address, Instant now, Findings findings)
+            throws IOException {
+        AtomicReference<String> failure = new AtomicReference<>("it closed the connection");
+        ChannelFuture connected = network.connect(
+                loop, address, channel -> channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                        failure.set(String.valueOf(cause.getMessage()));
+                    }
+                }));
+        Channel channel = connected.awaitUninterruptibly().channel();
+        if (!connected.isSuccess()) {
+            // The check of ports reports it.
+            return;
+        }
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        boolean greeted =
+                tls != null && tls.handshakeFuture().awaitUninterruptibly().isSuccess();
+        if (channel.closeFuture().awaitUninterruptibly(REFUSAL_MILLIS) || !greeted) {
+            findings.add(
+                    Level.FAIL,
+                    controller + " at " + address + " and this host do not accept each other (" + failure.get() + ")",
+                    "give both the same authority.pem, and certificates that it has signed and not shut out");
+            return;
+        }
+        X509Certificate theirs = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+        Instant expiry = theirs.getNotAfter().toInstant();
+        if (Certificates.isNear(expiry, now)) {
+            findings.add(Level.WARN, controller + "'s certificate is valid until " + expiry, howToRenew(controller));
+        } else {
+            findings.ok(controller + " accepts this host's certificate");
+        }
+    }
+
+    private static String howToRenew(NodeId node) {
+        return "run 'foreflow certs --renew " + node + "' where the authority is, and copy the new files";
     }
 }

@@ -45,8 +45,8 @@ public final class DoctorCommand implements Callable<Integer> {
                 .run(SettingsFile.read(config.topology(), Topology.class).value());
         new FileChecks(findings, inotifyLimits).run(config.findFramework(), config);
         config.tls()
-                .ifPresent(files ->
-                        CertificateChecks.run(files, new NodeId(NodeId.Role.AGENT, config.host()), now, findings));
+                .ifPresent(files -> CertificateChecks.run(
+                        files, new NodeId(NodeId.Role.AGENT, config.host()), config.controllers(), now, findings));
         new FrameworkChecks(config.gateway(), canary, findings)
                 .run(config.frameworkConf()
                         .map(directory ->

@@ -82,7 +82,7 @@ public final class FetchMeter implements Observer {
     }
 
     /** The host's totals, with open fetches counted up to now. Call it about once a second. */
-    public AgentReport.Builder sample(long nowNanos) {
+    public AgentReport sample(long nowNanos) {
         if (nowNanos - recentSinceNanos >= RECENT_NANOS) {
             recentSinceNanos = nowNanos;
             earlierHoldNanos = recentHoldNanos;
@@ -93,7 +93,8 @@ public final class FetchMeter implements Observer {
                 .setTraffic(totals.traffic())
                 .setWaits(totals.waits())
                 .setReadAheadUsedBytes(totals.readAheadBytes)
-                .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(recentHoldNanos, earlierHoldNanos)));
+                .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(recentHoldNanos, earlierHoldNanos)))
+                .build();
     }
 
     /** Up to {@code limit} shuffles that have changed since they were last taken, the most recently active first. */

@@ -6,6 +6,7 @@ import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Fabric;
 import io.foreflow.agent.proxy.Gateway;
+import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.proxy.KernelPipe;
 import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.Relay;
@@ -20,9 +21,12 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
 import io.foreflow.protocol.AgentClient;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.Assignments;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
@@ -59,6 +63,8 @@ public final class Agent implements HostService {
     private final AgentClient control;
     private final Dispatcher dispatcher;
     private final Gateway gateway;
+    private final ServiceHealth service;
+    private final LeaderReports leaderReports;
     private final Drain drain;
 
     /** Of the lease that chunks are being steered under. */
@@ -99,6 +105,13 @@ public final class Agent implements HostService {
                 cache,
                 actions -> Schedulers.create(config.scheduler(), topology, config.host(), actions, control, history),
                 observer -> Adapters.open(framework, timers::afterIo, observer));
+        this.service = new ServiceHealth(
+                loop,
+                config.gateway().services().stream()
+                        .filter(GatewayConfig.Service::shuffle)
+                        .map(GatewayConfig.Service::server)
+                        .toList());
+        this.leaderReports = new LeaderReports(dispatcher.meter(), control);
     }
 
     @Override
@@ -109,7 +122,7 @@ public final class Agent implements HostService {
         loop.submit(() -> startOnLoop(mode)).syncUninterruptibly();
         gateway.start(ports);
         statusServer
-                .health(loop, gateway::isLinked)
+                .healthUnless(loop, this::problem)
                 .json("/api/status", loop, this::status)
                 .action(
                         "/api/mode",
@@ -139,9 +152,11 @@ public final class Agent implements HostService {
         control.start(new Leases());
         dispatcher.start();
         gateway.bindTo(statusServer.metrics());
+        dispatcher.meter().bindTo(statusServer.metrics());
+        service.start(timers);
         AgentMetrics metrics =
                 new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
-        timers.every(METRICS_NANOS, () -> metrics.update(status()));
+        timers.every(METRICS_NANOS, () -> publish(metrics));
         if (history.isKept() && !config.controllers().isEmpty()) {
             timers.every(HISTORY_NANOS, this::recordSteered);
         }
@@ -163,15 +178,45 @@ public final class Agent implements HostService {
                 - dispatcher.scheduler().cachedBytes();
     }
 
+    private void publish(AgentMetrics metrics) {
+        long nowNanos = timers.nanoTime();
+        AgentReport sample = dispatcher.meter().sample(nowNanos);
+        service.sampled(
+                dispatcher.counts().servedBytes
+                        + Traffic.of(sample.getTraffic()).totalBytes(),
+                sample.getWaits().getReadingMicros(),
+                nowNanos);
+        AgentStatus status = status(sample);
+        metrics.update(status);
+        if (control.isLeased(nowNanos)) {
+            leaderReports.send(sample, status, nowNanos);
+        }
+    }
+
+    private String problem() {
+        return gateway.isLinked() ? service.problem().orElse("") : "the agent is not linked to its leaf";
+    }
+
     private AgentStatus status() {
+        return status(dispatcher.meter().sample(timers.nanoTime()));
+    }
+
+    private AgentStatus status(AgentReport sample) {
         FetchCounts fetches = dispatcher.counts();
         return new AgentStatus(
                 Scalars.format(dispatcher.mode()),
+                String.valueOf(Agent.class.getPackage().getImplementationVersion()),
+                problem(),
+                network.certificateExpiry(),
                 config.host(),
                 incarnation,
                 gateway.isLinked(),
                 gateway.connections(),
                 dispatcher.heldRequests(),
+                sample.getHoldLongestMillis() / 1e3,
+                fetches.heldTooLong,
+                Traffic.of(sample.getTraffic()),
+                Waits.of(sample.getWaits()),
                 fetches.servedBytes,
                 fetches.completed,
                 fetches.abandoned,
@@ -239,6 +284,7 @@ public final class Agent implements HostService {
             recordSteered();
             term = control.status().session().term();
             LOG.info("Guided by the leader of term {}", term);
+            leaderReports.resumed();
             dispatcher.resumed(nowNanos);
         }
 

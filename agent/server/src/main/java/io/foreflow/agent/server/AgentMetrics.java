@@ -1,6 +1,9 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.scheduler.DiskStatus;
+import io.foreflow.common.settings.Scalars;
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -31,8 +34,26 @@ final class AgentMetrics {
         gauge("held_requests", "Requests that wait for a disk.", AgentStatus::heldRequests);
         gauge(
                 "hold_max_seconds",
-                "The longest hold so far.",
-                status -> status.counts().holdMaxNanos() / 1e9);
+                "The longest hold of about the last minute, ended or not.",
+                AgentStatus::holdLongestS);
+        counter("holds_expired", "Requests let go at the longest hold allowed.", AgentStatus::holdsExpired);
+        gauge(
+                "healthy",
+                "1 while the agent and the shuffle service behind it work.",
+                status -> status.problem().isEmpty() ? 1 : 0);
+        gauge("info", "Always 1.", status -> 1, "version", first.version());
+        for (Mode mode : Mode.values()) {
+            String name = Scalars.format(mode);
+            gauge("mode", "1 for the mode in force.", status -> status.mode().equals(name) ? 1 : 0, "mode", name);
+        }
+        traffic("managed", Traffic::managedBytes);
+        traffic("observed", Traffic::observedBytes);
+        traffic("pass_through", Traffic::passThroughBytes);
+        traffic("encrypted", Traffic::encryptedBytes);
+        traffic("unlabelled", Traffic::unlabelledBytes);
+        waits("held", Waits::heldS);
+        waits("reading", Waits::readingS);
+        waits("sending", Waits::sendingS);
         gauge("map_outputs", "Map outputs on this host.", status -> status.sight()
                 .outputs());
         for (int disk = 0; disk < disks; disk++) {
@@ -47,9 +68,20 @@ final class AgentMetrics {
         latest = status;
     }
 
-    private void counter(String name, String help, ToDoubleFunction<AgentStatus> value) {
+    private void traffic(String kind, ToDoubleFunction<Traffic> bytes) {
+        String help = "Bytes sent to clients, by what the agent could do about them.";
+        counter("traffic_bytes", help, status -> bytes.applyAsDouble(status.traffic()), "kind", kind);
+    }
+
+    private void waits(String state, ToDoubleFunction<Waits> seconds) {
+        String help = "Time for which reducers had a fetch open, by what it waited for.";
+        counter("reducer_wait_seconds", help, status -> seconds.applyAsDouble(status.waits()), "state", state);
+    }
+
+    private void counter(String name, String help, ToDoubleFunction<AgentStatus> value, String... tags) {
         FunctionCounter.builder("foreflow_agent_" + name, this, metrics -> value.applyAsDouble(metrics.latest))
                 .description(help)
+                .tags(tags)
                 .register(registry);
     }
 

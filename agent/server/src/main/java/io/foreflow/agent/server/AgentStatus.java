@@ -3,21 +3,34 @@ package io.foreflow.agent.server;
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.SchedulerCounts;
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
 import io.foreflow.protocol.AgentClient;
 import java.util.List;
 
 /**
  * What {@code /api/status} answers.
  *
+ * @param problem why {@code /health} fails, or empty
+ * @param certificateExpiry in seconds since 1970, or 0 without TLS
+ * @param holdLongestS the longest that a request has been held in about the last minute, or is held still
+ * @param holdsExpired requests that were let go because they had been held for the longest time allowed
  * @param incarnation differs after each restart, when the counts begin again
  */
 record AgentStatus(
         String mode,
+        String version,
+        String problem,
+        long certificateExpiry,
         int host,
         long incarnation,
         boolean linked,
         int connections,
         int heldRequests,
+        double holdLongestS,
+        long holdsExpired,
+        Traffic traffic,
+        Waits waits,
         long servedBytes,
         long fetchesCompleted,
         long fetchesAbandoned,

@@ -187,7 +187,6 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     @Override
     public void resumed(long nowNanos) {
-        meter.reportAllAgain();
         scheduler.resumed(heard(nowNanos));
     }
 

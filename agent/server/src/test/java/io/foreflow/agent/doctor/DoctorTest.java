@@ -124,7 +124,7 @@ class DoctorTest {
         assertProblems(tls.formatted("certs", 2), "cannot use the files");
         assertProblems(tls.formatted("other", 0), "is not signed by");
         now = now.plus(Duration.ofDays(20 * 365));
-        assertProblems(tls.formatted("certs", 0), "is valid until");
+        assertProblems(tls.formatted("certs", 0), "agent0.pem expired at");
     }
 
     @Test

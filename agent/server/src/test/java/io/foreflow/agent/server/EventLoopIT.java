@@ -43,11 +43,8 @@ class EventLoopIT {
             Process agent = start(config, directory.resolve("files.jfr"), log);
             try {
                 await().until(() -> Files.readString(log).contains("Serving host"));
-                try (Socket reducer = new Socket(InetAddress.getLoopbackAddress(), host.port);
-                        Socket served = host.server.accept()) {
-                    reducer.getOutputStream().write(REQUEST);
-                    assertThat(served.getInputStream().readNBytes(REQUEST.length))
-                            .isEqualTo(REQUEST);
+                try (Socket reducer = new Socket(InetAddress.getLoopbackAddress(), host.port)) {
+                    host.pass(reducer, REQUEST).close();
                 }
                 Address status = Address.loopback(host.statusPort);
                 Optional<Path> token = Optional.of(directory.resolve("state/admin.token"));

@@ -1,11 +1,14 @@
 package io.foreflow.agent.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -48,6 +51,20 @@ public final class HostFiles implements AutoCloseable {
         Path file = directory.resolve(name);
         Files.createDirectories(file.getParent());
         return Files.writeString(file, text);
+    }
+
+    /** Sends the message through the agent, and returns the server's end. The agent's probes send nothing, and are skipped. */
+    public Socket pass(Socket reducer, byte[] message) throws IOException {
+        reducer.getOutputStream().write(message);
+        while (true) {
+            Socket served = server.accept();
+            byte[] received = served.getInputStream().readNBytes(message.length);
+            if (received.length > 0) {
+                assertThat(received).isEqualTo(message);
+                return served;
+            }
+            served.close();
+        }
     }
 
     @Override

@@ -172,9 +172,8 @@ class SupervisorIT {
     private void expectEcho() throws IOException {
         byte[] message = "neither a frame nor the start of one".getBytes(StandardCharsets.UTF_8);
         try (Socket reducer = new Socket(InetAddress.getLoopbackAddress(), host.port);
-                Socket served = host.server.accept()) {
-            reducer.getOutputStream().write(message);
-            served.getOutputStream().write(served.getInputStream().readNBytes(message.length));
+                Socket served = host.pass(reducer, message)) {
+            served.getOutputStream().write(message);
             assertThat(reducer.getInputStream().readNBytes(message.length)).isEqualTo(message);
         }
     }

@@ -1,7 +1,5 @@
 package io.foreflow.controller.planner;
 
-import io.foreflow.controller.planner.PlanView.Holdup;
-import io.foreflow.controller.planner.PlanView.Resource;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.Arrays;
@@ -25,10 +23,7 @@ final class Backlog {
     private final double reducerBytesPerSecond;
     private double longestSeconds;
 
-    // The worst that the shuffle being added has met.
-    private Resource resource = Resource.DISK;
-    private int index;
-    private int detail;
+    /** The worst that the shuffle being added has met. */
     private double worstSeconds;
 
     Backlog(FlatTopology layout, Links links, DiskReadings disks) {
@@ -49,9 +44,9 @@ final class Backlog {
         return new Backlog(layout, links, disks);
     }
 
-    /** Returns what holds the shuffle up, if those added before it go first. */
-    Holdup add(ShuffleState shuffle) {
-        worstSeconds = -1;
+    /** Returns how long its busiest disk, link or reducer needs, if those added before it go first. */
+    double add(ShuffleState shuffle) {
+        worstSeconds = 0;
 
         for (Int2ObjectMap.Entry<long[]> held : Int2ObjectMaps.fastIterable(shuffle.demand)) {
             addOutput(held.getIntKey(), held.getValue());
@@ -59,17 +54,13 @@ final class Backlog {
         for (ReducerState reducer : shuffle.reducers.values()) {
             int rack = layout.rackOf(reducer.host);
             double bytes = (double) reducer.remainingBytes;
-            note(
-                    Resource.RECEIVING_HOST,
-                    reducer.host,
-                    0,
-                    receiveSeconds[reducer.host] += bytes / layout.nicBytesPerSecond);
+            note(receiveSeconds[reducer.host] += bytes / layout.nicBytesPerSecond);
             meanReceiveSeconds += bytes / layout.nicBytesPerSecond / layout.hosts;
-            note(Resource.DOWNLINKS, rack, 0, downSeconds[rack] += bytes * downSecondsPerByte[rack]);
-            note(Resource.REDUCER, reducer.host, reducer.partition, seconds(reducer));
+            note(downSeconds[rack] += bytes * downSecondsPerByte[rack]);
+            note(seconds(reducer));
         }
         longestSeconds = Math.max(longestSeconds, worstSeconds);
-        return new Holdup(resource, where(), Math.max(0, worstSeconds));
+        return worstSeconds;
     }
 
     /** The least time in which all that was added can be done. */
@@ -90,34 +81,16 @@ final class Backlog {
         for (int disk = 0; disk < bytesByDisk.length; disk++) {
             if (bytesByDisk[disk] > 0) {
                 bytes += (double) bytesByDisk[disk];
-                note(
-                        Resource.DISK,
-                        host,
-                        disk,
-                        diskSeconds[host][disk] += (double) bytesByDisk[disk] / disks.rate(host, disk));
+                note(diskSeconds[host][disk] += (double) bytesByDisk[disk] / disks.rate(host, disk));
             }
         }
         int rack = layout.rackOf(host);
-        note(Resource.SENDING_HOST, host, 0, sendSeconds[host] += bytes / layout.nicBytesPerSecond);
-        note(Resource.UPLINKS, rack, 0, upSeconds[rack] += bytes * upSecondsPerByte[rack]);
+        note(sendSeconds[host] += bytes / layout.nicBytesPerSecond);
+        note(upSeconds[rack] += bytes * upSecondsPerByte[rack]);
     }
 
-    private void note(Resource kind, int where, int within, double seconds) {
-        if (seconds > worstSeconds) {
-            worstSeconds = seconds;
-            resource = kind;
-            index = where;
-            detail = within;
-        }
-    }
-
-    private String where() {
-        return switch (resource) {
-            case DISK -> layout.nameOf(index) + "/disk" + detail;
-            case SENDING_HOST, RECEIVING_HOST -> layout.nameOf(index);
-            case UPLINKS, DOWNLINKS -> "rack" + index;
-            case REDUCER -> "partition " + detail + " on " + layout.nameOf(index);
-        };
+    private void note(double seconds) {
+        worstSeconds = Math.max(worstSeconds, seconds);
     }
 
     /**

@@ -14,7 +14,9 @@ import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Places each transfer at once by the plan in force, and makes a new plan a few times a second. */
@@ -49,6 +51,9 @@ public final class ClusterPlanner implements Planner {
     private final BitSet agentsWithoutPlan = new BitSet();
     private final BitSet leaves = new BitSet();
     private final BitSet leavesWithoutRules = new BitSet();
+    /** Whether each switch that has ever joined is still there. */
+    private final Map<NodeId, Boolean> switches = new HashMap<>();
+
     private final Rules[] rules;
     private final Accuracy[] accuracy;
 
@@ -89,6 +94,9 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void joined(NodeId node, long nowNanos) {
+        if (node.role() != NodeId.Role.AGENT) {
+            switches.put(node, true);
+        }
         if (node.role() == NodeId.Role.AGENT && layout.isHost(node.index())) {
             forget(node.index(), nowNanos);
             agents.set(node.index());
@@ -101,6 +109,7 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void left(NodeId node, long nowNanos) {
+        switches.replace(node, false);
         // An agent's work is still there, and goes on without guidance.
         if (node.role() == NodeId.Role.AGENT) {
             agents.clear(node.index());
@@ -207,7 +216,7 @@ public final class ClusterPlanner implements Planner {
     @Override
     public PlanView view(long nowNanos) {
         return new Viewer(layout, links, disks, weights, rules, accuracy)
-                .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves(), agents);
+                .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves(), agents, switches);
     }
 
     private void rankIfNew(ShuffleState shuffle) {

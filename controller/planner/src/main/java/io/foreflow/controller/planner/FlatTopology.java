@@ -1,7 +1,6 @@
 package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.Topology;
-import java.util.List;
 
 /**
  * The topology as flat numbers. A port is {@code rack * spines + spine}, and a pair is {@code source rack * racks +
@@ -15,11 +14,9 @@ final class FlatTopology {
     final double uplinkBytesPerSecond;
     final int ruleCapacity;
     private final int[] rackByHost;
-    private final List<Topology.Host> listed;
 
     FlatTopology(Topology topology) {
         rackByHost = topology.hosts().stream().mapToInt(Topology.Host::rack).toArray();
-        listed = topology.hosts();
         hosts = rackByHost.length;
         racks = topology.countRacks();
         spines = topology.spines();
@@ -30,10 +27,6 @@ final class FlatTopology {
 
     boolean isHost(int host) {
         return host >= 0 && host < hosts;
-    }
-
-    String nameOf(int host) {
-        return listed.get(host).name();
     }
 
     int rackOf(int host) {

@@ -60,7 +60,7 @@ final class Ordering {
     void rank(List<ShuffleState> order, Backlog backlog) {
         double totalBytes = 0;
         for (ShuffleState shuffle : order) {
-            shuffle.finishSeconds = backlog.add(shuffle).seconds();
+            shuffle.finishSeconds = backlog.add(shuffle);
 
             totalBytes += (double) shuffle.remainingBytes;
         }

@@ -12,6 +12,7 @@ import java.util.List;
  * @param shuffles most urgent first
  * @param disks those with the most work left, a few for each rack
  * @param absentHosts those whose agents are not connected
+ * @param absentSwitches those that are not connected, unless none ever has been
  */
 public record PlanView(
         long liveTransfers,
@@ -22,7 +23,8 @@ public record PlanView(
         List<RackView> racks,
         List<ShuffleView> shuffles,
         List<DiskView> disks,
-        List<Integer> absentHosts) {
+        List<Integer> absentHosts,
+        List<String> absentSwitches) {
 
     /** One rack's links by spine, and its disks' reads added up. */
     public record RackView(int rules, int streams, int waiting, List<LinkView> up, List<LinkView> down) {}
@@ -39,6 +41,7 @@ public record PlanView(
      * One shuffle with work left.
      *
      * @param priority its link class
+     * @param totalBytes the most that this planner has seen left of it
      * @param reducers those with large transfers ahead of them
      * @param liftedReducers those of them that go first because they would end the night late
      */
@@ -49,27 +52,13 @@ public record PlanView(
             long totalBytes,
             long remainingBytes,
             int reducers,
-            int liftedReducers,
-            Holdup holdup) {}
+            int liftedReducers) {}
 
     /**
-     * What will take longest to get through this shuffle's bytes and those of the shuffles ahead of it.
+     * One disk.
      *
-     * @param where such as {@code worker7/disk2}, {@code worker7}, {@code rack1} or {@code partition 12 on worker7}
+     * @param rate 0 if its agent has not measured it
+     * @param backlogS an estimate, which takes the cluster's typical rate for a disk that has not been measured
      */
-    public record Holdup(Resource resource, String where, double seconds) {}
-
-    /** Kinds of bottleneck. */
-    public enum Resource {
-        DISK,
-        SENDING_HOST,
-        RECEIVING_HOST,
-        UPLINKS,
-        DOWNLINKS,
-        /** It keeps only a few fetches open, so it cannot go faster than a few disks. */
-        REDUCER
-    }
-
-    /** One disk. A {@code rate} that its agent has not measured is the cluster's typical one. */
     public record DiskView(int host, int disk, int streams, int waiting, double rate, double backlogS) {}
 }

@@ -59,7 +59,7 @@ final class Precedence {
         }
         double leftSeconds =
                 (double) (shuffle.rule.deadline().get().toNanos() - (nowNanos - shuffle.jobStartNanos)) / 1e9;
-        double aloneSeconds = backlog.emptyCopy().add(shuffle).seconds();
+        double aloneSeconds = backlog.emptyCopy().add(shuffle);
         return leftSeconds < DEADLINE_MARGIN * aloneSeconds + GATE_WAIT_SECONDS ? leftSeconds : NOT_PRESSING;
     }
 }

@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner;
 
+import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.planner.PlanView.DiskView;
 import io.foreflow.controller.planner.PlanView.LinkView;
 import io.foreflow.controller.planner.PlanView.RackView;
@@ -12,7 +13,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Copies the planner's state into a {@link PlanView}. */
 record Viewer(
@@ -24,7 +27,12 @@ record Viewer(
         Accuracy[] accuracy) {
     private static final int DISKS_PER_RACK = 24;
 
-    PlanView view(List<ShuffleState> active, long liveTransfers, long reassigned, BitSet agents) {
+    PlanView view(
+            List<ShuffleState> active,
+            long liveTransfers,
+            long reassigned,
+            BitSet agents,
+            Map<NodeId, Boolean> switches) {
         Backlog backlog = new Backlog(layout, links, disks);
         List<ShuffleView> shuffles = new ArrayList<>();
         active.sort(Comparator.comparingInt(shuffle -> shuffle.rank));
@@ -39,8 +47,8 @@ record Viewer(
                     shuffle.totalBytes,
                     shuffle.remainingBytes,
                     shuffle.reducers.size(),
-                    lifted,
-                    backlog.add(shuffle)));
+                    lifted));
+            backlog.add(shuffle);
         }
         List<RackView> racks = new ArrayList<>();
         List<DiskView> busiest = new ArrayList<>();
@@ -74,7 +82,18 @@ record Viewer(
                 IntStream.range(0, layout.hosts)
                         .filter(host -> !agents.get(host))
                         .boxed()
-                        .toList());
+                        .toList(),
+                absent(switches));
+    }
+
+    /** A cluster in which no switch has ever connected has none that Foreflow could guide. */
+    private List<String> absent(Map<NodeId, Boolean> switches) {
+        return Stream.concat(
+                        IntStream.range(0, layout.racks).mapToObj(rack -> new NodeId(NodeId.Role.LEAF, rack)),
+                        IntStream.range(0, layout.spines).mapToObj(spine -> new NodeId(NodeId.Role.SPINE, spine)))
+                .filter(node -> !switches.getOrDefault(node, switches.isEmpty()))
+                .map(NodeId::toString)
+                .toList();
     }
 
     private List<List<DiskView>> disksByRack(Backlog backlog) {
@@ -90,7 +109,7 @@ record Viewer(
                                 disk,
                                 state.getStreams(),
                                 state.getWaiting(),
-                                disks.rate(host, disk),
+                                (double) state.getBytesPerSecond(),
                                 backlog.diskSeconds[host][disk]));
             }
         }

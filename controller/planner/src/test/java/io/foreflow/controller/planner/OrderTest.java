@@ -62,9 +62,8 @@ class OrderTest {
 
         assertThat(rank(1, 0)).isLessThan(rank(1, 1));
         assertThat(rank(2, 0)).isLessThan(rank(1, 1));
-        PlanView.ShuffleView large =
-                cluster.planner.view(cluster.nowNanos).shuffles().get(1);
-        assertThat(large.holdup().where()).isEqualTo("partition 0 on h7");
+        assertThat(cluster.planner.view(cluster.nowNanos).shuffles().get(1).liftedReducers())
+                .isOne();
     }
 
     @ParameterizedTest

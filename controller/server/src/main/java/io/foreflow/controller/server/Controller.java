@@ -9,6 +9,7 @@ import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.controller.raft.StateMachine.Snapshot;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.TransferTable;
+import io.foreflow.wire.AgentReport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,7 @@ public final class Controller implements StateMachine {
     private volatile Parts parts;
 
     private volatile Parts nextParts;
+    private volatile ObjIntConsumer<AgentReport> agentReports = (report, host) -> {};
     private volatile long leadingTerm;
     private volatile @Nullable Tenure tenure;
     private volatile Leadership leadership = Leadership.NONE;
@@ -180,6 +183,11 @@ public final class Controller implements StateMachine {
         return held != null && held.feed().runSlice(parts.clockNanos().getAsLong());
     }
 
+    /** The listener hears each report and its host on the planning thread, in terms that begin after this call. */
+    void onAgentReport(ObjIntConsumer<AgentReport> listener) {
+        agentReports = listener;
+    }
+
     /** On the planning thread. Empty unless this replica leads. */
     Optional<PlanView> viewPlan() {
         return Optional.ofNullable(tenure)
@@ -238,7 +246,8 @@ public final class Controller implements StateMachine {
         Term term =
                 new Term(number, log.replicaCount(), admission, parts.planners().get(), sequence);
         long nowNanos = parts.clockNanos().getAsLong();
-        PlannerFeed feed = new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), meters, nowNanos);
+        PlannerFeed feed =
+                new PlannerFeed(term, Roster.of(parts.topology()), parts.planners(), meters, agentReports, nowNanos);
         Proposals proposals = new Proposals(log, number, meters, parts.wakeLeader());
         return new Tenure(term, new LeaderLoop(term, ledger, proposals, feed, meters, parts), feed);
     }

@@ -5,6 +5,7 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.controller.raft.ReplicaConfig;
+import io.foreflow.controller.watch.PageSettings;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -26,6 +27,9 @@ public record ControllerConfig(
                 byDefault = "16000000",
                 min = 1)
         long transfersMax,
+
+        @Setting(value = "What the live page shows.", byDefault = "{}")
+        PageSettings page,
 
         @Setting("Certificates, for any address beyond loopback.")
         Optional<TlsFiles> tls,

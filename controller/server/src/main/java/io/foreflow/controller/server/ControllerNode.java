@@ -32,6 +32,7 @@ public final class ControllerNode implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final StatusServer status = new StatusServer();
     private final int id;
+    private final Network network;
     private final ControllerServer server;
     private final ReplicatedLog log;
     private volatile boolean warmedUp;
@@ -46,7 +47,7 @@ public final class ControllerNode implements AutoCloseable {
             throws InterruptedException {
         Topology topology = Topology.read(config.topology());
         topologyWatch = new TopologyWatch(config.topology(), topology);
-        Network network = Network.of(config.tls());
+        network = Network.of(config.tls());
         id = config.replica().id();
         server = new ControllerServer(
                 topology,
@@ -54,6 +55,12 @@ public final class ControllerNode implements AutoCloseable {
                 config.transfersMax(),
                 HistoryFiles.open(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
                 status.metrics());
+        watch = new Watch(
+                status,
+                topology,
+                config.page().orLinkingTo(config.replica().peers(), config.status()),
+                () -> CompletableFuture.supplyAsync(server.controller()::viewPlan, server::onPlanningThread));
+        server.controller().onAgentReport(watch::reported);
         // Before the replica starts, so that one whose port is taken never stands for election.
         server.listen(network, config.listen());
         log = logs.start(config.replica(), network, server.controller(), failure::complete);
@@ -61,10 +68,6 @@ public final class ControllerNode implements AutoCloseable {
         topologyWatch.start(next ->
                 server.controller().changeTopology(next, () -> new ClusterPlanner(config.planner(), next, jobRules)));
         registerGauges();
-        watch = new Watch(
-                status,
-                topology,
-                () -> CompletableFuture.supplyAsync(server.controller()::viewPlan, server::onPlanningThread));
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)
                 .listen(config.status(), network, Optional.empty());
@@ -76,7 +79,7 @@ public final class ControllerNode implements AutoCloseable {
     }
 
     public ControllerStatus status() {
-        return ControllerStatus.of(id, server.controller(), log, warmedUp);
+        return ControllerStatus.of(id, server.controller(), log, warmedUp, network.certificateExpiry());
     }
 
     /** Completes with whatever has stopped this replica for good, such as a full disk. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param ready whether it has warmed up, and is the active leader or has caught up with a leader that it hears
  * @param awaited the replicas that a recovering one waits for
  * @param unreachable on a leader, the replicas that have not answered it lately
+ * @param certificateExpiry in seconds since 1970, or 0 without TLS
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record ControllerStatus(
@@ -36,9 +37,11 @@ public record ControllerStatus(
         long storedBytes,
         long heapAfterGcBytes,
         List<Integer> awaited,
-        List<Integer> unreachable) {
+        List<Integer> unreachable,
+        long certificateExpiry) {
 
-    static ControllerStatus of(int id, Controller controller, ReplicatedLog log, boolean warmedUp) {
+    static ControllerStatus of(
+            int id, Controller controller, ReplicatedLog log, boolean warmedUp, long certificateExpiry) {
         ReplicaStatus replica = log.status();
         Controller.Leadership leadership = controller.leadership();
         Integer leader = replica.leader().stream().boxed().findFirst().orElse(null);
@@ -58,7 +61,8 @@ public record ControllerStatus(
                 replica.storedBytes(),
                 measureHeap(),
                 replica.awaited(),
-                replica.unreachable());
+                replica.unreachable(),
+                certificateExpiry);
     }
 
     public boolean leads() {

@@ -3,11 +3,13 @@ package io.foreflow.controller.server;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.protocol.TransferTable;
+import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Transfers;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,16 +35,24 @@ final class PlannerFeed {
     private final Term term;
     private final Supplier<Planner> planners;
     private final Meters meters;
+    private final ObjIntConsumer<AgentReport> agentReports;
     private final BurstBackoff burstBackoff;
     private final Queue<PeerEvent> inbox = new ConcurrentLinkedQueue<>();
     private volatile long ranNanos;
     private long advancedNanos;
 
-    PlannerFeed(Term term, Roster roster, Supplier<Planner> planners, Meters meters, long nowNanos) {
+    PlannerFeed(
+            Term term,
+            Roster roster,
+            Supplier<Planner> planners,
+            Meters meters,
+            ObjIntConsumer<AgentReport> agentReports,
+            long nowNanos) {
         this.term = term;
         this.guidedSessions = new GuidedSessions(roster, nowNanos);
         this.planners = planners;
         this.meters = meters;
+        this.agentReports = agentReports;
         this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
         this.burstBackoff = new BurstBackoff(nowNanos);
@@ -116,6 +126,9 @@ final class PlannerFeed {
                 }
             } else if (request instanceof PeerEvent.Observed observed) {
                 planner.observed(session.slot, observed.observation(), nowNanos);
+                if (observed.observation().hasReport()) {
+                    agentReports.accept(observed.observation().getReport(), session.slot);
+                }
             } else if (request instanceof PeerEvent.Counted counted) {
                 planner.counted(session.node, counted.counters(), nowNanos);
             }

@@ -1,132 +1,174 @@
 package io.foreflow.controller.watch;
 
-import io.foreflow.controller.planner.PlanView;
-import io.foreflow.controller.planner.PlanView.LinkView;
-import io.foreflow.controller.planner.PlanView.Resource;
-import io.foreflow.controller.planner.PlanView.ShuffleView;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.BiFunction;
+import static java.util.stream.Collectors.toMap;
 
-/** Adds up views of the plan into each shuffle's {@link Story}. One thread owns it, and it is not replicated. */
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.Topology;
+import io.foreflow.controller.planner.PlanView;
+import io.foreflow.controller.watch.ShuffleStory.State;
+import io.foreflow.wire.AgentReport;
+import io.foreflow.wire.ShuffleReport;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Collects agents' reports into each shuffle's {@link ShuffleStory}. One thread owns it, and it is not replicated. */
 final class Stories {
     private static final int SHUFFLES_MAX = 10_000;
-    private static final int CAUSES_KEPT_MAX = 64;
-    private static final int CAUSES_TOLD_MAX = 5;
-    /** A link whose weight is under this part of an even share is being avoided. */
-    private static final double WEAK_WEIGHT = 0.75;
 
-    private record Place(Resource resource, String where) {}
+    /** About 100 MB. Beyond it the oldest shuffles keep only their sums. */
+    private static final int PARTS_MAX = 500_000;
 
-    /** Seconds by cause. Causes past the limit are left out. */
-    private static final class Tally<K> {
-        private final Map<K, Double> seconds = new HashMap<>();
+    private record Planned(String tenant, int place) {
+        static final Planned NONE = new Planned("", 0);
+    }
 
-        void add(K cause, double elapsedS) {
-            if (seconds.size() < CAUSES_KEPT_MAX || seconds.containsKey(cause)) {
-                seconds.merge(cause, elapsedS, Double::sum);
+    private record Found(String name, ShuffleTally tally, Measured sum, boolean fetching) {}
+
+    /** The one that was reported longest ago comes first. */
+    private final Object2ObjectLinkedOpenHashMap<String, ShuffleTally> tallies = new Object2ObjectLinkedOpenHashMap<>();
+
+    private final Topology topology;
+    private final ApplicationNames names;
+    private final LinkFaults links;
+    private Map<String, Planned> planned = Map.of();
+
+    Stories(Topology topology, ApplicationNames names, LinkFaults links) {
+        this.topology = topology;
+        this.names = names;
+        this.links = links;
+    }
+
+    void take(int host, AgentReport report, long nowMillis) {
+        for (ShuffleReport shuffle : report.getShufflesList()) {
+            ShuffleTally tally = tallies.getAndMoveToLast(shuffle.getName());
+            if (tally == null) {
+                tally = new ShuffleTally(number -> topology.hosts().get(number).name());
+                tallies.put(shuffle.getName(), tally);
             }
+            tally.take(host, report.getIncarnation(), shuffle, nowMillis);
         }
-
-        <T> List<T> longest(BiFunction<K, Double, T> describe) {
-            return seconds.entrySet().stream()
-                    .sorted(Map.Entry.<K, Double>comparingByValue(Comparator.reverseOrder()))
-                    .limit(CAUSES_TOLD_MAX)
-                    .map(entry -> describe.apply(entry.getKey(), entry.getValue()))
-                    .toList();
+        while (tallies.size() > SHUFFLES_MAX) {
+            tallies.removeFirst();
         }
     }
 
-    private static final class Draft {
-        final Tally<Place> holdups = new Tally<>();
-        final Tally<String> behind = new Tally<>();
-        final Tally<String> weakLinks = new Tally<>();
-        long lastSample;
-        long totalBytes;
-        long remainingBytes;
-        double seconds;
-        double firstS;
-        double liftedS;
-    }
-
-    /** Least recently sampled first. */
-    private final Map<String, Draft> drafts = new LinkedHashMap<>(16, 0.75f, true) {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<String, Draft> eldest) {
-            return size() > SHUFFLES_MAX;
-        }
-    };
-
-    private long sample;
-
-    /** Takes the view to have held for {@code elapsedS}. */
-    void add(PlanView view, double elapsedS) {
-        sample++;
-        List<String> weakLinks = weakLinks(view);
-        ShuffleView ahead = null;
-        for (ShuffleView shuffle : view.shuffles()) {
-            Draft draft = drafts.computeIfAbsent(shuffle.name(), name -> new Draft());
-            draft.lastSample = sample;
-            draft.totalBytes = shuffle.totalBytes();
-            draft.remainingBytes = shuffle.remainingBytes();
-            draft.seconds += elapsedS;
-            draft.holdups.add(
-                    new Place(shuffle.holdup().resource(), shuffle.holdup().where()), elapsedS);
-            weakLinks.forEach(link -> draft.weakLinks.add(link, elapsedS));
-            draft.liftedS += shuffle.liftedReducers() > 0 ? elapsedS : 0;
-            if (ahead == null) {
-                draft.firstS += elapsedS;
-            } else {
-                draft.behind.add(ahead.name(), elapsedS);
-            }
-            ahead = shuffle;
+    /** Call it about once a second. */
+    void take(PlanView view, long nowMillis) {
+        planned = IntStream.range(0, view.shuffles().size())
+                .boxed()
+                .collect(toMap(
+                        index -> view.shuffles().get(index).name(),
+                        index -> new Planned(view.shuffles().get(index).tenant(), index + 1),
+                        (first, unnamed) -> first));
+        int parts = tallies.values().stream().mapToInt(ShuffleTally::countParts).sum();
+        for (Iterator<ShuffleTally> oldest = tallies.values().iterator(); parts > PARTS_MAX; ) {
+            ShuffleTally tally = oldest.next();
+            parts -= tally.countParts();
+            tally.close(nowMillis);
         }
     }
 
-    /** Drops what a deposed leader knew, so that nobody is told a story that has stopped short. */
-    void clear() {
-        drafts.clear();
+    int size() {
+        return tallies.size();
     }
 
-    /** The shuffles whose names hold the text, oldest first. */
-    List<Story> matching(String text) {
-        return drafts.entrySet().stream()
-                .filter(entry -> entry.getKey().contains(text))
-                .map(entry -> tell(entry.getKey(), entry.getValue()))
+    long countFetching(long nowMillis) {
+        return tallies.values().stream()
+                .filter(tally -> Explanation.stateOf(tally.sum(nowMillis), nowMillis) == State.FETCHING)
+                .count();
+    }
+
+    /**
+     * The shuffles whose id, application or tenant holds the text, in any letter case. Those being fetched come first, in
+     * the plan's order, and then the most recent.
+     */
+    List<ShuffleStory> matching(String text, int limit, long nowMillis) {
+        String wanted = text.toLowerCase(Locale.ROOT);
+        return tallies.entrySet().stream()
+                .filter(entry -> searchable(entry.getKey()).contains(wanted))
+                .map(entry -> find(entry.getKey(), entry.getValue(), nowMillis))
+                .sorted(Comparator.comparing((Found found) -> !found.fetching)
+                        .thenComparingLong(
+                                found -> found.fetching ? planOf(found.name).place : -found.sum.activeMillis())
+                        .thenComparing(Found::name))
+                .limit(limit)
+                .map(found -> tell(found, nowMillis))
                 .toList();
     }
 
-    private Story tell(String name, Draft draft) {
-        boolean running = draft.lastSample == sample;
-        return new Story(
-                name,
-                running,
-                draft.seconds,
-                draft.totalBytes,
-                running ? draft.remainingBytes : 0,
-                draft.holdups.longest((place, seconds) -> new Story.Holdup(place.resource(), place.where(), seconds)),
-                draft.behind.longest(Story.Spell::new),
-                draft.firstS,
-                draft.liftedS,
-                draft.weakLinks.longest(Story.Spell::new));
+    private String searchable(String name) {
+        return String.join("\n", name, names.of(applicationOf(name)), planOf(name).tenant)
+                .toLowerCase(Locale.ROOT);
     }
 
-    private static List<String> weakLinks(PlanView view) {
-        List<String> names = new ArrayList<>();
-        for (int rack = 0; rack < view.racks().size(); rack++) {
-            List<LinkView> up = view.racks().get(rack).up();
-            List<LinkView> down = view.racks().get(rack).down();
-            for (int spine = 0; spine < up.size() && names.size() < CAUSES_KEPT_MAX; spine++) {
-                boolean measured = up.stream().anyMatch(LinkView::up);
-                if (measured && Math.min(up.get(spine).weight(), down.get(spine).weight()) * up.size() < WEAK_WEIGHT) {
-                    names.add("rack" + rack + "/spine" + spine);
-                }
-            }
+    private static Found find(String name, ShuffleTally tally, long nowMillis) {
+        Measured sum = tally.sum(nowMillis);
+        return new Found(name, tally, sum, Explanation.stateOf(sum, nowMillis) == State.FETCHING);
+    }
+
+    private ShuffleStory tell(Found found, long nowMillis) {
+        String application = applicationOf(found.name);
+        Explanation words = new Explanation(
+                found.sum,
+                encryptedBytes(application, found.sum, nowMillis),
+                neighbours(found, nowMillis),
+                links.during(found.sum),
+                links.cutOffRacks().stream()
+                        .filter(rack -> found.tally.involves(host -> topology.rackOf(host) == rack))
+                        .map(rack -> "rack" + rack)
+                        .toList(),
+                nowMillis);
+        Planned plan = planOf(found.name);
+        return new ShuffleStory(
+                found.name,
+                names.of(application),
+                plan.tenant,
+                plan.place,
+                words.state(),
+                found.sum,
+                words.summary(),
+                words.sentences());
+    }
+
+    private long encryptedBytes(String application, Measured shuffle, long nowMillis) {
+        ShuffleTally encrypted = tallies.get(Shuffle.encryptedName(application));
+        return encrypted == null || !encrypted.sum(nowMillis).overlaps(shuffle.firstSeenMillis(), nowMillis)
+                ? 0
+                : encrypted.sum(nowMillis).traffic().encryptedBytes();
+    }
+
+    private List<String> neighbours(Found found, long nowMillis) {
+        if (found.sum.slowestDisks().isEmpty()) {
+            return List.of();
         }
-        return names;
+        int host = found.sum.slowestDisks().get(0).host();
+        return tallies.entrySet().stream()
+                .filter(other ->
+                        !other.getKey().equals(found.name) && other.getValue().bytesServedBy(host) > 0)
+                .filter(other -> other.getValue()
+                        .sum(nowMillis)
+                        .overlaps(found.sum.firstFetchMillis(), found.sum.lastFetchMillis()))
+                .sorted(Comparator.comparingLong(other -> -other.getValue().bytesServedBy(host)))
+                .map(other -> titleOf(other.getKey()))
+                .distinct()
+                .toList();
+    }
+
+    private String titleOf(String name) {
+        String application = names.of(applicationOf(name));
+        return application.isEmpty() ? name : application;
+    }
+
+    private Planned planOf(String name) {
+        return planned.getOrDefault(name, Planned.NONE);
+    }
+
+    private static String applicationOf(String name) {
+        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
     }
 }

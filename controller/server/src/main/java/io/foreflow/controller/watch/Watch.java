@@ -1,54 +1,127 @@
 package io.foreflow.controller.watch;
 
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Page;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.PlanView;
+import io.foreflow.wire.AgentReport;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * The live page and the plan's JSON routes. It samples the plan once a second and answers from the sample, so that no
- * number of readers costs the planner more.
+ * The live page and its JSON routes. It has a thread of its own, samples the plan once a second and answers from the
+ * sample, so that no number of readers costs the planner more.
  */
 public final class Watch implements AutoCloseable {
-    private final ScheduledExecutorService thread =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("watch", true));
+    private static final int NAMES_PERIOD_SECONDS = 10;
+
+    private final ScheduledExecutorService thread = newThread("watch");
+    private final ScheduledExecutorService lookups = newThread("names");
+    private final Topology topology;
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
-    private final Stories stories = new Stories();
+    private final LinkFaults links = new LinkFaults();
+    private final Stories stories;
+    private final Map<Integer, AgentReport> reports = new HashMap<>();
     private Optional<PlanView> latest = Optional.empty();
-    private long sampledNanos = System.nanoTime();
 
     /** The sampler answers with nothing on a replica that does not lead. */
-    public Watch(StatusServer status, Topology topology, Supplier<CompletableFuture<Optional<PlanView>>> sampler) {
+    public Watch(
+            StatusServer status,
+            Topology topology,
+            PageSettings settings,
+            Supplier<CompletableFuture<Optional<PlanView>>> sampler) {
+        this.topology = topology;
         this.sampler = sampler;
-        Map<String, Object> cluster = Map.of(
-                "hosts", topology.hosts().stream().map(Topology.Host::name).toList(),
-                "rack_of", topology.hosts().stream().map(Topology.Host::rack).toList(),
-                "switches", topology.countRacks() + topology.spines(),
+        ApplicationNames names = new ApplicationNames(settings.applications());
+        this.stories = new Stories(topology, names, links);
+        Map<String, Object> data = Map.of(
+                "controllers",
+                        settings.controllers().stream().map(Address::toString).toList(),
                 "rule_capacity", topology.ruleCapacity());
-        Reply page = new Reply(Reply.OK, "text/html", Page.render(Watch.class, "live.js", cluster));
+        Reply page = new Reply(Reply.OK, "text/html", Page.render(Watch.class, "live.js", data));
         status.get("/", thread, query -> page)
-                .json("/api/plan", thread, () -> latest.map(Object.class::cast).orElse(Map.of()))
-                .get(
-                        "/api/shuffles",
-                        thread,
-                        query -> latest.isEmpty()
-                                ? Reply.text(503, "this replica does not lead")
-                                : Reply.json(stories.matching(query.getOrDefault("name", ""))));
+                .json("/api/plan", thread, () -> latest.map(Object.class::cast).orElse(Map.of()));
+        whileLeading(status, "/api/overview", (plan, query) -> overview(plan));
+        whileLeading(status, "/api/agents", (plan, query) -> findAgents(plan, nameIn(query), limitIn(query)));
+        whileLeading(
+                status,
+                "/api/shuffles",
+                (plan, query) -> stories.matching(nameIn(query), limitIn(query), System.currentTimeMillis()));
         thread.execute(this::sample);
+        lookups.scheduleWithFixedDelay(names::refresh, 0, NAMES_PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Safe from any thread. */
+    public void reported(AgentReport report, int host) {
+        long nowMillis = System.currentTimeMillis();
+        thread.execute(() -> {
+            reports.put(host, report.toBuilder().clearShuffles().build());
+            stories.take(host, report, nowMillis);
+        });
     }
 
     @Override
     public void close() {
         thread.shutdownNow();
+        lookups.shutdownNow();
+    }
+
+    private void whileLeading(
+            StatusServer status, String path, BiFunction<PlanView, Map<String, String>, Object> answer) {
+        status.get(path, thread, query -> latest.map(plan -> Reply.json(answer.apply(plan, query)))
+                .orElse(Reply.text(503, "this replica does not lead")));
+    }
+
+    private Overview overview(PlanView plan) {
+        List<AgentView> agents = agents(plan);
+        Instant now = Instant.now();
+        return Overview.of(
+                Problem.findAll(agents, plan, links, now),
+                agents,
+                plan,
+                stories.size(),
+                stories.countFetching(now.toEpochMilli()));
+    }
+
+    /** Those in trouble come first, so that a limit does not hide them. */
+    private List<AgentView> findAgents(PlanView plan, String text, int limit) {
+        String wanted = text.toLowerCase(Locale.ROOT);
+        return agents(plan).stream()
+                .filter(agent -> String.join("\n", agent.name(), "rack" + agent.rack(), agent.mode(), agent.version())
+                        .toLowerCase(Locale.ROOT)
+                        .contains(wanted))
+                .sorted(Comparator.comparing(
+                        agent -> agent.connected() && agent.problem().isEmpty()))
+                .limit(limit)
+                .toList();
+    }
+
+    private List<AgentView> agents(PlanView plan) {
+        Set<Integer> absent = Set.copyOf(plan.absentHosts());
+        return IntStream.range(0, topology.hosts().size())
+                .mapToObj(host -> AgentView.of(
+                        host,
+                        topology.hosts().get(host),
+                        !absent.contains(host),
+                        reports.getOrDefault(host, AgentReport.getDefaultInstance())))
+                .toList();
     }
 
     private void sample() {
@@ -58,10 +131,27 @@ public final class Watch implements AutoCloseable {
     }
 
     private void take(Optional<PlanView> view) {
-        long nowNanos = System.nanoTime();
-        double elapsedS = (double) (nowNanos - sampledNanos) / 1e9;
-        sampledNanos = nowNanos;
+        long nowMillis = System.currentTimeMillis();
         latest = view;
-        view.ifPresentOrElse(present -> stories.add(present, elapsedS), stories::clear);
+        view.ifPresent(plan -> {
+            links.take(plan, nowMillis);
+            stories.take(plan, nowMillis);
+        });
+    }
+
+    private static String nameIn(Map<String, String> query) {
+        return query.getOrDefault("name", "");
+    }
+
+    private static int limitIn(Map<String, String> query) {
+        String limit = query.get("limit");
+        if (limit != null && !limit.matches("\\d{1,9}")) {
+            throw new BadInputException("limit: '" + limit + "' is not a count");
+        }
+        return limit == null ? Integer.MAX_VALUE : Integer.parseInt(limit);
+    }
+
+    private static ScheduledExecutorService newThread(String name) {
+        return Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(name, true));
     }
 }

@@ -1,128 +1,239 @@
-const ROWS_MAX = 25;
-const NAMES_MAX = 8;
 const PATIENCE_MS = 5000;
-const RED = '#c62f2f';
-const AMBER = '#e8a013';
-const HOLDUPS = {
-  DISK: 'disk', SENDING_HOST: 'sending link of', RECEIVING_HOST: 'receiving link of',
-  UPLINKS: 'uplinks of', DOWNLINKS: 'downlinks of', REDUCER: 'reducer of',
-};
+const STALE_MS = 3500;
+const NOTICE_MS = 30 * 86400e3;
+const PAGE_ROWS = { shuffles: 20, agents: 8 };
 
-const tile = (label, value, bad) => el('div', 'tile', el('b', bad ? 'bad' : '', value), el('span', '', label));
+// The last answer, and when it came. Only a leader has more than a status.
+let view = {};
+let answeredAt = performance.now();
+const limits = { ...PAGE_ROWS };
+const opened = new Set();
+
+// Makes `old` like `fresh` and touches nothing that is the same, so a selection, a scroll or a click survives a refresh.
+function patch(old, fresh) {
+  if (old.nodeName !== fresh.nodeName) return old.replaceWith(fresh);
+  if (old.isEqualNode(fresh)) return;
+  if (old.nodeType === Node.TEXT_NODE) return old.replaceData(0, old.length, fresh.data);
+  old.getAttributeNames().filter(each => !fresh.hasAttribute(each)).forEach(each => old.removeAttribute(each));
+  for (const { name: each, value } of fresh.attributes) old.setAttribute(each, value);
+  const children = [...fresh.childNodes];
+  [...old.childNodes].slice(children.length).forEach(extra => extra.remove());
+  children.forEach((child, i) => old.childNodes[i] ? patch(old.childNodes[i], child) : old.append(child));
+}
+
+function withData(node, data) {
+  Object.assign(node.dataset, data);
+  return node;
+}
+
+const tile = (value, label, className = '') => el('div', 'tile', el('b', className, value), el('span', '', label));
 const rate = value => `${bytes(value)}/s`;
-const some = names => names.slice(0, NAMES_MAX).join(', ') + (names.length > NAMES_MAX ? ` and ${count(names.length - NAMES_MAX)} more` : '');
-const warning = (label, names) => names.length ? el('p', 'bad', `${label}: ${some(names)}`) : '';
-const isWeak = ({ capacity, nominal }) => capacity < 0.75 * nominal;
+const sum = values => values.reduce((a, b) => a + b, 0);
+const total = traffic => sum(Object.values(traffic));
+const linkTo = id => Object.assign(el('a', '', `controller${id}`), { href: `${location.protocol}//${DATA.controllers[id]}/` });
+const linksToOthers = () => DATA.controllers.flatMap((_, id) => id === view.status?.id ? [] : [' ', linkTo(id)]);
+const more = (what, shown) => shown >= limits[what] ? withData(el('button', '', 'Show more'), { more: what }) : '';
 
-function tiles(status, plan) {
-  const fallenBack = DATA.hosts.length - status.agents_leased;
-  // Both are 0 until a large fetch has arrived.
-  const accuracy = share => plan.predicted_precision ? percent(share) : '–';
-  return el('div', 'tiles',
-    tile(`leads, in term ${status.term}`, `controller${status.id}`),
-    tile(`of ${count(DATA.hosts.length)} agents on fallback`, count(fallenBack), fallenBack > 0),
-    tile(`of ${count(DATA.switches)} switches leased`, count(status.switches_leased)),
-    tile('live transfers', count(plan.live_transfers)),
-    tile('of large bytes predicted', accuracy(plan.predicted_share)),
-    tile('of predictions came true', accuracy(plan.predicted_precision)),
-    tile('of known work left', `${count(Math.round(plan.backlog_s))} s`));
+const UNMANAGED = { observed_bytes: 'only observed', pass_through_bytes: 'passed through', encrypted_bytes: 'encrypted', unlabelled_bytes: 'not recognised' };
+
+// Reasons under half a percent are left out: the protocol's own messages are always a little.
+const whyUnmanaged = traffic => Object.entries(UNMANAGED)
+  .filter(([kind]) => traffic[kind] > 0.005 * total(traffic))
+  .map(([kind, reason]) => `${percent(traffic[kind] / total(traffic))} ${reason}`).join(', ');
+
+function controllerProblems({ id, unreachable, certificate_expiry: expiry }) {
+  const expiresSoon = expiry && 1000 * expiry < Date.now() + NOTICE_MS;
+  return [
+    ...unreachable.length ? [{ serious: true, text: `Controllers that do not answer the leader: ${unreachable.map(other => `controller${other}`).join(', ')}` }] : [],
+    ...expiresSoon ? [{ text: `The certificate of controller${id} expires on ${new Date(1000 * expiry).toISOString().slice(0, 10)}` }] : [],
+  ];
+}
+
+const listProblems = problems => el('ul', '', ...problems.map(({ serious, text }) => el('li', serious ? 'bad' : 'warn', text)));
+
+function notLeading(status) {
+  const other = status.leader !== null && status.leader !== status.id;
+  return [
+    other ? el('p', 'lead', 'Only the leader sees the cluster. Open ', linkTo(status.leader), '.')
+      : el('p', 'lead bad', 'This controller knows of no working leader.'),
+    other ? '' : el('p', '', 'Jobs go on without one. It may be the one that is cut off, so try', ...linksToOthers()),
+    listProblems(controllerProblems(status)),
+  ];
+}
+
+function health({ status, overview }) {
+  if (!overview) return notLeading(status);
+  const problems = [...controllerProblems(status), ...overview.problems].sort((a, b) => !a.serious - !b.serious);
+  const serious = problems.some(problem => problem.serious);
+  const { traffic, agents, agents_connected: connected } = overview;
+  const replicas = DATA.controllers.length || 1;
+  return [
+    serious ? el('p', 'lead bad', 'No.') : problems.length ? el('p', 'lead warn', 'Yes, with warnings.') : el('p', 'lead good', 'Yes.'),
+    listProblems(problems),
+    el('div', 'tiles',
+      tile(`${replicas - status.unreachable.length} of ${replicas}`, 'controllers answer', status.unreachable.length ? 'bad' : ''),
+      tile(`${count(connected)} of ${count(agents)}`, 'agents are connected', connected < agents ? 'bad' : ''),
+      tile(count(overview.shuffles_fetching), 'shuffles are being fetched'),
+      total(traffic)
+        ? tile(percent(traffic.managed_bytes / total(traffic)), [`of ${bytes(total(traffic))} was managed`, whyUnmanaged(traffic)].filter(Boolean).join('; '))
+        : tile('–', 'no fetch has reached an agent'),
+      tile(bytes(overview.read_ahead_bytes), `read ahead; ${bytes(overview.read_ahead_used_bytes)} used, ${bytes(overview.read_ahead_wasted_bytes)} wasted`),
+      // Precision is 0 until a large fetch has arrived.
+      overview.predicted_precision
+        ? tile(percent(overview.predicted_share), `of large fetches were predicted; ${percent(overview.predicted_precision)} of predictions came true`)
+        : tile('–', 'no large fetch so far')),
+  ];
+}
+
+function shuffle({ name: id, application, tenant, place, state, measured, summary, explanation }) {
+  const fetched = total(measured.traffic);
+  const written = measured.written_bytes;
+  const tone = summary.startsWith('cut off') ? 'bad' : state === 'NOT_MANAGED' ? 'warn' : '';
+  const inPlan = place && state === 'FETCHING' ? [`It is number ${place} in the plan’s order${tenant ? `, for the tenant ${tenant}` : ''}.`] : [];
+  const row = el('details', 'row',
+    el('summary', '',
+      application ? name(application, ' ', el('span', 'note', id)) : name(id),
+      bar(0, written && fetched / written, state === 'FETCHING' ? 'accent' : ''),
+      el('span', '', written ? `${bytes(fetched)} of ${bytes(written)}` : bytes(fetched)),
+      el('span', `name ${tone}`, summary)),
+    list([...explanation, ...inPlan]));
+  row.open = opened.has(id);
+  return withData(row, { id });
+}
+
+const shuffleList = ({ shuffles, overview }) => [
+  note(!overview.shuffles ? 'No agent has seen a shuffle yet.' : `${count(shuffles.length)} of ${count(overview.shuffles)} shuffles.`),
+  ...shuffles.map(shuffle),
+  more('shuffles', shuffles.length),
+];
+
+function agentRow(agent) {
+  const state = !agent.connected ? 'not connected' : agent.problem;
+  const known = text => agent.mode ? text : '–';
+  return [
+    name(agent.name), state ? el('div', 'name bad', state) : known('healthy'), `rack${agent.rack}`, known(agent.mode), known(agent.version),
+    known(bytes(total(agent.traffic))), whyUnmanaged(agent.traffic) || known('none'),
+    known(count(agent.held_requests)), known(seconds(agent.hold_longest_s)),
+  ];
+}
+
+const agentList = ({ agents }) => [
+  table(['Host', 'Health', 'Rack', 'Mode', 'Version', 'Sent', 'Not managed', 'Held now', 'Longest recent hold'], agents.map(agentRow)),
+  more('agents', agents.length),
+];
+
+function disks({ busiest_disks: busiest }) {
+  const measured = (value, format) => value ? format(value) : 'not measured';
+  return section('Which disks are busiest?', busiest.length ? 'Those with the most fetches now.' : 'No disk has a fetch now.',
+    !busiest.length ? '' : table(['Disk', 'Reading', 'Waiting', 'Best recent rate', 'Left to fetch', 'Mean read ahead', 'Idle with work left'],
+      busiest.map(({ name: text, disk }) => [name(text), count(disk.streams), count(disk.waiting), measured(disk.bytes_per_second, rate),
+        bytes(disk.remaining_bytes), disk.bytes_per_read ? bytes(disk.bytes_per_read) : '–', seconds(disk.idle_with_work_s)])));
 }
 
 function links(racks, direction) {
-  const link = (spine, rack) => racks[rack][direction][spine];
-  const spines = racks[0][direction].length;
-  return el('div', '', el('h3', '', direction === 'up' ? 'Leaf to spine' : 'Spine to leaf'),
-    grid(spines, racks.length, Math.min(120, 24 * spines), (spine, rack) => {
-      const { up, load, nominal } = link(spine, rack);
-      return !up ? RED : isWeak(link(spine, rack)) ? AMBER : shade(load / nominal);
-    }, (spine, rack) => {
-      const { up, load, capacity, unseen, weight } = link(spine, rack);
-      return `rack${rack}/spine${spine}: ${up ? `${rate(load)} of ${rate(capacity)}, ${rate(unseen)} unplaced, weight ${percent(weight)}` : 'down'}`;
-    }),
-    axis('rack0', `rack${racks.length - 1}`));
+  const spines = racks[0].up.map((_, spine) => `spine${spine}`);
+  const cells = spines.flatMap((spineName, spine) => racks.map((rack, index) => {
+    const { load, capacity, nominal } = rack[direction][spine];
+    const up = rack.up[spine].up && rack.down[spine].up;
+    const background = !up ? DOWN : (capacity < 0.75 * nominal ? weakShade : shade)(load / capacity);
+    return withData(styled(el('div'), { background }),
+      { tip: `rack${index}/${spineName}: ${up ? `${rate(load)} of an estimated ${rate(capacity)}` : 'down'}` });
+  }));
+  return el('div', '', el('h3', '', direction === 'up' ? 'From the racks' : 'To the racks'),
+    chart(spines, 18, styled(el('div', 'cells', ...cells), { gridTemplateColumns: `repeat(${racks.length}, 1fr)` }), 'rack0', `rack${racks.length - 1}`));
 }
 
-function fabric(status, plan) {
-  if (!status.switches_leased) {
-    return section('Fabric', 'No switch is connected, so the network chooses paths. The gate, order, pacing and read-ahead need none.');
+function fabric({ switches_leased: switches }, { racks }) {
+  const title = 'Which links are busiest?';
+  if (!switches) return section(title, 'No switch reports to Foreflow, so nothing is known of the links.');
+  return section(title, 'Each cell is one rack’s link to one spine. Point at it or touch it for its figures.',
+    el('div', 'columns', links(racks, 'up'), links(racks, 'down')),
+    key([shade(0), 'idle'], [shade(1), 'full'], [weakShade(1), 'has lost capacity'], [DOWN, 'down']),
+    note(`The fullest switch holds ${count(Math.max(...racks.map(rack => rack.rules)))} of ${count(DATA.rule_capacity)} path rules.`));
+}
+
+// The search boxes outlive each refresh, and so keep their focus.
+const searches = {
+  shuffles: searchBox('Find a job by name, id or tenant', () => search('shuffles')),
+  agents: searchBox('Find a host, rack, mode or version', () => search('agents')),
+};
+const parts = Object.fromEntries(['age', 'health', 'shuffles', 'agents', 'hardware'].map(part => [part, el('div')]));
+const leaderOnly = el('div', '',
+  section('Why is a job slow?', 'Each shuffle, with the bytes fetched and written. Open one to see what its fetches waited for.', searches.shuffles, parts.shuffles),
+  section('How are the agents?', 'Those in trouble come first. Bytes are counted from each agent’s start.', searches.agents, parts.agents),
+  parts.hardware);
+const fill = (part, children) => patch(parts[part], el('div', '', ...children));
+
+function drawAge() {
+  const ageMs = performance.now() - answeredAt;
+  const age = `${Math.floor(ageMs / 1000)}\u00a0s`;
+  const { status } = view;
+  const stale = ageMs > STALE_MS;
+  document.body.className = stale ? 'stale' : '';
+  patch(parts.age, stale
+    ? el('div', 'banner', el('b', 'bad', `This controller has not answered for ${age}.`), ' What follows is out of date. Try', ...linksToOthers())
+    : el('div', 'note', status ? `From controller${status.id}, ${status.role} in term ${status.term}, ${age} ago.` : 'Asking…'));
+}
+
+function draw() {
+  drawAge();
+  fill('health', health(view));
+  leaderOnly.hidden = !view.overview;
+  if (view.overview) {
+    fill('shuffles', shuffleList(view));
+    fill('agents', agentList(view));
+    fill('hardware', [disks(view.overview), fabric(view.status, view.overview)]);
   }
-  const uplinks = plan.racks.flatMap(({ up, down }, rack) => up.map((link, spine) =>
-    ({ name: `rack${rack}/spine${spine}`, ...!down[spine].up || down[spine].capacity < link.capacity ? down[spine] : link })));
-  const fullest = Math.max(...plan.racks.map(rack => rack.rules));
-  return section('Fabric', 'A row for each spine and a column for each rack. Darker is busier, amber has lost capacity, red is down.',
-    el('div', 'columns', links(plan.racks, 'up'), links(plan.racks, 'down')),
-    warning('Down', uplinks.filter(link => !link.up).map(link => link.name)),
-    warning('Weak', uplinks.filter(link => link.up && isWeak(link)).map(link => `${link.name} at ${percent(link.capacity / link.nominal)}`)),
-    el('h3', '', `Rule tables: the fullest holds ${count(fullest)} of ${count(DATA.rule_capacity)}`),
-    grid(1, plan.racks.length, 12, (_, rack) => shade(plan.racks[rack].rules / DATA.rule_capacity),
-      (_, rack) => `leaf${rack}: ${plan.racks[rack].rules} rules`));
-}
-
-function jobs(all, text) {
-  const shuffles = all.filter(({ name, tenant }) => name.includes(text) || tenant.includes(text));
-  const note = !all.length ? 'None is running.'
-    : `${Math.min(ROWS_MAX, shuffles.length)} of ${count(all.length)}, most urgent first. Class 1 leads on links, and lifted reducers go ahead of their shuffle.`;
-  return el('div', '', el('p', 'note', note),
-    table(['Name', 'Tenant', 'Progress', 'Left', 'Class', 'Reducers', 'Waits for'], shuffles.slice(0, ROWS_MAX).map(shuffle => [
-      shuffle.name,
-      shuffle.tenant,
-      bar(1 - shuffle.remaining_bytes / shuffle.total_bytes, true),
-      `${bytes(shuffle.remaining_bytes)} of ${bytes(shuffle.total_bytes)}`,
-      count(shuffle.priority),
-      count(shuffle.reducers) + (shuffle.lifted_reducers ? ` (${shuffle.lifted_reducers} lifted)` : ''),
-      `${HOLDUPS[shuffle.holdup.resource]} ${shuffle.holdup.where}`,
-    ])));
-}
-
-function disks(plan) {
-  const byRack = plan.racks.map((_, rack) => plan.disks.filter(disk => DATA.rack_of[disk.host] === rack));
-  const busiest = [...plan.disks].sort((a, b) => b.backlog_s - a.backlog_s);
-  const most = Math.max(1, busiest[0]?.backlog_s ?? 0);
-  const name = disk => `${DATA.hosts[disk.host]}/disk${disk.disk}`;
-  return section('Disks', 'Each rack’s busiest disks, in its column. Darker has more work left.', el('div', 'columns',
-    el('div', '',
-      grid(Math.max(1, ...byRack.map(own => own.length)), byRack.length, 210,
-        (row, rack) => byRack[rack][row] && shade(byRack[rack][row].backlog_s / most),
-        (row, rack) => byRack[rack].slice(row, row + 1).map(disk => `${name(disk)}: ${disk.streams} streams, ${disk.waiting} waiting`).join()),
-      axis('rack0', `rack${byRack.length - 1}`)),
-    table(['Disk', 'Streams', 'Waiting', 'Rate', 'Work left'], busiest.slice(0, 7).map(disk =>
-      [name(disk), count(disk.streams), count(disk.waiting), rate(disk.rate), `${disk.backlog_s.toFixed(1)} s`]))));
-}
-
-// The search box outlives each refresh, and so keeps its focus.
-const overview = el('div');
-const search = Object.assign(el('input'), { type: 'search', placeholder: 'Find a job or tenant', oninput: showJobs });
-const jobList = el('div');
-const jobSection = el('section', '', search, el('h2', '', 'Shuffles'), jobList);
-let running = [];
-
-function showJobs() {
-  jobList.replaceChildren(jobs(running, search.value.trim()));
-}
-
-function showAll(shuffles, ...parts) {
-  // Redrawing would take a selection away from somebody who is copying a name.
-  if (String(getSelection()) && document.activeElement !== search) return;
-  overview.replaceChildren(...parts);
-  jobSection.hidden = !shuffles;
-  running = shuffles ?? [];
-  showJobs();
   showTip();
 }
 
-async function refresh() {
-  try {
-    const [status, plan] = await Promise.all(['api/status', 'api/plan'].map(async path =>
-      (await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) })).json()));
-    const leader = status.leader === null || status.leader === status.id ? 'No leader is in office.' : `Open controller${status.leader}, which leads.`;
-    showAll(plan.shuffles, ...plan.racks
-      ? [tiles(status, plan), warning('Agents not connected', plan.absent_hosts.map(host => DATA.hosts[host])), fabric(status, plan), disks(plan)]
-      : [section(`controller${status.id} is ${status.role} in term ${status.term}`, leader)]);
-  } catch (error) {
-    showAll(null, el('p', 'bad', `This controller does not answer: ${error.message}`));
-  }
-  setTimeout(refresh, 1000);
+async function ask(path) {
+  const reply = await fetch(`api/${path}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  if (!reply.ok) throw new Error(await reply.text());
+  return reply.json();
 }
 
-show('Cluster', overview, jobSection);
+const askFor = what => ask(`${what}?${new URLSearchParams({ name: searches[what].value.trim(), limit: limits[what] })}`);
+let refreshes = 0;
+let timer;
+
+async function refresh() {
+  clearTimeout(timer);
+  const mine = ++refreshes;
+  let fresh;
+  try {
+    const status = await ask('status');
+    const [overview, shuffles, agents] = status.role === 'leader' && status.ready
+      ? await Promise.all([ask('overview'), askFor('shuffles'), askFor('agents')]) : [];
+    fresh = { status, overview, shuffles, agents };
+  } catch {
+    // The page's age tells of it.
+  }
+  // A search has asked again meanwhile.
+  if (mine !== refreshes) return;
+  timer = setTimeout(refresh, 1000);
+  if (fresh) {
+    view = fresh;
+    answeredAt = performance.now();
+    draw();
+  }
+}
+
+function search(what) {
+  limits[what] = PAGE_ROWS[what];
+  refresh();
+}
+
+onclick = ({ target }) => {
+  const row = target.closest('summary')?.parentNode;
+  if (row) opened[row.open ? 'delete' : 'add'](row.dataset.id);
+  if (target.dataset.more) {
+    limits[target.dataset.more] *= 4;
+    refresh();
+  }
+};
+
+leaderOnly.hidden = true;
+show('Cluster', parts.age, section('Is the cluster healthy?', '', parts.health), leaderOnly);
+setInterval(drawAge, 500);
 refresh();

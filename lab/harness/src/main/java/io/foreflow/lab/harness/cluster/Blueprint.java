@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Every node's configuration for one policy. Switches and disks get the same physics whatever the policy. */
@@ -39,8 +40,8 @@ public final class Blueprint {
     /** Windows bound what the fabric holds. The model has no loss, so a port must hold all that they let in. */
     private static final Size PORT_BUFFER = new Size(1_000_000_000);
 
-    /** The directories that all of a cluster's nodes share when they are on one machine. */
-    public record Files(Path topology, Path fabric, Path history, Path controllers) {
+    /** The directories that all of a cluster's nodes share when they are on one machine, and the list of its jobs' names. */
+    public record Files(Path topology, Path fabric, Path history, Path controllers, Optional<Path> applications) {
         public Path dataOf(int controller) {
             return controllers.resolve("controller" + controller);
         }
@@ -119,6 +120,18 @@ public final class Blueprint {
                         "quota",
                         CONTROLLER_DISK));
         settings.put("planner", layout.changes().planner(PlannerSettings.class));
+        List<Address> pages = IntStream.range(0, controllerCount())
+                .mapToObj(other -> reachable(new NodeId(Role.CONTROLLER, other), "status"))
+                .toList();
+        settings.put(
+                "page",
+                Map.of(
+                        "controllers",
+                        pages,
+                        "applications",
+                        files.applications().stream()
+                                .map(file -> file.toUri().toString())
+                                .toList()));
         add(id, Node.Kind.CONTROLLER, settings);
     }
 

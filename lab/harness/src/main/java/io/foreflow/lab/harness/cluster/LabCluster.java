@@ -1,13 +1,18 @@
 package io.foreflow.lab.harness.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.Json;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.common.settings.Size;
+import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.emulator.admin.FabricAdmin;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Policy;
+import io.foreflow.lab.scenario.Scenario;
+import io.foreflow.lab.scenario.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -17,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +49,8 @@ public final class LabCluster implements AutoCloseable {
                 configs.resolve("topology.yaml"),
                 sandbox.bulkDirectory(name + "/fabric"),
                 sandbox.bulkDirectory(name + "/history"),
-                sandbox.directory(name + "/data"));
+                sandbox.directory(name + "/data"),
+                Optional.of(nameJobs(layout.scenario(), configs.resolve("applications.json"))));
         fabric = new FabricAdmin(files.fabric());
         blueprint = new Blueprint(layout, policy, files, wiring);
         agentCounts = new AgentCounts(statuses, blueprint.nodes());
@@ -52,6 +59,27 @@ public final class LabCluster implements AutoCloseable {
             Path config = SettingsWriter.write(configs.resolve(node.name() + ".yaml"), node.settings());
             children.put(node.name(), sandbox.start(node.name(), node.kind().jvm(config)));
         }
+    }
+
+    /** Replayed jobs run under ids, and with their sizes scaled down, so the live page is told what they stand for. */
+    private static Path nameJobs(Scenario scenario, Path file) throws IOException {
+        List<Map<String, String>> names = Workload.of(scenario).jobs().stream()
+                .map(job -> Map.of(
+                        "id",
+                        Script.application(job),
+                        "name",
+                        "%s [%s at 1/%d scale]"
+                                .formatted(job.name(), new Size(job.shuffleBytes()).rounded(), scenario.scale())))
+                .toList();
+        return Files.write(file, Json.MAPPER.writeValueAsBytes(names));
+    }
+
+    /** Where to watch the cluster, or nothing if the policy has no controllers. */
+    public Optional<String> livePage() {
+        return controllers().stream()
+                .filter(node -> leads(statuses.of(node).join()))
+                .findFirst()
+                .map(leader -> "The live page is at http://" + leader.probe() + "/");
     }
 
     /** Returns once every node is ready. */

@@ -83,6 +83,7 @@ public final class UpCommand implements Callable<Integer> {
                 String howToSubmit = installation.howToSubmit();
                 System.out.println(
                         howToSubmit + "\nWatch it with 'foreflow status', and stop it with 'foreflow down'.");
+                cluster.livePage().ifPresent(System.out::println);
                 state.describe(new LabDirectory.Description(
                         title, members, sandbox.logs().toString(), howToSubmit));
                 // The sandbox cleans up as this process ends.

@@ -81,6 +81,7 @@ public final class Trial implements AutoCloseable {
                 .filter(node -> node.kind() == Node.Kind.SWITCH)
                 .map(node -> cluster.child(node.name()))
                 .toList());
+        cluster.livePage().ifPresent(progress::say);
         history.record("night_began", "policy", policy.toString());
         events = new Events(layout.scenario(), drawnFaults, cluster, hosts, relays, history, progress::say);
         return cluster.begin();

@@ -100,7 +100,8 @@ final class PlanCommand implements Callable<Integer> {
                 Path.of("topology.yaml"),
                 Path.of(MachineConfig.FABRIC),
                 Path.of(MachineConfig.HISTORY),
-                machines.directory(""));
+                machines.directory(""),
+                Optional.empty());
         Blueprint blueprint = new Blueprint(layout, policy, files, Wiring.DIRECT);
         MachineConfig.Driving driving = new MachineConfig.Driving(
                 policy,

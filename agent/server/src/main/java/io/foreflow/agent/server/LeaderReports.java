@@ -1,0 +1,57 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.measure.FetchMeter;
+import io.foreflow.agent.scheduler.DiskStatus;
+import io.foreflow.common.plan.Reports;
+import io.foreflow.wire.AgentReport;
+import io.foreflow.wire.DiskReport;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.ShuffleReport;
+import java.util.List;
+
+/** Tells the leader how this agent is and what it has measured. An agent to which nothing happens sends nothing. */
+final class LeaderReports {
+    /** In one report. After a change of leader, every agent has all its shuffles to tell again. */
+    private static final int SHUFFLES_MAX = 64;
+
+    private final FetchMeter meter;
+    private final Reports reports;
+    private AgentReport told = AgentReport.getDefaultInstance();
+
+    LeaderReports(FetchMeter meter, Reports reports) {
+        this.meter = meter;
+        this.reports = reports;
+    }
+
+    /** A lease has begun, perhaps under a leader that has heard nothing. */
+    void resumed() {
+        told = AgentReport.getDefaultInstance();
+        meter.reportAllAgain();
+    }
+
+    /** Call it about once a second while the agent has a lease, with the sample that the status was made from. */
+    void send(AgentReport sample, AgentStatus status, long nowNanos) {
+        AgentReport.Builder builder = sample.toBuilder()
+                .setIncarnation(status.incarnation())
+                .setVersion(status.version())
+                .setMode(status.mode())
+                .setProblem(status.problem())
+                .setCertificateExpiry(status.certificateExpiry())
+                .setHeldRequests(status.heldRequests())
+                .setReadAheadBytes(status.readAheadBytes());
+        for (DiskStatus disk : status.disks()) {
+            builder.addDisks(DiskReport.newBuilder()
+                    .setStreams(disk.streams())
+                    .setWaiting(disk.waiting())
+                    .setBytesPerSecond(disk.bytesPerSecond()));
+        }
+        AgentReport report = builder.build();
+        List<ShuffleReport> shuffles = meter.takeUnreported(SHUFFLES_MAX, nowNanos);
+        if (!report.equals(told) || !shuffles.isEmpty()) {
+            told = report;
+            reports.observed(Observation.newBuilder()
+                    .setReport(builder.addAllShuffles(shuffles))
+                    .build());
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.foreflow.agent.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.ListedOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
+import io.foreflow.wire.ShuffleReport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FetchMeterTest {
+    private static final long S = 1_000_000_000;
+
+    private final FetchMeter meter = new FetchMeter(() -> false, 0);
+    private final ConnectionMeter connection = meter.connected();
+
+    @Test
+    void aReducerWaitsOnceHoweverManyBlocksItAsksFor() {
+        FetchTiming first = connection.arrived(block(0), true, 0);
+        FetchTiming second = connection.arrived(block(1), true, 0);
+        first.sent(2 * S);
+        second.sent(2 * S);
+        first.ended(100, true, 3 * S);
+        connection.pacedBy(Wait.SENDING, 7 * S);
+        second.ended(100, false, 8 * S);
+
+        ShuffleReport report = meter.takeUnreported(10, 10 * S).get(0);
+        assertThat(Waits.of(report.getWaits())).isEqualTo(new Waits(2, 5, 1));
+        assertThat(Traffic.of(report.getTraffic())).isEqualTo(new Traffic(200, 0, 0, 0, 0));
+        assertThat(report.getReadAheadBytes()).isEqualTo(100);
+        assertThat(report.getSlowestDisk()).isOne();
+        assertThat(report.getSlowestDiskMicros()).isEqualTo(4_000_000);
+        assertThat(List.of(report.getFirstFetchAgeMillis(), report.getLastFetchAgeMillis()))
+                .containsExactly(10_000L, 2000L);
+        assertThat(report.getHeld() + report.getReading() + report.getSending()).isZero();
+        assertThat(meter.takeUnreported(10, 11 * S)).isEmpty();
+    }
+
+    @Test
+    void aHoldShowsWhileItLastsAndFadesAfterwards() {
+        FetchTiming held = connection.arrived(block(0), true, 0);
+        assertThat(meter.sample(6 * S).getHoldLongestMillis()).isEqualTo(6000);
+        held.sent(7 * S);
+        held.ended(100, false, 8 * S);
+
+        assertThat(meter.sample(31 * S).getHoldLongestMillis()).isEqualTo(7000);
+        assertThat(meter.sample(62 * S).getHoldLongestMillis()).isZero();
+    }
+
+    @Test
+    void anEncryptedConnectionWaitsOnlyUntilItsAnswers() {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        meter.bindTo(registry);
+        connection.becameOpaque("app", 0);
+        connection.asked(10 * S);
+        connection.answered(100, 11 * S);
+        connection.answered(100, 13 * S);
+        meter.sample(40 * S);
+        connection.asked(50 * S);
+        connection.asked(51 * S);
+        connection.answered(100, 52 * S);
+        connection.closed();
+
+        ShuffleReport report = meter.takeUnreported(10, 60 * S).get(0);
+        assertThat(report.getName()).isEqualTo("app/encrypted");
+        assertThat(Waits.of(report.getWaits())).isEqualTo(new Waits(0, 5, 0));
+        assertThat(Traffic.of(report.getTraffic())).isEqualTo(new Traffic(0, 0, 0, 300, 0));
+        assertThat(registry.get("foreflow.agent.fetch")
+                        .tag("connection", "encrypted")
+                        .timer()
+                        .count())
+                .isEqualTo(2);
+    }
+
+    private static Block block(int disk) {
+        return new Block(new ListedOutput(Shuffle.of("app", 0), disk, disk, 1, partition -> 100), 0, 1);
+    }
+}

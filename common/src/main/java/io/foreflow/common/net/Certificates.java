@@ -1,0 +1,150 @@
+package io.foreflow.common.net;
+
+import io.foreflow.common.BadInputException;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+
+/**
+ * What a node's {@link TlsFiles} held at one moment. Nodes and {@code doctor} both judge certificates by it.
+ *
+ * @param chain the node's own certificate first
+ * @param authorities more than one while the authority is being changed
+ * @param revocations lists of certificates that are shut out, which share the authority's file
+ */
+public record Certificates(
+        TlsFiles files,
+        List<X509Certificate> chain,
+        PrivateKey key,
+        List<X509Certificate> authorities,
+        List<X509CRL> revocations) {
+    /** How long before an expiry the warnings begin. */
+    public static final Duration NOTICE = Duration.ofDays(30);
+
+    /** When a file's certificate ends. */
+    public record Expiry(Path file, Instant time) {}
+
+    public static boolean isNear(Instant expiry, Instant now) {
+        return expiry.isBefore(now.plus(NOTICE));
+    }
+
+    public static Certificates read(TlsFiles files) {
+        try {
+            return new Certificates(
+                    files,
+                    Pem.certificates(files.certificate()),
+                    Pem.key(files.key()),
+                    Pem.certificates(files.authority()),
+                    Pem.revocations(files.authority()));
+        } catch (IOException e) {
+            throw BadInputException.ofFile("tls: cannot read a file", e);
+        }
+    }
+
+    public X509Certificate own() {
+        return chain.get(0);
+    }
+
+    /** The node's own certificate's, or its authority's if that comes sooner. */
+    public Expiry expiry() {
+        return Stream.concat(
+                        Stream.of(new Expiry(
+                                files.certificate(), own().getNotAfter().toInstant())),
+                        authorityOf(chain).stream()
+                                .map(signer -> new Expiry(
+                                        files.authority(), signer.getNotAfter().toInstant())))
+                .min(Comparator.comparing(Expiry::time))
+                .orElseThrow();
+    }
+
+    /** Why a node with the same authority file would refuse this one. */
+    public Optional<String> findFault(Instant now) {
+        if (!keyFits()) {
+            return Optional.of(files.key() + " is not the key of " + files.certificate());
+        } else if (expiry().time().isBefore(now)) {
+            return Optional.of(expiry().file() + " expired at " + expiry().time());
+        } else if (own().getNotBefore().toInstant().isAfter(now)) {
+            return Optional.of(files.certificate() + " is not valid before "
+                    + own().getNotBefore().toInstant() + ", by this host's clock");
+        }
+        return objectionTo(chain).map(objection -> files.certificate() + " " + objection);
+    }
+
+    /** Dates play no part here: a handshake checks them, and a connection that outlives its certificate stays. */
+    Optional<String> objectionTo(List<X509Certificate> offered) {
+        if (isRevoked(offered.get(0), revocations)) {
+            return Optional.of("has been shut out by " + files.authority());
+        }
+        return authorityOf(offered).isPresent()
+                ? Optional.empty()
+                : Optional.of("is not signed by " + files.authority());
+    }
+
+    SslContext serverContext() {
+        return build(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+    }
+
+    /** A certificate names a node and not a host, so {@link Network#isFrom} takes the place of the host name check. */
+    SslContext clientContext() {
+        return build(SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
+    }
+
+    /** By serial number alone, since a new authority may shut out what the old one signed. Serials are random. */
+    static boolean isRevoked(X509Certificate certificate, List<X509CRL> revocations) {
+        return revocations.stream().anyMatch(list -> list.getRevokedCertificate(certificate.getSerialNumber()) != null);
+    }
+
+    static boolean isSignedBy(X509Certificate certificate, X509Certificate authority) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+
+    private Optional<X509Certificate> authorityOf(List<X509Certificate> offered) {
+        return authorities.stream()
+                .filter(authority -> offered.stream().anyMatch(link -> isSignedBy(link, authority)))
+                .max(Comparator.comparing(X509Certificate::getNotAfter));
+    }
+
+    private boolean keyFits() {
+        try {
+            Signature signature = Signature.getInstance(
+                    switch (key.getAlgorithm()) {
+                        case "EC", "ECDSA" -> "SHA256withECDSA";
+                        case "RSA" -> "SHA256withRSA";
+                        default -> key.getAlgorithm();
+                    });
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(own().getPublicKey());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+
+    private SslContext build(SslContextBuilder builder) {
+        try {
+            return builder.trustManager(authorities).protocols("TLSv1.3").build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new BadInputException("tls: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package io.foreflow.common.net;
+
+import io.foreflow.common.BadInputException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's mutual TLS, kept current with its files. New certificates count for new connections within seconds, and open
+ * connections are closed only if the new authority file refuses their other end.
+ */
+final class Tls {
+    private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
+    private static final int RELOAD_SECONDS = 2;
+    private static final Duration REFUSAL_REPEAT = Duration.ofMinutes(1);
+    private static final Duration EXPIRY_REPEAT = Duration.ofDays(1);
+    private static final int WARNINGS_MAX = 100;
+    private static final ScheduledExecutorService RELOADER =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificates", true));
+
+    private record Loaded(Certificates certificates, Certificates.Expiry expiry, SslContext server, SslContext client) {
+        Loaded(Certificates certificates) {
+            this(certificates, certificates.expiry(), certificates.serverContext(), certificates.clientContext());
+        }
+    }
+
+    private final TlsFiles files;
+    private final Set<PeerCheck> peers = ConcurrentHashMap.newKeySet();
+    /** Until when each warning is not repeated. */
+    private final Map<String, Instant> warned = new ConcurrentHashMap<>();
+
+    private volatile Loaded loaded;
+
+    /** Files that peers will refuse are only logged, because an agent must serve fetches whatever its certificate. */
+    Tls(TlsFiles files) {
+        this.files = files;
+        this.loaded = new Loaded(Certificates.read(files));
+        warnOfFault();
+        warnOfExpiry();
+        RELOADER.scheduleWithFixedDelay(this::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    Instant expiry() {
+        return loaded.expiry.time();
+    }
+
+    private Certificates certificates() {
+        return loaded.certificates;
+    }
+
+    void secure(Channel channel, boolean asServer, Executor handshakes) {
+        SslHandler handler = (asServer ? loaded.server : loaded.client).newHandler(channel.alloc(), handshakes);
+        channel.pipeline().addLast(handler, new PeerCheck(channel, handler));
+    }
+
+    private void reload() {
+        try {
+            Certificates fresh = Certificates.read(files);
+            if (!fresh.equals(certificates())) {
+                fresh.findFault(Instant.now()).ifPresentOrElse(this::keepOld, () -> adopt(fresh));
+            }
+        } catch (BadInputException e) {
+            keepOld(String.valueOf(e.getMessage()));
+        }
+        warnOfExpiry();
+    }
+
+    /** The files may be in the middle of being copied. */
+    private void keepOld(String fault) {
+        warn("Keeping the certificates in use, because " + fault, EXPIRY_REPEAT);
+    }
+
+    private void adopt(Certificates fresh) {
+        loaded = new Loaded(fresh);
+        LOG.info("Using new certificates, valid until {}", fresh.expiry().time());
+        peers.forEach(peer -> peer.channel.eventLoop().execute(peer::judge));
+    }
+
+    private void warnOfFault() {
+        certificates()
+                .findFault(Instant.now())
+                .ifPresent(fault -> warn("Other nodes will refuse this one: " + fault, EXPIRY_REPEAT));
+    }
+
+    private void warnOfExpiry() {
+        Instant now = Instant.now();
+        Certificates.Expiry expiry = loaded.expiry;
+        if (expiry.time().isBefore(now)) {
+            warnOfFault();
+        } else if (Certificates.isNear(expiry.time(), now)) {
+            warn(expiry.file() + " expires at " + expiry.time() + "; renew it with 'foreflow certs'", EXPIRY_REPEAT);
+        }
+    }
+
+    /** Nodes retry many times a second, so each warning has a quiet time, and there are only so many at once. */
+    private void warn(String warning, Duration quiet) {
+        Instant now = Instant.now();
+        warned.values().removeIf(now::isAfter);
+        if ((warned.size() < WARNINGS_MAX || quiet.equals(EXPIRY_REPEAT))
+                && warned.putIfAbsent(warning, now.plus(quiet)) == null) {
+            LOG.warn("{}", warning);
+        }
+    }
+
+    /**
+     * Lets nothing through from a peer that is shut out. It is a handler and not a trust manager, because a resumed session
+     * or an open connection asks no trust manager.
+     */
+    private final class PeerCheck extends ChannelInboundHandlerAdapter {
+        private final Channel channel;
+        private final SslHandler handler;
+        private boolean accepted;
+
+        PeerCheck(Channel channel, SslHandler handler) {
+            this.channel = channel;
+            this.handler = handler;
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+                peers.add(this);
+                channel.closeFuture().addListener(closed -> peers.remove(this));
+                judge();
+            }
+            context.fireUserEventTriggered(event);
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (accepted) {
+                context.fireChannelRead(message);
+            } else {
+                ReferenceCountUtil.release(message);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause.getCause() instanceof SSLException refusal) {
+                Throwable root = refusal;
+                while (root.getCause() != null) {
+                    root = root.getCause();
+                }
+                refuse(root instanceof NotSslRecordException ? "it does not speak TLS" : root.getMessage());
+            } else {
+                context.fireExceptionCaught(cause);
+            }
+        }
+
+        void judge() {
+            try {
+                List<X509Certificate> chain = Arrays.stream(
+                                handler.engine().getSession().getPeerCertificates())
+                        .map(X509Certificate.class::cast)
+                        .toList();
+                accepted = true;
+                certificates()
+                        .objectionTo(chain)
+                        .ifPresent(objection -> refuse(chain.get(0).getSubjectX500Principal() + " " + objection));
+            } catch (SSLPeerUnverifiedException e) {
+                refuse("it has no certificate");
+            }
+        }
+
+        private void refuse(@Nullable String reason) {
+            accepted = false;
+            String host = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "a peer";
+            String message = "TLS with " + host + " failed: " + reason;
+            warn(message, REFUSAL_REPEAT);
+            channel.pipeline().fireExceptionCaught(new IOException(message));
+            channel.close();
+        }
+    }
+}

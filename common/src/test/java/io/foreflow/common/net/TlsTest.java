@@ -1,0 +1,142 @@
+package io.foreflow.common.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.settings.Address;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+    private static final NodeId SERVER = new NodeId(NodeId.Role.CONTROLLER, 0);
+    private static final NodeId FIRST = new NodeId(NodeId.Role.AGENT, 1);
+    private static final NodeId SECOND = new NodeId(NodeId.Role.AGENT, 10);
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final EventLoopGroup loop = Network.eventLoops("test", 1);
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stop() {
+        Network.stop(loop);
+    }
+
+    @Test
+    void shutsOutEveryCertificateOfOneNodeWhileItIsConnected() throws IOException {
+        Authority authority = Authority.in(directory);
+        Address server = echo(authority.issue(SERVER));
+        Network stolen = Network.of(Optional.of(copy(authority.issue(FIRST))));
+        Channel thief = greet(stolen, server).orElseThrow();
+        Channel bystander =
+                greet(Network.of(Optional.of(authority.issue(SECOND))), server).orElseThrow();
+
+        authority.renew(FIRST, List.of());
+        authority.shutOut(FIRST);
+
+        await().atMost(PATIENCE).until(() -> !thief.isOpen());
+        assertThat(greet(stolen, server)).isEmpty();
+        assertThat(bystander.isOpen()).isTrue();
+        assertThat(authority.nodes()).containsExactlyInAnyOrder(SERVER, SECOND);
+    }
+
+    @Test
+    void changesTheAuthorityInThreeSteps() throws IOException {
+        Authority authority = Authority.in(directory);
+        Address server = echo(authority.issue(SERVER, List.of("ctl0.example.com", "192.0.2.1")));
+        TlsFiles client = authority.issue(FIRST);
+        Network leftBehind = Network.of(Optional.of(copy(client)));
+        Channel old = greet(leftBehind, server).orElseThrow();
+
+        authority.replace();
+        assertThatThrownBy(authority::dropEarlier).hasMessageContaining("still from an earlier authority");
+        authority.renew(SERVER, List.of());
+        authority.renew(FIRST, List.of());
+        authority.dropEarlier();
+
+        await().atMost(PATIENCE).until(() -> !old.isOpen());
+        assertThat(greet(leftBehind, server)).isEmpty();
+        assertThat(greet(Network.of(Optional.of(client)), server)).isPresent();
+        assertThat(Certificates.read(authority.issue(SERVER)).own().toString())
+                .contains("ctl0.example.com", "192.0.2.1");
+    }
+
+    @Test
+    void namesWhatIsWrongWithItsOwnFiles() throws IOException {
+        Authority authority = Authority.in(directory);
+        TlsFiles files = authority.issue(FIRST);
+        TlsFiles mixed = new TlsFiles(
+                files.authority(), files.certificate(), authority.issue(SECOND).key());
+        Instant now = Instant.now();
+
+        assertThat(Certificates.read(files).findFault(now)).isEmpty();
+        assertThat(Certificates.read(mixed).findFault(now).orElseThrow()).contains("agent10.key is not the key of");
+        assertThat(Certificates.read(files)
+                        .findFault(now.plus(Duration.ofDays(800)))
+                        .orElseThrow())
+                .contains("agent1.pem expired at");
+        Files.writeString(files.authority(), Files.readString(files.authority()) + "-----BEGIN X509 CRL-----\nMII");
+        assertThatThrownBy(() -> Certificates.read(files)).hasMessageContaining("authority.pem is cut short");
+    }
+
+    private TlsFiles copy(TlsFiles files) throws IOException {
+        Path elsewhere = Files.createTempDirectory(directory, "host");
+        return new TlsFiles(
+                Files.copy(files.authority(), elsewhere.resolve("authority.pem")),
+                Files.copy(files.certificate(), elsewhere.resolve("node.pem")),
+                Files.copy(files.key(), elsewhere.resolve("node.key")));
+    }
+
+    private Address echo(TlsFiles files) {
+        Channel listening = Network.of(Optional.of(files))
+                .listen(loop, Address.loopback(0), channel -> channel.pipeline()
+                        .addLast(
+                                new ChannelInboundHandlerAdapter() {
+                                    @Override
+                                    public void channelRead(ChannelHandlerContext context, Object message) {
+                                        context.writeAndFlush(message);
+                                    }
+                                },
+                                CloseOnError.INSTANCE));
+        return Address.loopback(((InetSocketAddress) listening.localAddress()).getPort());
+    }
+
+    /** The open connection, if the server answered on it. */
+    private Optional<Channel> greet(Network network, Address server) {
+        CompletableFuture<Optional<Channel>> answered = new CompletableFuture<>();
+        Channel connection = network.connect(loop, server, channel -> channel.pipeline()
+                        .addLast(
+                                new ChannelInboundHandlerAdapter() {
+                                    @Override
+                                    public void channelRead(ChannelHandlerContext context, Object message) {
+                                        ReferenceCountUtil.release(message);
+                                        answered.complete(Optional.of(context.channel()));
+                                    }
+                                },
+                                CloseOnError.INSTANCE))
+                .syncUninterruptibly()
+                .channel();
+        connection.closeFuture().addListener(closed -> answered.complete(Optional.empty()));
+        connection.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+        return answered.join();
+    }
+}

@@ -1,0 +1,162 @@
+package io.foreflow.controller.watch;
+
+import static io.foreflow.controller.watch.Words.bytes;
+import static io.foreflow.controller.watch.Words.percent;
+import static io.foreflow.controller.watch.Words.seconds;
+import static io.foreflow.controller.watch.Words.some;
+
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
+import io.foreflow.controller.watch.Measured.Open;
+import io.foreflow.controller.watch.Measured.Place;
+import io.foreflow.controller.watch.ShuffleStory.State;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Puts one shuffle's measurements into words. Every sentence rests on something that an agent counted or timed, and what
+ * is inferred says so.
+ *
+ * @param encryptedBytes what its application fetched over encrypted connections since the shuffle was first seen
+ * @param neighbours other shuffles that its slowest disk's host was serving at the same time
+ * @param cutOffRacks its racks that have no working uplink now
+ */
+record Explanation(
+        Measured shuffle,
+        long encryptedBytes,
+        List<String> neighbours,
+        List<LinkFaults.Fault> linkFaults,
+        List<String> cutOffRacks,
+        long nowMillis) {
+    /** Longer than the time between two reports of an agent. */
+    private static final long QUIET_MILLIS = 2500;
+
+    /** A place where reducers waited less than this, in all, is not worth naming. */
+    private static final double NOTABLE_SECONDS = 1;
+
+    static State stateOf(Measured shuffle, long nowMillis) {
+        boolean deleted = shuffle.writtenBytes() > 0 && shuffle.outputs() == 0;
+        if (shuffle.firstFetchMillis() == 0) {
+            return shuffle.reducersStarted() > 0 || deleted ? State.NOT_MANAGED : State.NOT_STARTED;
+        } else if (shuffle.open().total() > 0) {
+            return State.FETCHING;
+        } else if (deleted
+                || (shuffle.writtenBytes() > 0 && shuffle.traffic().totalBytes() >= shuffle.writtenBytes())) {
+            return State.FINISHED;
+        }
+        return nowMillis - shuffle.lastFetchMillis() < QUIET_MILLIS ? State.FETCHING : State.IDLE;
+    }
+
+    State state() {
+        return stateOf(shuffle, nowMillis);
+    }
+
+    String summary() {
+        State state = state();
+        if (!cutOffRacks.isEmpty() && state != State.FINISHED && state != State.NOT_STARTED) {
+            return "cut off: every uplink of " + some(cutOffRacks) + " is down";
+        }
+        return switch (state) {
+            case NOT_STARTED ->
+                encryptedBytes > 0 ? "no fetch seen: its application encrypts" : "no reducer has started";
+            case NOT_MANAGED ->
+                encryptedBytes > 0
+                        ? "not managed: encrypted"
+                        : shuffle.passedThrough()
+                                ? "not managed: pass-through"
+                                : "not managed: no fetch reached an agent";
+            case FETCHING -> describe(shuffle.open());
+            case IDLE -> "no fetch for " + seconds((nowMillis - shuffle.lastFetchMillis()) / 1e3);
+            case FINISHED -> "finished";
+        };
+    }
+
+    List<String> sentences() {
+        if (shuffle.firstFetchMillis() == 0) {
+            return List.of("Its maps wrote " + bytes(shuffle.writtenBytes()) + ".", whyUnseen());
+        }
+        List<String> sentences = new ArrayList<>();
+        Traffic traffic = shuffle.traffic();
+        String span = seconds((shuffle.lastFetchMillis() - shuffle.firstFetchMillis()) / 1e3);
+        if (traffic.encryptedBytes() > 0) {
+            sentences.add("Agents passed on " + bytes(traffic.encryptedBytes()) + " over encrypted connections in "
+                    + span + ". They cannot see those requests, so none was held or put in order.");
+            sentences.add(waits(
+                    "The connections waited for answers for ",
+                    "Tasks share connections, so their own wait may differ."));
+            return sentences;
+        }
+        sentences.add("Its maps wrote " + bytes(shuffle.writtenBytes()) + ", and " + bytes(traffic.totalBytes())
+                + " was fetched through agents in " + span + "."
+                + (state() != State.FETCHING && traffic.totalBytes() < shuffle.writtenBytes()
+                        ? " Blocks that a task reads from its own host's files need no fetch."
+                        : ""));
+        sentences.add(waits(
+                "Reducers had fetches open for ",
+                "They may have computed meanwhile, so their fetch wait time is at most that."));
+        addPlaces(sentences, "The disks that they waited for the longest: ", shuffle.slowestDisks());
+        if (!neighbours.isEmpty() && shuffle.slowestDisks().get(0).seconds() >= NOTABLE_SECONDS) {
+            sentences.add("The first one's host was also serving " + some(neighbours) + ".");
+        }
+        addPlaces(sentences, "Answers backed up the longest at: ", shuffle.slowestSenders());
+        if (!linkFaults.isEmpty()) {
+            sentences.add("Meanwhile the switches' counters showed " + some(linkFaults) + ".");
+        }
+        if (traffic.observedBytes() > 0) {
+            sentences.add("Not managed: agents only observed " + bytes(traffic.observedBytes())
+                    + " of it, because they were not in active mode.");
+        }
+        if (traffic.managedBytes() > 0) {
+            sentences.add("Foreflow scheduled " + bytes(traffic.managedBytes()) + " of it, and had read "
+                    + bytes(shuffle.readAheadBytes()) + " of that ahead ("
+                    + percent((double) shuffle.readAheadBytes() / (double) traffic.managedBytes()) + ").");
+        }
+        return sentences;
+    }
+
+    private String whyUnseen() {
+        if (encryptedBytes > 0) {
+            return "Not managed: its application's connections are encrypted, so agents cannot tell which fetches are"
+                    + " this shuffle's.";
+        } else if (shuffle.passedThrough()) {
+            return "Not managed: agents were in pass-through mode, in which they do not look at fetches.";
+        } else if (state() == State.NOT_STARTED) {
+            return "No fetch has reached an agent, and no log shows a reducer. Its maps are still running, its reducers"
+                    + " wait for task slots, or it bypasses the agents.";
+        }
+        return "Not managed: "
+                + (shuffle.reducersStarted() > 0
+                        ? shuffle.reducersStarted() + " reducers started"
+                        : "its files are gone")
+                + ", and no fetch reached an agent. It bypasses the agents, or its tasks read only their own hosts' files.";
+    }
+
+    private String waits(String lead, String caveat) {
+        Waits waits = shuffle.waits();
+        return lead + seconds(waits.totalS()) + " in all: " + seconds(waits.heldS()) + " held by Foreflow, "
+                + seconds(waits.readingS()) + " with the shuffle service and its disks, and "
+                + seconds(waits.sendingS())
+                + " backed up by the network or the reader. " + caveat;
+    }
+
+    private static void addPlaces(List<String> sentences, String lead, List<Place> places) {
+        List<String> notable = places.stream()
+                .filter(place -> place.seconds() >= NOTABLE_SECONDS)
+                .map(place -> place.name() + " (" + seconds(place.seconds()) + ")")
+                .toList();
+        if (!notable.isEmpty()) {
+            sentences.add(lead + some(notable) + ".");
+        }
+    }
+
+    private static String describe(Open open) {
+        if (open.total() == 0) {
+            return "fetching";
+        }
+        int most = Math.max(open.held(), Math.max(open.reading(), open.sending()));
+        String what = most == open.sending()
+                ? "backed up by the network or the reader"
+                : most == open.reading() ? "being read" : "held by Foreflow";
+        return "fetching: " + most + " of " + open.total() + " " + what + ", most at " + open.busiestHost();
+    }
+}

@@ -1,0 +1,82 @@
+package io.foreflow.controller.watch;
+
+import io.foreflow.controller.planner.PlanView;
+import io.foreflow.controller.planner.PlanView.LinkView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Which uplinks are down or weak, by the switches' counters, and when they have been. */
+final class LinkFaults {
+    private static final int ENDED_MAX = 1000;
+    private static final double WEAK_SHARE = 0.75;
+
+    /** @param capacityShare the estimate of what it can carry, over its nominal rate; 0 if it is down */
+    record Fault(String link, double capacityShare, long fromMillis, long toMillis) {
+        boolean isDown() {
+            return capacityShare == 0;
+        }
+
+        @Override
+        public String toString() {
+            return link + (isDown() ? " down" : " at about " + Words.percent(capacityShare));
+        }
+    }
+
+    private final ArrayDeque<Fault> ended = new ArrayDeque<>();
+    private Map<String, Fault> current = Map.of();
+    private Set<Integer> cutOffRacks = Set.of();
+
+    void take(PlanView view, long nowMillis) {
+        Map<String, Fault> earlier = new HashMap<>(current);
+        current = new HashMap<>();
+        cutOffRacks = new TreeSet<>();
+        for (int rack = 0; rack < view.racks().size(); rack++) {
+            PlanView.RackView links = view.racks().get(rack);
+            int down = 0;
+            for (int spine = 0; spine < links.up().size(); spine++) {
+                double share = Math.min(
+                        capacityShare(links.up().get(spine)),
+                        capacityShare(links.down().get(spine)));
+                if (share < WEAK_SHARE) {
+                    String link = "rack" + rack + "/spine" + spine;
+                    Fault before = earlier.remove(link);
+                    current.put(
+                            link, new Fault(link, share, before == null ? nowMillis : before.fromMillis, nowMillis));
+                    down += share == 0 ? 1 : 0;
+                }
+            }
+            if (down == links.up().size()) {
+                cutOffRacks.add(rack);
+            }
+        }
+        ended.addAll(earlier.values());
+        while (ended.size() > ENDED_MAX) {
+            ended.removeFirst();
+        }
+    }
+
+    List<Fault> now() {
+        return new ArrayList<>(current.values());
+    }
+
+    /** The racks whose every uplink is down. */
+    Set<Integer> cutOffRacks() {
+        return cutOffRacks;
+    }
+
+    List<Fault> during(Measured shuffle) {
+        return Stream.concat(ended.stream(), current.values().stream())
+                .filter(fault -> shuffle.overlaps(fault.fromMillis, fault.toMillis))
+                .toList();
+    }
+
+    private static double capacityShare(LinkView link) {
+        return link.up() ? link.capacity() / link.nominal() : 0;
+    }
+}

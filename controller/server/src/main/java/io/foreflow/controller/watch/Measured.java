@@ -1,0 +1,54 @@
+package io.foreflow.controller.watch;
+
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
+import java.util.List;
+
+/**
+ * One shuffle's measurements, added up over its hosts. Times are milliseconds since 1970, by the leader's clock.
+ *
+ * @param writtenBytes its map outputs, deleted ones included
+ * @param outputs the map outputs that still exist
+ * @param reducersStarted by the framework's logs
+ * @param passedThrough whether an agent was in pass-through mode while it ran
+ * @param readAheadBytes of fetches that were served from what had been read ahead
+ * @param firstFetchMillis 0, like {@code lastFetchMillis}, before the first fetch
+ * @param slowestDisks of each host the disk that reducers waited for the longest, and of those the worst few
+ * @param slowestSenders the hosts at which reducers spent the longest waiting for the network or themselves
+ * @param open reducers with a fetch open now
+ */
+public record Measured(
+        long writtenBytes,
+        long outputs,
+        long reducersStarted,
+        boolean passedThrough,
+        Traffic traffic,
+        long readAheadBytes,
+        Waits waits,
+        long firstSeenMillis,
+        long firstFetchMillis,
+        long lastFetchMillis,
+        List<Place> slowestDisks,
+        List<Place> slowestSenders,
+        Open open) {
+
+    /** For how long reducers waited at a host, or at one of its disks. */
+    public record Place(int host, String name, double seconds) {}
+
+    /** Counts by what they wait for. The busiest host is the one with the most of them, or empty. */
+    public record Open(int held, int reading, int sending, String busiestHost) {
+        static final Open NONE = new Open(0, 0, 0, "");
+
+        int total() {
+            return held + reading + sending;
+        }
+    }
+
+    long activeMillis() {
+        return Math.max(firstSeenMillis, lastFetchMillis);
+    }
+
+    boolean overlaps(long fromMillis, long toMillis) {
+        return firstFetchMillis != 0 && firstFetchMillis <= toMillis && fromMillis <= lastFetchMillis;
+    }
+}

@@ -1,0 +1,128 @@
+package io.foreflow.controller.watch;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.foreflow.common.net.Certificates;
+import io.foreflow.controller.planner.PlanView;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Something that an operator should know of.
+ *
+ * @param serious whether something is down, and not only slow or unusual
+ */
+public record Problem(boolean serious, String text) {
+    /** Half of Spark's default network timeout. */
+    private static final double LONG_HOLD_SECONDS = 60;
+
+    private static final double SLOW_SHARE = 0.5;
+    private static final int DISKS_COMPARED_MIN = 3;
+
+    /** The serious ones first. */
+    static List<Problem> findAll(List<AgentView> agents, PlanView plan, LinkFaults links, Instant now) {
+        List<Problem> found = new ArrayList<>();
+        List<AgentView> connected = agents.stream().filter(AgentView::connected).toList();
+        add(found, true, "Agents not connected", names(agents, agent -> !agent.connected()));
+        connected.stream()
+                .map(AgentView::problem)
+                .filter(problem -> !problem.isEmpty())
+                .distinct()
+                .forEach(problem ->
+                        add(found, true, "Unhealthy, because " + problem, names(connected, agent -> agent.problem()
+                                .equals(problem))));
+        add(found, true, "Switches not connected", plan.absentSwitches());
+        add(
+                found,
+                true,
+                "Uplinks down",
+                links.now().stream()
+                        .filter(LinkFaults.Fault::isDown)
+                        .map(LinkFaults.Fault::link)
+                        .sorted()
+                        .toList());
+        add(
+                found,
+                true,
+                "Requests held for over a minute",
+                names(agents, agent -> agent.holdLongestS() > LONG_HOLD_SECONDS));
+        add(
+                found,
+                false,
+                "Weak uplinks, as estimated from the switches' counters",
+                links.now().stream()
+                        .filter(fault -> !fault.isDown())
+                        .map(String::valueOf)
+                        .sorted()
+                        .toList());
+        add(found, false, "Disks measured at under half of the median disk's rate", slowDisks(connected));
+        add(
+                found,
+                false,
+                "Certificates that expire within " + Certificates.NOTICE.toDays() + " days",
+                names(
+                        agents,
+                        agent -> agent.certificateExpiry() > 0
+                                && Certificates.isNear(Instant.ofEpochSecond(agent.certificateExpiry()), now)));
+        for (String mode : count(connected, AgentView::mode).keySet()) {
+            if (!mode.equals("active")) {
+                add(found, false, "In " + mode + " mode, which manages nothing", names(connected, agent -> agent.mode()
+                        .equals(mode)));
+            }
+        }
+        Map<String, Long> versions = count(connected, AgentView::version);
+        if (versions.size() > 1) {
+            add(
+                    found,
+                    false,
+                    "Agents run different versions",
+                    versions.entrySet().stream()
+                            .map(version -> version.getKey() + " on " + version.getValue())
+                            .toList());
+        }
+        return found;
+    }
+
+    /** Those that have reported, by a property's value. */
+    static Map<String, Long> count(List<AgentView> agents, Function<AgentView, String> property) {
+        return agents.stream()
+                .filter(agent -> !agent.mode().isEmpty())
+                .collect(groupingBy(property, TreeMap::new, counting()));
+    }
+
+    private static List<String> slowDisks(List<AgentView> agents) {
+        long[] rates = agents.stream()
+                .flatMap(agent -> agent.disks().stream())
+                .mapToLong(AgentView.Disk::bytesPerSecond)
+                .filter(rate -> rate > 0)
+                .sorted()
+                .toArray();
+        List<String> slow = new ArrayList<>();
+        for (AgentView agent : rates.length < DISKS_COMPARED_MIN ? List.<AgentView>of() : agents) {
+            for (int disk = 0; disk < agent.disks().size(); disk++) {
+                double share = (double) agent.disks().get(disk).bytesPerSecond() / (double) rates[rates.length / 2];
+                if (share > 0 && share < SLOW_SHARE) {
+                    slow.add(agent.name() + "/disk" + disk + " at " + Words.percent(share));
+                }
+            }
+        }
+        return slow;
+    }
+
+    private static List<String> names(List<AgentView> agents, Predicate<AgentView> which) {
+        return agents.stream().filter(which).map(AgentView::name).toList();
+    }
+
+    private static void add(List<Problem> found, boolean serious, String what, Collection<String> where) {
+        if (!where.isEmpty()) {
+            found.add(new Problem(serious, what + ": " + Words.some(where)));
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.foreflow.controller.watch;
+
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
+import io.foreflow.controller.watch.Measured.Open;
+import io.foreflow.controller.watch.Measured.Place;
+import io.foreflow.wire.ShuffleReport;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each host's latest word on one shuffle. Reports are totals and not increments, so a repeated or lost one does no harm,
+ * and a new leader arrives at the same sums.
+ */
+final class ShuffleTally {
+    private static final int PLACES_MAX = 3;
+
+    /** An agent reports open fetches every second, so older word of them is from an agent that has gone. */
+    private static final long OPEN_MILLIS = 4000;
+
+    private record Part(
+            int host,
+            long incarnation,
+            long heardMillis,
+            long writtenBytes,
+            int outputs,
+            int reducersStarted,
+            Traffic traffic,
+            long readAheadBytes,
+            Waits waits,
+            int slowestDisk,
+            double slowestDiskS,
+            Open open) {}
+
+    private final Int2ObjectMap<Part> parts = new Int2ObjectOpenHashMap<>();
+    /** From before their agents restarted. The restarted agent finds the same outputs again. */
+    private final List<Part> earlier = new ArrayList<>();
+
+    private final IntFunction<String> hostNames;
+    private boolean passedThrough;
+    private long firstSeenMillis = Long.MAX_VALUE;
+    private long firstFetchMillis;
+    private long lastFetchMillis;
+    private boolean closed;
+    private @Nullable Measured sum;
+
+    ShuffleTally(IntFunction<String> hostNames) {
+        this.hostNames = hostNames;
+    }
+
+    void take(int host, long incarnation, ShuffleReport report, long nowMillis) {
+        if (closed) {
+            return;
+        }
+        Part before = parts.get(host);
+        if (before != null && before.incarnation != incarnation) {
+            earlier.add(before);
+        }
+        boolean open = report.getHeld() + report.getReading() + report.getSending() > 0;
+        parts.put(
+                host,
+                new Part(
+                        host,
+                        incarnation,
+                        nowMillis,
+                        Math.max(report.getWrittenBytes(), before == null ? 0 : before.writtenBytes),
+                        report.getOutputs(),
+                        report.getReducersStarted(),
+                        Traffic.of(report.getTraffic()),
+                        report.getReadAheadBytes(),
+                        Waits.of(report.getWaits()),
+                        report.getSlowestDisk(),
+                        report.getSlowestDiskMicros() / 1e6,
+                        open
+                                ? new Open(
+                                        report.getHeld(),
+                                        report.getReading(),
+                                        report.getSending(),
+                                        hostNames.apply(host))
+                                : Open.NONE));
+        passedThrough |= report.getPassedThrough();
+        firstSeenMillis = Math.min(firstSeenMillis, nowMillis - report.getFirstSeenAgeMillis());
+        if (report.hasFirstFetchAgeMillis()) {
+            long firstMillis = nowMillis - report.getFirstFetchAgeMillis();
+            firstFetchMillis = firstFetchMillis == 0 ? firstMillis : Math.min(firstFetchMillis, firstMillis);
+            lastFetchMillis = Math.max(lastFetchMillis, nowMillis - report.getLastFetchAgeMillis());
+        }
+        sum = null;
+    }
+
+    int countParts() {
+        return parts.size() + earlier.size();
+    }
+
+    /** Keeps the sums and frees the rest. Later reports are ignored. */
+    void close(long nowMillis) {
+        sum = add(nowMillis + OPEN_MILLIS);
+        closed = true;
+        parts.clear();
+        earlier.clear();
+    }
+
+    long bytesServedBy(int host) {
+        Part part = parts.get(host);
+        return part == null ? 0 : part.traffic.totalBytes();
+    }
+
+    boolean involves(IntPredicate hosts) {
+        return parts.keySet().intStream().anyMatch(hosts);
+    }
+
+    Measured sum(long nowMillis) {
+        if (sum == null || sum.open().total() > 0) {
+            sum = add(nowMillis);
+        }
+        return sum;
+    }
+
+    private Measured add(long nowMillis) {
+        List<Part> all = new ArrayList<>(parts.values());
+        all.addAll(earlier);
+        List<Open> open = parts.values().stream()
+                .filter(part -> nowMillis - part.heardMillis < OPEN_MILLIS)
+                .map(Part::open)
+                .toList();
+        return new Measured(
+                parts.values().stream().mapToLong(Part::writtenBytes).sum(),
+                parts.values().stream().mapToLong(Part::outputs).sum(),
+                all.stream().mapToLong(Part::reducersStarted).sum(),
+                passedThrough,
+                all.stream().map(Part::traffic).reduce(Traffic.NONE, Traffic::plus),
+                all.stream().mapToLong(Part::readAheadBytes).sum(),
+                all.stream().map(Part::waits).reduce(Waits.NONE, Waits::plus),
+                firstSeenMillis,
+                firstFetchMillis,
+                lastFetchMillis,
+                longest(all, Part::slowestDiskS, true),
+                longest(all, part -> part.waits.sendingS(), false),
+                new Open(
+                        open.stream().mapToInt(Open::held).sum(),
+                        open.stream().mapToInt(Open::reading).sum(),
+                        open.stream().mapToInt(Open::sending).sum(),
+                        open.stream()
+                                .max(Comparator.comparingInt(Open::total))
+                                .orElse(Open.NONE)
+                                .busiestHost()));
+    }
+
+    private List<Place> longest(List<Part> all, ToDoubleFunction<Part> seconds, boolean withDisk) {
+        return all.stream()
+                .filter(part -> seconds.applyAsDouble(part) > 0)
+                .sorted(Comparator.comparingDouble(seconds).reversed())
+                .limit(PLACES_MAX)
+                .map(part -> new Place(
+                        part.host,
+                        hostNames.apply(part.host) + (withDisk ? "/disk" + part.slowestDisk : ""),
+                        seconds.applyAsDouble(part)))
+                .toList();
+    }
+}

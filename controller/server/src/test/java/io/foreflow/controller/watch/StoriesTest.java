@@ -1,0 +1,105 @@
+package io.foreflow.controller.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.controller.watch.ShuffleStory.State;
+import io.foreflow.wire.AgentReport;
+import io.foreflow.wire.ShuffleReport;
+import io.foreflow.wire.TrafficCounts;
+import io.foreflow.wire.WaitTimes;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StoriesTest {
+    private static final long NOW = 1_000_000;
+
+    private final Stories stories = new Stories(
+            Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 10),
+            new ApplicationNames(List.of()),
+            new LinkFaults());
+
+    @Test
+    void blamesNothingAndClaimsNothingForAShuffleWithoutFetches() {
+        report(0, 1, written());
+        assertThat(story().summary()).isEqualTo("no reducer has started");
+
+        report(0, 1, written().setReducersStarted(4));
+        assertThat(story().state()).isEqualTo(State.NOT_MANAGED);
+        assertThat(text()).contains("4 reducers started", "bypasses the agents").doesNotContain("disk", "scheduled");
+
+        report(1, 1, fetched(TrafficCounts.newBuilder().setEncryptedBytes(500)).setName("app/encrypted"));
+        assertThat(story().summary()).isEqualTo("not managed: encrypted");
+    }
+
+    @Test
+    void claimsNothingForWhatWasOnlyObserved() {
+        report(0, 1, fetched(TrafficCounts.newBuilder().setObservedBytes(600)));
+
+        assertThat(story().summary()).isEqualTo("no fetch for 5.0 s");
+        assertThat(text())
+                .contains("0.2 s in all: 0.0 s held", "Not managed: agents only observed 600")
+                .doesNotContain("h0/disk", "scheduled");
+    }
+
+    @Test
+    void repeatedReportsAndRestartedAgentsCountOnce() {
+        ShuffleReport.Builder part = fetched(TrafficCounts.newBuilder().setManagedBytes(600));
+        report(0, 1, part);
+        report(0, 1, part);
+        report(1, 1, part);
+        report(1, 2, fetched(TrafficCounts.newBuilder().setManagedBytes(400)));
+
+        assertThat(story().measured().writtenBytes()).isEqualTo(2000);
+        assertThat(story().measured().traffic().managedBytes()).isEqualTo(1600);
+    }
+
+    @Test
+    void aDeadAgentsFetchesDoNotStayOpen() {
+        report(
+                0,
+                1,
+                fetched(TrafficCounts.newBuilder().setManagedBytes(600))
+                        .setHeld(3)
+                        .setReading(1));
+
+        assertThat(story().summary()).isEqualTo("fetching: 3 of 4 held by Foreflow, most at h0");
+        assertThat(stories.matching("APP/0", 1, NOW + 10_000).get(0).state()).isEqualTo(State.IDLE);
+    }
+
+    private static ShuffleReport.Builder written() {
+        return ShuffleReport.newBuilder()
+                .setName("app/0")
+                .setWrittenBytes(1000)
+                .setOutputs(1)
+                .setFirstSeenAgeMillis(20_000);
+    }
+
+    private static ShuffleReport.Builder fetched(TrafficCounts.Builder traffic) {
+        return written()
+                .setTraffic(traffic)
+                .setWaits(WaitTimes.newBuilder().setReadingMicros(200_000))
+                .setSlowestDiskMicros(200_000)
+                .setFirstFetchAgeMillis(15_000)
+                .setLastFetchAgeMillis(5000);
+    }
+
+    private void report(int host, long incarnation, ShuffleReport.Builder shuffle) {
+        stories.take(
+                host,
+                AgentReport.newBuilder()
+                        .setIncarnation(incarnation)
+                        .addShuffles(shuffle)
+                        .build(),
+                NOW);
+    }
+
+    private ShuffleStory story() {
+        return stories.matching("app/0", 1, NOW).get(0);
+    }
+
+    private String text() {
+        return String.join("\n", story().explanation());
+    }
+}
