@@ -28,6 +28,11 @@
       <artifactId>foreflow-planner</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.snmp4j</groupId>
+      <artifactId>snmp4j</artifactId>
+      <version>3.13.2</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -11,6 +11,8 @@ import io.foreflow.common.settings.Durations;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.raft.command.ReplicaCommand;
 import io.foreflow.controller.server.ControllerCommand;
+import io.foreflow.controller.switches.ReporterCommand;
+import io.foreflow.controller.switches.RulesCommand;
 import io.foreflow.lab.checker.CheckCommand;
 import io.foreflow.lab.emulator.disk.DisksCommand;
 import io.foreflow.lab.emulator.forwarder.ForwarderCommand;
@@ -62,6 +64,8 @@ public final class Main {
             ControllerCommand.class,
             AgentCommand.class,
             SupervisorCommand.class,
+            ReporterCommand.class,
+            RulesCommand.class,
             ModeCommand.class,
             DrainCommand.class,
             ReplicaCommand.class,

@@ -4,6 +4,7 @@ import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Reference;
 import io.foreflow.controller.server.ControllerConfig;
+import io.foreflow.controller.switches.ReporterConfig;
 import io.foreflow.lab.emulator.switches.SwitchConfig;
 import io.foreflow.lab.scenario.Scenario;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ final class SettingsCommand implements Runnable {
                 + section("Topology", Topology.class)
                 + section("Agent", AgentConfig.class)
                 + section("Controller", ControllerConfig.class)
+                + section("Reporter", ReporterConfig.class)
                 + section("Switch", SwitchConfig.class)
                 + section("Scenario", Scenario.class);
     }

@@ -33,11 +33,30 @@ public record Topology(
         int ruleCapacity,
 
         @Setting(value = "The hosts, numbered from 0 in this order.", min = 1, max = 65535)
-        List<Host> hosts) {
+        List<Host> hosts,
+
+        @Setting(
+                value = "Which DSCP marks the switches have been set up to act on. Agents mark nothing else.",
+                byDefault = "none")
+        Marks marks) {
+
+    /** See {@link CodePoints}. */
+    public enum Marks {
+        NONE,
+        PATHS,
+        PATHS_AND_CLASSES
+    }
+
+    public Topology(int spines, Rate nic, Rate uplink, int ruleCapacity, List<Host> hosts) {
+        this(spines, nic, uplink, ruleCapacity, hosts, Marks.NONE);
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Topology.class);
 
     public Topology {
+        if (marks != Marks.NONE && spines > CodePoints.COUNT) {
+            throw new IllegalArgumentException("marks can name at most " + CodePoints.COUNT + " spines");
+        }
         Set<String> names = new HashSet<>();
         for (Host host : hosts) {
             if (!host.retired() && !names.add(host.name().toLowerCase(Locale.ROOT))) {

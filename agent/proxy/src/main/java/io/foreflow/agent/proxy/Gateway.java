@@ -61,6 +61,11 @@ public final class Gateway implements AutoCloseable, MeterBinder {
             return new Relay(client, server);
         }
 
+        /** What steers the connections that come straight from other hosts. */
+        default Optional<SocketMarks> marks() {
+            return Optional.empty();
+        }
+
         /** Whether chunks may leave steered. */
         default boolean isLeased(long nowNanos) {
             return false;
@@ -197,7 +202,12 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private void arrive(Channel channel, int port) {
         String address =
                 ((InetSocketAddress) channel.remoteAddress()).getAddress().getHostAddress();
-        serve(sockets.on(channel), hostsByAddress.getOrDefault(address, UNKNOWN_HOST), port);
+        int clientHost = hostsByAddress.getOrDefault(address, UNKNOWN_HOST);
+        SocketDuplex client = sockets.on(channel);
+        if (clientHost != UNKNOWN_HOST && clientHost != host) {
+            interceptor.marks().ifPresent(marks -> client.markWith(marks, config.chunk().bytes()));
+        }
+        serve(client, clientHost, port);
     }
 
     private Duplex departing(Channel channel) {

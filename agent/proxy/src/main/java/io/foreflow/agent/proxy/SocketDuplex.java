@@ -1,5 +1,6 @@
 package io.foreflow.agent.proxy;
 
+import io.foreflow.common.model.Steering;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -40,6 +41,7 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     private final Deferred flush;
 
     private @Nullable Listener listener;
+    private SocketMarks.@Nullable Mark mark;
     private boolean inputEnded;
     private boolean outputEnded;
     private boolean closed;
@@ -118,6 +120,19 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
             sendBatch();
         }
         flush.request();
+    }
+
+    /** Lets it be steered. What the kernel has taken keeps its mark if the agent stops, so it may take only a little. */
+    void markWith(SocketMarks marks, long unsentMaxBytes) {
+        channel.config().setTcpNotSentLowAt(unsentMaxBytes);
+        mark = marks.on(new MarkableSocket(channel));
+    }
+
+    @Override
+    public void steer(Steering steering, boolean large) {
+        if (mark != null) {
+            mark.steer(steering, System.nanoTime());
+        }
     }
 
     @Override

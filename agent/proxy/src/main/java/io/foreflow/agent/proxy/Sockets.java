@@ -88,12 +88,12 @@ final class Sockets {
                 .channel();
     }
 
-    Duplex on(Channel channel) {
+    SocketDuplex on(Channel channel) {
         return on(channel, bytes -> {});
     }
 
     /** {@code overhear} sees everything that is read, before the listener does. */
-    Duplex on(Channel channel, Consumer<ByteBuf> overhear) {
+    SocketDuplex on(Channel channel, Consumer<ByteBuf> overhear) {
         SocketDuplex duplex = new SocketDuplex((EpollSocketChannel) channel, chunkBytes, transit, pipe, overhear);
         channel.pipeline().addLast(duplex, CloseOnError.INSTANCE);
         return duplex;

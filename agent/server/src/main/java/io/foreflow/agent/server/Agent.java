@@ -14,6 +14,8 @@ import io.foreflow.agent.scheduler.Schedulers;
 import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
+import io.foreflow.agent.proxy.SocketMarks;
+import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
@@ -66,6 +68,8 @@ public final class Agent implements HostService {
     private final ServiceHealth service;
     private final LeaderReports leaderReports;
     private final Drain drain;
+    private final Optional<SocketMarks> marks;
+    private final GuidedActs steered = new GuidedActs("steered");
 
     /** Of the lease that chunks are being steered under. */
     private long term;
@@ -96,6 +100,7 @@ public final class Agent implements HostService {
                 config.host(),
                 history,
                 statusServer.metrics());
+        this.marks = CodePoints.of(topology).map(codes -> new SocketMarks(codes, control::isLeased, steered::add));
         this.dispatcher = new Dispatcher(
                 timers,
                 new Dispatcher.Limits(
@@ -154,6 +159,10 @@ public final class Agent implements HostService {
         gateway.bindTo(statusServer.metrics());
         dispatcher.meter().bindTo(statusServer.metrics());
         service.start(timers);
+        marks.ifPresent(present -> {
+            present.bindTo(statusServer.metrics());
+            timers.every(SocketMarks.REVIEW_NANOS, () -> present.review(timers.nanoTime()));
+        });
         AgentMetrics metrics =
                 new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
         timers.every(METRICS_NANOS, () -> publish(metrics));
@@ -165,7 +174,10 @@ public final class Agent implements HostService {
     /** Not on the loop, because saving waits for a disk. */
     private Reply setMode(Mode mode) {
         LOG.info("An operator has set the mode to {}", Scalars.format(mode));
-        loop.submit(() -> dispatcher.setMode(mode)).syncUninterruptibly();
+        loop.submit(() -> {
+            dispatcher.setMode(mode);
+            marks.ifPresent(SocketMarks::clearAll);
+        }).syncUninterruptibly();
         state.ifPresent(directory -> directory.saveMode(mode));
         return Reply.text(Reply.OK, Scalars.format(mode));
     }
@@ -232,20 +244,8 @@ public final class Agent implements HostService {
     private void recordSteered() {
         gateway.fabric()
                 .flatMap(Fabric::takeSteered)
-                .ifPresent(steered -> history.record(
-                        "steered",
-                        "term",
-                        term,
-                        "first_us",
-                        wallMicros(steered.firstNanos()),
-                        "last_us",
-                        wallMicros(steered.lastNanos()),
-                        "chunks",
-                        steered.chunks()));
-    }
-
-    private static long wallMicros(long nanos) {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minusNanos(System.nanoTime() - nanos));
+                .ifPresent(run -> steered.add(run.chunks(), run.firstNanos(), run.lastNanos()));
+        steered.recordIn(history, term);
     }
 
     private final class Interception implements Gateway.Interceptor {
@@ -269,6 +269,11 @@ public final class Agent implements HostService {
         @Override
         public Relay serving(Duplex client, int clientHost, Duplex server) {
             return dispatcher.serve(client, clientHost, server);
+        }
+
+        @Override
+        public Optional<SocketMarks> marks() {
+            return marks;
         }
 
         @Override
@@ -301,6 +306,7 @@ public final class Agent implements HostService {
         @Override
         public void lapsed(long nowNanos) {
             gateway.fabric().ifPresent(Fabric::unsteer);
+            marks.ifPresent(SocketMarks::clearAll);
             dispatcher.lapsed(nowNanos);
             LOG.info("The lease has lapsed: on default routing");
             recordSteered();

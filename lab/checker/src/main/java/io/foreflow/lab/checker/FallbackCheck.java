@@ -43,6 +43,7 @@ final class FallbackCheck {
                         .sum());
         faults.stream().filter(Fault::removesController).forEach(fault -> {
             findings.fellBackAfter(0);
+            measureMarkedPackets(fault);
             DEEDS.keySet().forEach(deed -> checkFault(fault, deed));
         });
         DEEDS.keySet().forEach(deed -> recording.all(deed).forEach(this::checkHeardLately));
@@ -69,6 +70,22 @@ final class FallbackCheck {
                         "fault " + fault.began().number("fault"))) {
                     break;
                 }
+            }
+        }
+    }
+
+    /** A kernel goes on marking what it has been given until it is told, so this is a figure and no promise. */
+    private void measureMarkedPackets(Fault fault) {
+        long endUs = recording.all("took_office").stream()
+                .mapToLong(HistoryEvent::atUs)
+                .filter(tookUs -> fault.strikesControllers() && tookUs > fault.earliestUs())
+                .reduce(healedUs(fault), Math::min);
+        for (HistoryEvent seen : recording.of("routers", "saw_marks")) {
+            long lastUs = seen.number("last_us");
+            if (lastUs > fault.earliestUs()
+                    && seen.atUs() < endUs
+                    && (fault.strikesControllers() || fault.nodes().contains("agent" + seen.number("host")))) {
+                findings.longest("marked_packet_max_ms", lastUs - fault.earliestUs());
             }
         }
     }

@@ -114,7 +114,7 @@ class CheckerTest {
     void aHistoryThatHasLostOneKindOfEventFails(String event) throws IOException {
         String night = CLEAN + """
                 5 lab night_began 'policy':'foreflow'
-                1101 leaf0 saw_marks 'host':0
+                1101 leaf0 saw_marks 'host':0,'last_us':1101000
                 1900 lab fault_ended 'fault':0
                 2200 lab night_ended 'x':0
                 """;

@@ -1,6 +1,7 @@
 package io.foreflow.lab.emulator.switches;
 
 import io.foreflow.common.history.History;
+import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.model.Steering;
@@ -184,7 +185,7 @@ final class Leaf extends Switch {
         void noteMark() {
             if (!sentMarks) {
                 sentMarks = true;
-                history.record("saw_marks", "host", host.index());
+                history.record("saw_marks", "host", host.index(), "last_us", HistoryFiles.wallMicrosAgo(0));
             }
         }
 

@@ -9,9 +9,12 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.lab.harness.hedera.HederaConfig;
+import io.foreflow.lab.harness.routers.RouterPlan;
 import io.foreflow.lab.scenario.Policy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,11 +100,7 @@ public final class Blueprint {
     }
 
     public Topology topology() {
-        Topology uniform = hardware.topology(scale);
-        List<Topology.Host> hosts = IntStream.range(0, hardware.hosts())
-                .mapToObj(host -> new Topology.Host(layout.name(host), layout.address(host), hardware.rackOf(host)))
-                .toList();
-        return new Topology(uniform.spines(), uniform.nic(), uniform.uplink(), uniform.ruleCapacity(), hosts);
+        return layout.topology();
     }
 
     private void addController(int index) {
@@ -135,7 +134,24 @@ public final class Blueprint {
         add(id, Node.Kind.CONTROLLER, settings);
     }
 
+    /** The scenario's counters are {@code stats_delay} old, and these are up to that. */
+    private void addReporter(NodeId id, RouterPlan plan) {
+        Map<String, Object> settings = common(id);
+        settings.put("name", id.toString());
+        settings.put("namespace", id.toString());
+        settings.put("ports", plan.fabricPorts(id));
+        settings.put("interval", Collections.max(List.of(hardware.statsDelay(), Duration.ofMillis(250))));
+        settings.put("controllers", controllersFrom(id, "listen"));
+        add(id, Node.Kind.REPORTER, settings);
+    }
+
     private void addSwitch(NodeId id) {
+        if (layout.routers().isPresent()) {
+            if (controllerCount() > 0) {
+                addReporter(id, layout.routers().get());
+            }
+            return;
+        }
         Map<String, Object> settings = common(id);
         settings.put("tier", id.role());
         settings.put("index", id.index());
@@ -159,6 +175,9 @@ public final class Blueprint {
 
     /** It is no target for faults, which can only favour it. */
     private void addHedera() {
+        if (layout.routers().isPresent()) {
+            throw new BadInputException("--policy: hedera needs the emulated switches' flow counters");
+        }
         List<Address> leaves = IntStream.range(0, hardware.racks())
                 .mapToObj(rack -> local(rack, "flows"))
                 .toList();
@@ -219,14 +238,19 @@ public final class Blueprint {
         Map<String, Object> gateway = new LinkedHashMap<>();
         List<Object> services = new ArrayList<>();
         gateway.put("services", services);
-        if (layout.usesRoutes()) {
-            gateway.put("routes", routes(host, services));
+        if (layout.routers().isPresent()) {
+            Address listen = new Address(layout.address(host), layout.shufflePort());
+            services.add(Map.of("port", listen.port(), "listen", listen, "server", local(host, "disks")));
+        } else {
+            gateway.put("leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"));
+            if (layout.usesRoutes()) {
+                gateway.put("routes", routes(host, services));
+            }
         }
         if (layout.usesProxy()) {
             gateway.put("proxy", proxy(host));
             services.add(Map.of("port", layout.mapReduceServer(host).port(), "server", mapReduceDisks(host)));
         }
-        gateway.put("leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"));
         gateway.put("chunk", scaled(CHUNK_BYTES, CHUNK_MIN_BYTES));
         gateway.put("window", scaled(WINDOW_BYTES, WINDOW_MIN_BYTES));
         gateway.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));

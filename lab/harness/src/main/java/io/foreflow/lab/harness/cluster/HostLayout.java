@@ -1,12 +1,15 @@
 package io.foreflow.lab.harness.cluster;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.harness.routers.RouterPlan;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.scenario.SettingChanges;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +30,7 @@ public final class HostLayout {
     private final int proxyPort;
     private final List<Address> mapReduceServers;
     private List<Address> servers;
+    private Optional<RouterPlan> routers = Optional.empty();
 
     /**
      * Lays out the scenario's {@code cluster} at its {@code scale}, on this machine.
@@ -65,6 +69,27 @@ public final class HostLayout {
         return this;
     }
 
+    /** Joins the hosts by kernel routers, in place of the emulated switches. Call it before anything starts. */
+    public void useRouters(RouterPlan plan) {
+        if (usesProxy() || server(0).port() == shufflePort) {
+            throw new BadInputException("--fabric kernel works only with Spark's external shuffle service");
+        }
+        routers = Optional.of(plan);
+    }
+
+    public Optional<RouterPlan> routers() {
+        return routers;
+    }
+
+    public Topology topology() {
+        Topology uniform = scenario.cluster().topology(scenario.scale());
+        List<Topology.Host> hosts = IntStream.range(0, hosts())
+                .mapToObj(host -> new Topology.Host(name(host), address(host), uniform.rackOf(host)))
+                .toList();
+        Topology.Marks marks = routers.isPresent() ? Topology.Marks.PATHS_AND_CLASSES : Topology.Marks.NONE;
+        return new Topology(uniform.spines(), uniform.nic(), uniform.uplink(), uniform.ruleCapacity(), hosts, marks);
+    }
+
     public Places places() {
         return places;
     }
@@ -89,9 +114,9 @@ public final class HostLayout {
         return "h" + host;
     }
 
-    /** The host's own loopback address, on which its servers listen at the plain ports. */
+    /** The host's own address, on which its servers listen at the plain ports. */
     public String address(int host) {
-        return places.loopback(0, 1 + host);
+        return routers.map(plan -> plan.hostAddress(host)).orElseGet(() -> places.loopback(0, 1 + host));
     }
 
     /** The framework's local directories, one on each emulated disk. */
@@ -148,6 +173,9 @@ public final class HostLayout {
 
     /** The address at which one host reaches another, or itself. */
     public String routeAddress(int from, int to) {
+        if (routers.isPresent()) {
+            return routers.get().dialAddress(from, to);
+        }
         return from == to ? address(to) : places.loopback(1 + from, 1 + to);
     }
 

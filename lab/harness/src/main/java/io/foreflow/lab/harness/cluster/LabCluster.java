@@ -2,6 +2,7 @@ package io.foreflow.lab.harness.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
+import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.settings.Size;
@@ -9,6 +10,8 @@ import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.emulator.admin.FabricAdmin;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.harness.routers.RouterHardware;
+import io.foreflow.lab.harness.routers.Routers;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.Scenario;
@@ -34,6 +37,7 @@ public final class LabCluster implements AutoCloseable {
     private final Blueprint.Files files;
     private final Blueprint blueprint;
     private final FabricAdmin fabric;
+    private final Optional<RouterHardware> routers;
     private final Statuses statuses = new Statuses(Network.PLAIN);
     private final AgentCounts agentCounts;
     private final Map<String, Child> children = new LinkedHashMap<>();
@@ -52,6 +56,7 @@ public final class LabCluster implements AutoCloseable {
                 sandbox.directory(name + "/data"),
                 Optional.of(nameJobs(layout.scenario(), configs.resolve("applications.json"))));
         fabric = new FabricAdmin(files.fabric());
+        routers = layout.routers().isPresent() ? Optional.of(new RouterHardware(new Routers(layout.routers().get(), layout.topology()), files.fabric(), files.history())) : Optional.empty();
         blueprint = new Blueprint(layout, policy, files, wiring);
         agentCounts = new AgentCounts(statuses, blueprint.nodes());
         SettingsWriter.write(files.topology(), blueprint.topology());
@@ -121,6 +126,7 @@ public final class LabCluster implements AutoCloseable {
     /** Covers the time from {@link #begin} until now. */
     public Figures figures() {
         Instant end = Instant.now();
+        routers.ifPresent(RouterHardware::requireSound);
         LockSupport.parkNanos(FabricAdmin.READING_INTERVAL.multipliedBy(2).toNanos());
         try {
             return new Figures(policy, layout.scenario().scale(), fabric.report(zero, end), agentCounts.total());
@@ -158,6 +164,10 @@ public final class LabCluster implements AutoCloseable {
         return Objects.requireNonNull(children.get(name), name);
     }
 
+    public boolean isKernelRouter(NodeId node) {
+        return routers.isPresent() && (node.role() == NodeId.Role.LEAF || node.role() == NodeId.Role.SPINE);
+    }
+
     public Blueprint.Files files() {
         return files;
     }
@@ -179,5 +189,6 @@ public final class LabCluster implements AutoCloseable {
     public void close() {
         statuses.close();
         Child.killAll(children.values());
+        routers.ifPresent(RouterHardware::close);
     }
 }

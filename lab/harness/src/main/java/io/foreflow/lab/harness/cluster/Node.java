@@ -15,6 +15,7 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
     public enum Kind {
         CONTROLLER("controller"),
         SWITCH("switch"),
+        REPORTER("reporter"),
         HEDERA("hedera"),
         DISKS("disks"),
         FORWARDER("forwarder"),

@@ -188,6 +188,10 @@ public final class Events implements AutoCloseable {
     }
 
     private Strike prepare(int number, Fault fault, boolean lasts, List<NodeId> nodes) {
+        if (cluster.isKernelRouter(nodes.get(0))) {
+            // It has no process to strike, so it falls silent.
+            return () -> partitions.cut(Fault.Kind.ISOLATE, nodes);
+        }
         List<Child> children =
                 nodes.stream().flatMap(node -> childrenOf(node, fault.target())).toList();
         List<ProcessHandle> family =

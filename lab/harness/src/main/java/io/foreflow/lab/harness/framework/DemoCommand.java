@@ -3,6 +3,7 @@ package io.foreflow.lab.harness.framework;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.FileTrees;
 import io.foreflow.lab.harness.cluster.Blueprint;
+import io.foreflow.lab.harness.cluster.FabricOption;
 import io.foreflow.lab.harness.cluster.Figures;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.cluster.LabCluster;
@@ -37,6 +38,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Mixin
     private RunOptions run;
 
+    @Mixin
+    private FabricOption fabric;
+
     @Option(
             names = "--repeat",
             paramLabel = "N",
@@ -51,12 +55,16 @@ public final class DemoCommand implements Callable<Integer> {
         }
         Scenario scenario = run.read(options.file());
         run.policies().forEach(Blueprint::requireRunnable);
+        if (fabric.needsOwnNetwork()) {
+            return fabric.runInOwnNetwork();
+        }
         run.out().ifPresent(ReportFiles::prepare);
         Workload workload = Workload.scaled(scenario);
         List<RunReport> reports;
         // The last policy's files may still be there when the next one writes its own.
         try (Sandbox sandbox = Sandbox.open(3 * workload.bytes())) {
             HostLayout layout = options.layOut(sandbox, scenario);
+            fabric.applyTo(layout);
             try {
                 reports = compare(sandbox, layout, workload);
             } finally {

@@ -4,6 +4,7 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.lab.contract.Script;
+import io.foreflow.lab.harness.cluster.FabricOption;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.cluster.Places;
 import io.foreflow.lab.harness.launch.Child;
@@ -25,12 +26,13 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** Replays a scenario's jobs on this machine, in a fresh sandbox for each policy. */
-record Replay(Scenario scenario, int drawnFaults, Capacity capacity, SettingChanges changes, Optional<Path> out) {
+record Replay(Scenario scenario, int drawnFaults, Capacity capacity, SettingChanges changes, FabricOption fabric, Optional<Path> out) {
     private static final Duration POLL = Duration.ofMillis(100);
 
     RunReport run(Policy policy, Progress progress) throws IOException {
         try (Sandbox sandbox = Sandbox.open(capacity.filesBytes())) {
             HostLayout layout = new HostLayout(Places.in(sandbox), scenario, "spark", 0, changes);
+            fabric.applyTo(layout);
             Address address = sandbox.address();
             progress.say("starting " + layout.hosts() + " hosts");
             try (Trial trial = new Trial(sandbox, layout, policy, out, progress);

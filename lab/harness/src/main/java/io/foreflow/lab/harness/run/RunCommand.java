@@ -7,6 +7,7 @@ import io.foreflow.lab.harness.faults.RandomFaults;
 import io.foreflow.lab.harness.launch.LabFailure;
 import io.foreflow.lab.harness.launch.Machine;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.harness.cluster.FabricOption;
 import io.foreflow.lab.report.Comparison;
 import io.foreflow.lab.report.ReportFiles;
 import io.foreflow.lab.report.RunReport;
@@ -36,6 +37,9 @@ public final class RunCommand implements Callable<Integer> {
     @Mixin
     private SettingChanges changes;
 
+    @Mixin
+    private FabricOption fabric;
+
     @Option(names = "--faults", paramLabel = "N", description = "Add N random faults, drawn from the seed.")
     private int faults;
 
@@ -48,7 +52,10 @@ public final class RunCommand implements Callable<Integer> {
         changes.scheduler(SchedulerSettings.class, scenario.cluster().agentMemory());
         Capacity capacity = new Capacity(scenario, file.toString());
         capacity.require(Machine.availableMemoryBytes(), Sandbox.bulkSpaceBytes());
-        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), faults, capacity, changes, options.out());
+        if (fabric.needsOwnNetwork()) {
+            return fabric.runInOwnNetwork();
+        }
+        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), faults, capacity, changes, fabric, options.out());
         options.out().ifPresent(ReportFiles::prepare);
         List<RunReport> runs = new ArrayList<>();
         boolean whole = true;

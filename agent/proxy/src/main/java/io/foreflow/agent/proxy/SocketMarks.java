@@ -1,0 +1,180 @@
+package io.foreflow.agent.proxy;
+
+import io.foreflow.common.model.CodePoints;
+import io.foreflow.common.model.Steering;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+
+/**
+ * Steers ordinary TCP connections by the DSCP of their sockets. A mark applies to all that the kernel sends from then
+ * on, so it is taken off again when the lease lapses, when the connection stalls and when it falls idle. One thread
+ * owns it, and time is an argument.
+ */
+public final class SocketMarks implements MeterBinder {
+    /** How often {@link #review} should be called. */
+    public static final long REVIEW_NANOS = 25_000_000;
+
+    /**
+     * A move reorders the packets in flight, which TCP takes for loss. An executor's many small fetches share one
+     * connection, so without this it would move with each. See journal/steering-real-tcp.md.
+     */
+    private static final long DWELL_NANOS = Long.getLong("dwell", 500) * 1_000_000;
+
+    /** So that the kernel's first retransmission already takes another path. */
+    private static final long BEFORE_TIMEOUT_NANOS = 75_000_000;
+
+    /** Long enough for the counters to tell the leader of a dead link. */
+    private static final long UNMARKED_AFTER_STALL_NANOS = Long.getLong("bar", 1000) * 1_000_000;
+
+    /** After this an open connection is no longer looked at, until its next fetch. */
+    private static final long IDLE_NANOS = 1_000_000_000;
+
+    /** What is needed of a TCP socket. */
+    interface Socket {
+        void setDscp(int dscp);
+
+        Flight flight();
+    }
+
+    /**
+     * What TCP knows of a connection.
+     *
+     * @param packets sent and not yet acknowledged
+     * @param timeoutNanos how long it waits for an acknowledgement before it sends them again
+     */
+    record Flight(long packets, long sinceSentNanos, long sinceAcknowledgedNanos, long timeoutNanos) {
+        static final Flight CLOSED = new Flight(0, Long.MAX_VALUE, Long.MAX_VALUE, 0);
+    }
+
+    private final CodePoints codes;
+    private final LongPredicate isLeased;
+    private final LongConsumer onSteered;
+    private final SplittableRandom random = new SplittableRandom();
+    /** Those that have a mark, or are waiting for one. */
+    private final Set<Mark> watched = new LinkedHashSet<>();
+
+    private long stalls;
+
+    /** {@code onSteered} hears the time whenever a socket is marked, or is seen to have sent with its mark. */
+    public SocketMarks(CodePoints codes, LongPredicate isLeased, LongConsumer onSteered) {
+        this.codes = codes;
+        this.isLeased = isLeased;
+        this.onSteered = onSteered;
+    }
+
+    /** Every connection goes back to hashing until it is steered again. */
+    public void clearAll() {
+        List.copyOf(watched).forEach(Mark::forget);
+    }
+
+    public void review(long nowNanos) {
+        if (isLeased.test(nowNanos)) {
+            List.copyOf(watched).forEach(mark -> mark.review(nowNanos));
+        } else {
+            clearAll();
+        }
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        Gauge.builder("foreflow_marked_connections", watched, Set::size)
+                .description("Connections that are being steered by a DSCP mark.")
+                .register(registry);
+        FunctionCounter.builder("foreflow_marked_stalls", this, marks -> marks.stalls)
+                .description("Marks that were taken off because their connections had stalled.")
+                .register(registry);
+    }
+
+    Mark on(Socket socket) {
+        return new Mark(socket);
+    }
+
+    /** One connection's mark. */
+    final class Mark {
+        private final Socket socket;
+        /** A class cannot be written without a spine, so a fetch that is left to hashing keeps the last. */
+        private int spine = random.nextInt(codes.spines());
+
+        private int wanted;
+        private int present;
+        private long steeredNanos;
+        private long keptUntilNanos;
+        /** The last time that nothing was known to be in flight. */
+        private long emptyNanos;
+
+        private Mark(Socket socket) {
+            this.socket = socket;
+        }
+
+        void steer(Steering steering, long nowNanos) {
+            int linkClass = codes.classOf(steering.priority());
+            boolean placed = steering.label() != Steering.HASHED && steering.label() <= codes.spines();
+            spine = placed ? steering.label() - 1 : spine;
+            wanted = placed || linkClass > 0 ? codes.of(spine, linkClass) : CodePoints.UNMARKED;
+            steeredNanos = nowNanos;
+            if (wanted == present || !isLeased.test(nowNanos)) {
+                return;
+            }
+            if (watched.add(this)) {
+                keptUntilNanos = nowNanos;
+                emptyNanos = nowNanos;
+            }
+            moveIfDue(socket.flight(), nowNanos);
+        }
+
+        private void review(long nowNanos) {
+            Flight flight = socket.flight();
+            if (flight.packets == 0) {
+                emptyNanos = nowNanos;
+                if (Math.min(flight.sinceSentNanos, nowNanos - steeredNanos) >= IDLE_NANOS) {
+                    forget();
+                    return;
+                }
+            }
+            long silentNanos = Math.min(flight.sinceAcknowledgedNanos, nowNanos - emptyNanos);
+            if (present != CodePoints.UNMARKED
+                    && flight.packets > 0
+                    && silentNanos >= flight.timeoutNanos - BEFORE_TIMEOUT_NANOS) {
+                stalls++;
+                keptUntilNanos = nowNanos + UNMARKED_AFTER_STALL_NANOS;
+                set(CodePoints.UNMARKED);
+            }
+            moveIfDue(flight, nowNanos);
+            if (present != CodePoints.UNMARKED && flight.sinceSentNanos <= REVIEW_NANOS) {
+                onSteered.accept(nowNanos);
+            }
+        }
+
+        private void moveIfDue(Flight flight, long nowNanos) {
+            boolean reordersNothing = flight.packets == 0 && present != CodePoints.UNMARKED;
+            if (wanted != present && (reordersNothing || nowNanos - keptUntilNanos >= 0)) {
+                set(wanted);
+                if (present != CodePoints.UNMARKED) {
+                    keptUntilNanos = nowNanos + DWELL_NANOS;
+                    onSteered.accept(nowNanos);
+                }
+            }
+        }
+
+        private void forget() {
+            wanted = CodePoints.UNMARKED;
+            set(CodePoints.UNMARKED);
+            watched.remove(this);
+        }
+
+        private void set(int dscp) {
+            if (dscp != present) {
+                present = dscp;
+                socket.setDscp(dscp);
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.foreflow.controller.switches;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.Json;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Asks {@code ip} and {@code tc} on the switch itself. Only another network namespace needs root. */
+record LinuxPorts(List<String> names, Optional<String> namespace) implements PortSource {
+    @Override
+    public List<Port> read() throws IOException {
+        JsonNode links = ask("ip", "link");
+        JsonNode queues = ask("tc", "qdisc");
+        List<Port> ports = new ArrayList<>();
+        for (String name : names) {
+            JsonNode link = links.valueStream()
+                    .filter(found -> found.path("ifname").asText().equals(name))
+                    .findAny()
+                    .orElseThrow(() -> new IOException("this machine has no interface '" + name + "'"));
+            JsonNode queue = queues.valueStream()
+                    .filter(found -> found.path("dev").asText().equals(name) && found.has("root"))
+                    .findAny()
+                    .orElse(Json.MAPPER.missingNode());
+            JsonNode sent = link.at("/stats64/tx");
+            ports.add(new Port(
+                    link.path("flags").valueStream().anyMatch(flag -> flag.asText().equals("LOWER_UP")),
+                    sent.path("bytes").asLong(),
+                    sent.path("dropped").asLong() + queue.path("drops").asLong(),
+                    queue.path("backlog").asLong()));
+        }
+        return ports;
+    }
+
+    private JsonNode ask(String program, String object) throws IOException {
+        List<String> command = new ArrayList<>(List.of(program));
+        namespace.ifPresent(name -> command.addAll(List.of("-n", name)));
+        command.addAll(List.of("-s", "-j", object, "show"));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String answer = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(String.join(" ", command) + ": " + answer.strip());
+        }
+        return Json.MAPPER.readTree(answer);
+    }
+}

@@ -1,0 +1,93 @@
+package io.foreflow.controller.switches;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.history.HistoryFiles;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.status.StatusServer;
+import io.foreflow.controller.switches.PortSource.Port;
+import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.SwitchClient;
+import io.foreflow.wire.Counters;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Speaks for one real switch: it sends the leader that switch's port counters. It never changes the switch. */
+final class Reporter implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
+
+    private final ReporterConfig config;
+    private final EventLoop loop;
+    private final PortSource source;
+    private final Samples samples;
+    private final SwitchClient controller;
+    private volatile List<Port> ports = List.of();
+    /** Why the last reading failed, or empty. */
+    private volatile String problem = "";
+
+    Reporter(ReporterConfig config, Topology topology, EventLoop loop) throws IOException {
+        NodeId node = SwitchNames.parse(config.name(), topology);
+        boolean leaf = node.role() == NodeId.Role.LEAF;
+        int count = leaf ? topology.spines() : topology.countRacks();
+        if (config.ports().size() != count) {
+            throw new BadInputException(
+                    "ports: " + node + " needs " + count + ", one for each " + (leaf ? "spine" : "rack"));
+        }
+        this.config = config;
+        this.loop = loop;
+        this.source = config.snmp().isPresent()
+                ? new SnmpPorts(config.snmp().get(), config.ports())
+                : new LinuxPorts(config.ports(), config.namespace());
+        this.samples = new Samples(topology.uplink().bytesPerSecond());
+        Network network = Network.of(config.tls());
+        StatusServer status = new StatusServer();
+        // A real switch's rules are static, and agents choose among them, so the leader's tables are not needed.
+        this.controller = new SwitchClient(
+                loop,
+                ControllerAccess.of(network, config.controllers(), topology),
+                node,
+                HistoryFiles.openWithoutWaiting(config.history(), node.toString()),
+                status.metrics(),
+                rules -> {});
+        status.health(loop, () -> !ports.isEmpty())
+                .json("/api/status", loop, () -> Map.of("ports", ports, "problem", problem, "control", controller.status()))
+                .listen(config.status(), network, Optional.empty());
+    }
+
+    /** Never returns. Reading blocks, so it has a thread of its own. */
+    @Override
+    public void run() {
+        while (true) {
+            long startNanos = System.nanoTime();
+            poll();
+            LockSupport.parkNanos(config.interval().toNanos() - (System.nanoTime() - startNanos));
+        }
+    }
+
+    private void poll() {
+        try {
+            List<Port> read = source.read();
+            Counters counters = samples.take(read, System.nanoTime());
+            loop.execute(() -> controller.report(counters));
+            if (ports.isEmpty()) {
+                LOG.info("Reading the counters of {}", config.name());
+            }
+            ports = read;
+            problem = "";
+        } catch (IOException e) {
+            String cause = String.valueOf(e.getMessage());
+            if (!cause.equals(problem)) {
+                LOG.warn("Cannot read the counters of {}: {}", config.name(), cause);
+            }
+            ports = List.of();
+            problem = cause;
+        }
+    }
+}
