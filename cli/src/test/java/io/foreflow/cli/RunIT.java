@@ -49,6 +49,26 @@ class RunIT {
         assertThat(runs.get(1).path("predicted_share").asDouble()).isPositive();
     }
 
+    /** Needs nft, tc and the right to make user namespaces. */
+    @Test
+    @Tag("long")
+    void marksSteerTcpOverKernelRoutersThroughADeadLinkAndALostLeader() throws IOException {
+        Path scenario = lab.scenario(TWO_HOSTS + """
+                jobs:
+                  - {name: a, maps: 8, reducers: 8, shuffle: 6GB, map_time: 200ms, reduce_time: 0s}
+                events:
+                  - {at: 2s, for: 2s, link: rack0/spine1, capacity: 0%}
+                  - {at: 6s, for: 1s, kill: leader}
+                  - {at: 8s, for: 500ms, kill: spine0}
+                """);
+        JsonNode runs = run(scenario, "local,foreflow", "--fabric", "kernel");
+
+        assertThat(runs.findValuesAsText("bytes_verified")).containsExactly("6000000000", "6000000000");
+        assertThat(runs.get(0).path("placed_share").asDouble()).isZero();
+        assertThat(runs.get(1).path("placed_share").asDouble()).isPositive();
+        assertThat(runs.get(1).path("chunks_steered").asLong()).isPositive();
+    }
+
     @Test
     void thePromisesHoldThroughTheLossOfALeaderASpineAndAMachine() throws IOException {
         Path scenario = lab.scenario(TWO_HOSTS + """

@@ -41,8 +41,9 @@ public final class DoctorCommand implements Callable<Integer> {
 
     static Findings examine(AgentConfig config, Path inotifyLimits, Instant now, boolean canary) {
         Findings findings = new Findings();
-        new PortChecks(config, findings)
-                .run(SettingsFile.read(config.topology(), Topology.class).value());
+        Topology topology = Topology.read(config.topology());
+        new PortChecks(config, findings).run(topology);
+        new MarkChecks(topology, config.host(), MarkChecks::ping, findings).run();
         new FileChecks(findings, inotifyLimits).run(config.findFramework(), config);
         config.tls()
                 .ifPresent(files -> CertificateChecks.run(
