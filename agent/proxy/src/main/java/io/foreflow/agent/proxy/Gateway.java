@@ -205,7 +205,9 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         int clientHost = hostsByAddress.getOrDefault(address, UNKNOWN_HOST);
         SocketDuplex client = sockets.on(channel);
         if (clientHost != UNKNOWN_HOST && clientHost != host) {
-            interceptor.marks().ifPresent(marks -> client.markWith(marks, config.chunk().bytes()));
+            interceptor
+                    .marks()
+                    .ifPresent(marks -> client.markWith(marks, config.chunk().bytes()));
         }
         serve(client, clientHost, port);
     }

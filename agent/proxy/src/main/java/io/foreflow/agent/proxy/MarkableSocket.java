@@ -24,6 +24,9 @@ record MarkableSocket(EpollSocketChannel channel) implements SocketMarks.Socket 
         }
         EpollTcpInfo tcp = channel.tcpInfo();
         return new Flight(
-                tcp.unacked(), TimeUnit.MILLISECONDS.toNanos(tcp.lastDataSent()), TimeUnit.MILLISECONDS.toNanos(tcp.lastAckRecv()), TimeUnit.MICROSECONDS.toNanos(tcp.rto()));
+                tcp.unacked(),
+                TimeUnit.MILLISECONDS.toNanos(tcp.lastDataSent()),
+                TimeUnit.MILLISECONDS.toNanos(tcp.lastAckRecv()),
+                TimeUnit.MICROSECONDS.toNanos(tcp.rto()));
     }
 }

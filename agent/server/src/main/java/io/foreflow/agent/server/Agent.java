@@ -10,11 +10,11 @@ import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.proxy.KernelPipe;
 import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.Relay;
+import io.foreflow.agent.proxy.SocketMarks;
 import io.foreflow.agent.scheduler.Schedulers;
 import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
-import io.foreflow.agent.proxy.SocketMarks;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
@@ -34,8 +34,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.ProxySelector;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -175,9 +173,10 @@ public final class Agent implements HostService {
     private Reply setMode(Mode mode) {
         LOG.info("An operator has set the mode to {}", Scalars.format(mode));
         loop.submit(() -> {
-            dispatcher.setMode(mode);
-            marks.ifPresent(SocketMarks::clearAll);
-        }).syncUninterruptibly();
+                    dispatcher.setMode(mode);
+                    marks.ifPresent(SocketMarks::clearAll);
+                })
+                .syncUninterruptibly();
         state.ifPresent(directory -> directory.saveMode(mode));
         return Reply.text(Reply.OK, Scalars.format(mode));
     }

@@ -26,7 +26,8 @@ record LinuxPorts(List<String> names, Optional<String> namespace) implements Por
                     .orElse(Json.MAPPER.missingNode());
             JsonNode sent = link.at("/stats64/tx");
             ports.add(new Port(
-                    link.path("flags").valueStream().anyMatch(flag -> flag.asText().equals("LOWER_UP")),
+                    link.path("flags").valueStream().anyMatch(flag -> flag.asText()
+                            .equals("LOWER_UP")),
                     sent.path("bytes").asLong(),
                     sent.path("dropped").asLong() + queue.path("drops").asLong(),
                     queue.path("backlog").asLong()));

@@ -97,8 +97,8 @@ public record LinuxRules(Topology topology, CodePoints codes) {
         return IntStream.range(0, codes.classes())
                 .boxed()
                 .flatMap(linkClass -> IntStream.range(0, codes.spines())
-                        .mapToObj(spine ->
-                                codes.of(spine, linkClass) + " : " + spelling.apply(value.applyAsInt(spine, linkClass))))
+                        .mapToObj(spine -> codes.of(spine, linkClass) + " : "
+                                + spelling.apply(value.applyAsInt(spine, linkClass))))
                 .collect(Collectors.joining(", ", "{ ", " }"));
     }
 

@@ -57,7 +57,10 @@ final class Reporter implements Runnable {
                 status.metrics(),
                 rules -> {});
         status.health(loop, () -> !ports.isEmpty())
-                .json("/api/status", loop, () -> Map.of("ports", ports, "problem", problem, "control", controller.status()))
+                .json(
+                        "/api/status",
+                        loop,
+                        () -> Map.of("ports", ports, "problem", problem, "control", controller.status()))
                 .listen(config.status(), network, Optional.empty());
     }
 

@@ -32,8 +32,7 @@ public final class ReporterCommand implements Callable<Integer> {
         for (Path file : files) {
             ReporterConfig config =
                     SettingsFile.read(file, ReporterConfig.class).value();
-            reporters.add(new Reporter(
-                    config, Topology.read(config.topology()), loop));
+            reporters.add(new Reporter(config, Topology.read(config.topology()), loop));
         }
         // One ends only by a bug, and then so does the process.
         CompletableFuture.anyOf(reporters.stream()

@@ -4,7 +4,6 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.settings.SettingsFile;
 import io.netty.util.NetUtil;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,7 +23,8 @@ public final class RulesCommand implements Runnable {
             index = "1",
             arity = "0..1",
             paramLabel = "SWITCH",
-            description = "Such as leaf0 or spine2. Without it, prints what each DSCP value means, for any make of switch.")
+            description =
+                    "Such as leaf0 or spine2. Without it, prints what each DSCP value means, for any make of switch.")
     private @Nullable String name;
 
     @Option(

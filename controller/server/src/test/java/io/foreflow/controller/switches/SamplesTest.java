@@ -37,7 +37,7 @@ class SamplesTest {
 
             List<LinkView> links = planner.view(millis * MILLI).racks().get(0).up();
             assertThat(links.get(1).capacity()).isEqualTo(RATE);
-            if (millis > 3 * Math.max(1000, refreshMillis)) {
+            if (millis > 3L * Math.max(1000, refreshMillis)) {
                 assertThat(links.get(0).capacity()).isBetween(0.21 * RATE, 0.29 * RATE);
             }
         }

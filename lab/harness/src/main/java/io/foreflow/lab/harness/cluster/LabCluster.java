@@ -56,7 +56,10 @@ public final class LabCluster implements AutoCloseable {
                 sandbox.directory(name + "/data"),
                 Optional.of(nameJobs(layout.scenario(), configs.resolve("applications.json"))));
         fabric = new FabricAdmin(files.fabric());
-        routers = layout.routers().isPresent() ? Optional.of(new RouterHardware(new Routers(layout.routers().get(), layout.topology()), files.fabric(), files.history())) : Optional.empty();
+        routers = layout.routers().isPresent()
+                ? Optional.of(new RouterHardware(
+                        new Routers(layout.routers().get(), layout.topology()), files.fabric(), files.history()))
+                : Optional.empty();
         blueprint = new Blueprint(layout, policy, files, wiring);
         agentCounts = new AgentCounts(statuses, blueprint.nodes());
         SettingsWriter.write(files.topology(), blueprint.topology());

@@ -32,7 +32,8 @@ public final class Statuses implements AutoCloseable {
                         .map(node -> of(node).join())
                         .anyMatch(status -> LabCluster.leads(status)
                                 && status.path("agents_leased").asLong() == count(nodes, Node.Kind.AGENT)
-                                && status.path("switches_leased").asLong() == count(nodes, Node.Kind.SWITCH) + count(nodes, Node.Kind.REPORTER));
+                                && status.path("switches_leased").asLong()
+                                        == count(nodes, Node.Kind.SWITCH) + count(nodes, Node.Kind.REPORTER));
     }
 
     private static long count(List<Node> nodes, Node.Kind kind) {

@@ -31,7 +31,8 @@ final class MarkWatch {
             """.formatted(MEMORY.toSeconds());
 
     private static final Pattern COUNTER = Pattern.compile("bytes (\\d+) comment \"(all|marked)\"");
-    private static final Pattern SENDER = Pattern.compile("10\\.\\d+\\.(\\d+)\\.2 .*?expires (?:(\\d+)s)?(?:(\\d+)ms)?");
+    private static final Pattern SENDER =
+            Pattern.compile("10\\.\\d+\\.(\\d+)\\.2 .*?expires (?:(\\d+)s)?(?:(\\d+)ms)?");
 
     private final RouterPlan plan;
     private final History history;

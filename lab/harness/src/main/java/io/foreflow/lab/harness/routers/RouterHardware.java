@@ -99,7 +99,8 @@ public final class RouterHardware implements LabLink.Hardware, AutoCloseable {
                 for (JsonNode queue : Json.MAPPER.readTree(Shell.run("exec tc -n " + router + " -s -j qdisc show"))) {
                     String port = queue.path("dev").asText();
                     if (queue.has("root") && plan.fabricPorts(router).contains(port)) {
-                        usages.add(usage(router + ">" + port, queue.path("bytes").asLong()));
+                        usages.add(
+                                usage(router + ">" + port, queue.path("bytes").asLong()));
                     }
                 }
             }
@@ -118,7 +119,8 @@ public final class RouterHardware implements LabLink.Hardware, AutoCloseable {
     private Usage usage(String direction, long bytes) {
         long newBytes = bytes - sentBytes.getOrDefault(direction, bytes);
         sentBytes.put(direction, bytes);
-        double loadSeconds = (double) newBytes / (double) routers.topology.uplink().bytesPerSecond();
+        double loadSeconds =
+                (double) newBytes / (double) routers.topology.uplink().bytesPerSecond();
         return new Usage(Kind.UPLINK, direction, loadSeconds, 0, 0);
     }
 

@@ -76,7 +76,7 @@ public final class Routers {
             List<String> nextHops = plan.spines().stream()
                     .map(spine -> plan.linkAddress(spine, leaf))
                     .toList();
-            Shell.runIn(leaf.toString(), rules.paths(leaf.index(), nextHops) + translation(leaf));
+            Shell.runIn(leaf.toString(), rules.paths(leaf.index(), nextHops) + translation());
         }
         route((rack, spine) -> true);
     }
@@ -131,7 +131,7 @@ public final class Routers {
     }
 
     /** See {@link RouterPlan#dialAddress}. A packet that a move has put out of order must be translated too. */
-    private String translation(NodeId leaf) {
+    private String translation() {
         String pairs = IntStream.range(0, topology.hosts().size())
                 .mapToObj(to -> "0.0.0." + (1 + to) + " : " + plan.hostAddress(to))
                 .collect(Collectors.joining(", "));

@@ -26,7 +26,13 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** Replays a scenario's jobs on this machine, in a fresh sandbox for each policy. */
-record Replay(Scenario scenario, int drawnFaults, Capacity capacity, SettingChanges changes, FabricOption fabric, Optional<Path> out) {
+record Replay(
+        Scenario scenario,
+        int drawnFaults,
+        Capacity capacity,
+        SettingChanges changes,
+        FabricOption fabric,
+        Optional<Path> out) {
     private static final Duration POLL = Duration.ofMillis(100);
 
     RunReport run(Policy policy, Progress progress) throws IOException {

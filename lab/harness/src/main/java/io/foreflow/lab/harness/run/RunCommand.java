@@ -3,11 +3,11 @@ package io.foreflow.lab.harness.run;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.lab.harness.cluster.Blueprint;
+import io.foreflow.lab.harness.cluster.FabricOption;
 import io.foreflow.lab.harness.faults.RandomFaults;
 import io.foreflow.lab.harness.launch.LabFailure;
 import io.foreflow.lab.harness.launch.Machine;
 import io.foreflow.lab.harness.launch.Sandbox;
-import io.foreflow.lab.harness.cluster.FabricOption;
 import io.foreflow.lab.report.Comparison;
 import io.foreflow.lab.report.ReportFiles;
 import io.foreflow.lab.report.RunReport;
@@ -55,7 +55,8 @@ public final class RunCommand implements Callable<Integer> {
         if (fabric.needsOwnNetwork()) {
             return fabric.runInOwnNetwork();
         }
-        Replay replay = new Replay(RandomFaults.addTo(scenario, faults), faults, capacity, changes, fabric, options.out());
+        Replay replay =
+                new Replay(RandomFaults.addTo(scenario, faults), faults, capacity, changes, fabric, options.out());
         options.out().ifPresent(ReportFiles::prepare);
         List<RunReport> runs = new ArrayList<>();
         boolean whole = true;
