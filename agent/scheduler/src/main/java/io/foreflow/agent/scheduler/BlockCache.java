@@ -20,6 +20,11 @@ final class BlockCache {
     /** Policies are asked again once this part of the memory has been freed, and not after every small block. */
     private static final int FREED_DIVISOR = 64;
 
+    /** The kernel takes pages away unannounced, so a file's are checked this often while they are being asked for. */
+    private static final long REFRESH_INTERVAL_NANOS = 200_000_000;
+
+    private static final long REFRESH_MAX_BYTES = 8_000_000;
+
     /** Where a range's bytes are. */
     enum State {
         ABSENT,
@@ -37,6 +42,8 @@ final class BlockCache {
         private final BitSet done = new BitSet(0);
         /** Those that have been served, and may still lie in the operating system's cache. */
         private final BitSet undropped = new BitSet(0);
+
+        private long refreshedNanos;
     }
 
     private final HostScheduler.Actions actions;
@@ -172,6 +179,24 @@ final class BlockCache {
         }
         drop(output, first, end);
         return true;
+    }
+
+    /** A loaded block is about to be read. If its run has been lost, the server would read it back in small pieces. */
+    void refresh(LocalOutput output, int partition, long nowNanos) {
+        Blocks blocks = output.blocks;
+        if (blocks == null
+                || Math.abs(nowNanos - blocks.refreshedNanos) < REFRESH_INTERVAL_NANOS
+                || stateOf(output, partition, partition + 1) != State.LOADED) {
+            return;
+        }
+        blocks.refreshedNanos = nowNanos;
+        int end = partition + 1;
+        while (blocks.held.get(end)
+                && !blocks.loading.get(end)
+                && output.file.sizeBytes(partition, end + 1) <= REFRESH_MAX_BYTES) {
+            end++;
+        }
+        actions.refresh(new Block(output.file, partition, end));
     }
 
     @Nullable

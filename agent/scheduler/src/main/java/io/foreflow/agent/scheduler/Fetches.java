@@ -79,6 +79,7 @@ final class Fetches implements DiskGate.Valve {
         open++;
         read.output.asked(read);
         readAhead.requested(read, nowNanos);
+        cache.refresh(read.output, read.block().firstPartition(), nowNanos);
         arrived.add(read);
     }
 

@@ -27,6 +27,9 @@ public interface HostScheduler extends Observer, Guidance {
         /** Reads a range into the cache in one stream. The caller answers with {@link #loadEnded}. */
         void load(Load load);
 
+        /** Reads again whatever the operating system has taken away of a range that was loaded. Nothing answers. */
+        default void refresh(Block range) {}
+
         /** Gives up whatever the cache holds of a range, however it came there. */
         void drop(Block range);
 

@@ -6,8 +6,8 @@ import java.util.Optional;
 
 /** How one host schedules. The defaults are the product; {@link #local} and {@link #localAdaptive} are baselines. */
 public record SchedulerSettings(
-        @Setting(value = "The most shuffle data that this agent may hold.", byDefault = "1GB")
-        Size memory,
+        @Setting("The most shuffle data that this agent may hold. Follows the host's spare memory if absent.")
+        Optional<Size> memory,
 
         @Setting(value = "A fetch of this size or more is announced and placed.", byDefault = "1MB", min = 1)
         Size largeFetch,
@@ -47,24 +47,37 @@ public record SchedulerSettings(
         REHASHING
     }
 
+    private static final Size USUAL_MEMORY = new Size(1_000_000_000);
     private static final Size LARGE_FETCH = new Size(1_000_000);
     private static final int FIXED_READS_IN_MEMORY = 256;
 
     public static SchedulerSettings foreflow(Size memory) {
         return new SchedulerSettings(
-                memory, LARGE_FETCH, Optional.empty(), Announce.PREDICTIONS, Alone.ADAPTIVE, true, Optional.empty());
+                Optional.of(memory),
+                LARGE_FETCH,
+                Optional.empty(),
+                Announce.PREDICTIONS,
+                Alone.ADAPTIVE,
+                true,
+                Optional.empty());
     }
 
     /** A first-come gate that is told the disks' knee. */
     public static SchedulerSettings local(Size memory, int knee) {
         return new SchedulerSettings(
-                memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.PLAIN, false, Optional.empty());
+                Optional.of(memory),
+                LARGE_FETCH,
+                Optional.of(knee),
+                Announce.NOTHING,
+                Alone.PLAIN,
+                false,
+                Optional.empty());
     }
 
     /** {@link #local} with the fixed read-ahead that did best on small blocks: a 256th of the memory. */
     public static SchedulerSettings localReadAhead(Size memory, int knee) {
         return new SchedulerSettings(
-                memory,
+                Optional.of(memory),
                 LARGE_FETCH,
                 Optional.of(knee),
                 Announce.NOTHING,
@@ -76,7 +89,18 @@ public record SchedulerSettings(
     /** The best that a host can do with no controller, told the disks' knee. */
     public static SchedulerSettings localAdaptive(Size memory, int knee) {
         return new SchedulerSettings(
-                memory, LARGE_FETCH, Optional.of(knee), Announce.NOTHING, Alone.REHASHING, false, Optional.empty());
+                Optional.of(memory),
+                LARGE_FETCH,
+                Optional.of(knee),
+                Announce.NOTHING,
+                Alone.REHASHING,
+                false,
+                Optional.empty());
+    }
+
+    /** For a cache that is emulated, and so has no host whose spare memory it could follow. */
+    public Size memoryOrUsual() {
+        return memory.orElse(USUAL_MEMORY);
     }
 
     public SchedulerSettings withReadAhead(boolean other) {
@@ -86,7 +110,7 @@ public record SchedulerSettings(
     /** With every byte count divided by {@code scale}. */
     public SchedulerSettings scaledDown(double scale) {
         return new SchedulerSettings(
-                divide(memory, scale),
+                Optional.of(divide(memoryOrUsual(), scale)),
                 divide(largeFetch, scale),
                 streamsPerDisk,
                 announce,

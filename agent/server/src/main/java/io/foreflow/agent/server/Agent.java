@@ -12,6 +12,7 @@ import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.proxy.SocketMarks;
 import io.foreflow.agent.scheduler.Schedulers;
+import io.foreflow.agent.server.pagecache.PageCache;
 import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
@@ -21,6 +22,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Scalars;
+import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.status.Traffic;
@@ -46,6 +48,9 @@ import org.slf4j.LoggerFactory;
 public final class Agent implements HostService {
     private static final long METRICS_NANOS = 1_000_000_000;
     private static final long HISTORY_NANOS = 20_000_000;
+
+    /** Unlike what is read ahead, bytes in transit are the agent's own memory, which the kernel cannot take back. */
+    private static final long TRANSIT_MAX_BYTES = 256_000_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
 
@@ -87,7 +92,8 @@ public final class Agent implements HostService {
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         Cache cache = config.cache()
-                .<Cache>map(address -> new RemoteCache(loop, address))
+                .<Cache>map(address -> new RemoteCache(
+                        loop, address, config.scheduler().memoryOrUsual().bytes()))
                 .orElseGet(PageCache::new);
         this.control = new AgentClient(
                 loop,
@@ -103,7 +109,7 @@ public final class Agent implements HostService {
                 timers,
                 new Dispatcher.Limits(
                         config.scheduler().largeFetch().bytes(),
-                        config.scheduler().memory().bytes()),
+                        config.scheduler().memory().map(Size::bytes).orElse(Long.MAX_VALUE)),
                 transit,
                 cache,
                 actions -> Schedulers.create(config.scheduler(), topology, config.host(), actions, control, history),
@@ -181,12 +187,13 @@ public final class Agent implements HostService {
         return Reply.text(Reply.OK, Scalars.format(mode));
     }
 
-    /** Reading ahead and bytes on their way share one memory. However small it is set, one connection gets its window. */
+    /** A memory that was set is shared with reading ahead. However small it is, one connection gets its window. */
     private long transitLimitBytes() {
-        return Math.max(
-                        config.scheduler().memory().bytes(),
-                        2 * config.gateway().window().bytes())
-                - dispatcher.scheduler().cachedBytes();
+        Optional<Size> memory = config.scheduler().memory();
+        long limitBytes = Math.max(
+                memory.map(Size::bytes).orElse(TRANSIT_MAX_BYTES),
+                2 * config.gateway().window().bytes());
+        return limitBytes - (memory.isPresent() ? dispatcher.scheduler().cachedBytes() : 0);
     }
 
     private void publish(AgentMetrics metrics) {

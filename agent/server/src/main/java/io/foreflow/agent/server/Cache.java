@@ -1,12 +1,31 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.scheduler.Load;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** Where reading ahead puts its bytes. The shuffle server still sends every one of them. Called on the event loop. */
-interface Cache {
-    /** Completes on any thread, never exceptionally, with whether the whole range was read. */
-    CompletableFuture<Boolean> read(Path file, long offset, long lengthBytes);
+public interface Cache {
+    /** Some bytes of a file on one of the host's disks. */
+    record Range(int disk, Path file, long offset, long lengthBytes) {
+        public long end() {
+            return offset + lengthBytes;
+        }
+    }
 
-    void drop(Path file, long offset, long lengthBytes);
+    /** Completes on any thread, and never exceptionally. */
+    CompletableFuture<Load.Outcome> load(Range range);
+
+    /** Starts to read again whatever has been taken away of a range that was loaded. */
+    default void refresh(Range range) {}
+
+    void drop(Range range);
+
+    /** How much it can hold now. */
+    long spareBytes();
+
+    /** How much {@link #refresh} has ever had to read. */
+    default long lostBytes() {
+        return 0;
+    }
 }

@@ -144,11 +144,8 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     @Override
     public void load(Load load) {
-        Block range = load.range();
         if (isActive()) {
-            cache.read(adapter.fileOf(range.output()), range.offset(), range.sizeBytes())
-                    .thenAccept(complete -> timers.execute(
-                            () -> loadEnded(load, complete ? Load.Outcome.FROM_DISK : Load.Outcome.FAILED)));
+            cache.load(rangeOf(load.range())).thenAccept(outcome -> timers.execute(() -> loadEnded(load, outcome)));
         } else {
             timers.after(REFUSAL_NANOS, () -> loadEnded(load, Load.Outcome.FAILED));
         }
@@ -156,7 +153,14 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     @Override
     public void drop(Block range) {
-        cache.drop(adapter.fileOf(range.output()), range.offset(), range.sizeBytes());
+        cache.drop(rangeOf(range));
+    }
+
+    @Override
+    public void refresh(Block range) {
+        if (isActive()) {
+            cache.refresh(rangeOf(range));
+        }
     }
 
     @Override
@@ -164,7 +168,8 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         if (!isActive()) {
             return 0;
         }
-        return limits.memoryBytes - Math.max(transit.heldBytes(), limits.memoryBytes / TRANSIT_RESERVE_DIVISOR);
+        long transitBytes = Math.max(transit.heldBytes(), limits.memoryBytes / TRANSIT_RESERVE_DIVISOR);
+        return Math.min(cache.spareBytes(), limits.memoryBytes - transitBytes);
     }
 
     @Override
@@ -274,6 +279,11 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     void closed(ServedConnection connection) {
         connections.remove(connection);
+    }
+
+    private Cache.Range rangeOf(Block block) {
+        return new Cache.Range(
+                block.output().disk(), adapter.fileOf(block.output()), block.offset(), block.sizeBytes());
     }
 
     private void loadEnded(Load load, Load.Outcome outcome) {

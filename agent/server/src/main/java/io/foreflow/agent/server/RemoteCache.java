@@ -2,6 +2,7 @@ package io.foreflow.agent.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.foreflow.agent.scheduler.Load;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
@@ -13,7 +14,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LineBasedFrameDecoder;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,31 +29,42 @@ final class RemoteCache implements Cache {
 
     private final EventLoop loop;
     private final Address address;
-    private final Map<String, CompletableFuture<Boolean>> readsById = new HashMap<>();
+    private final long sizeBytes;
+    private final Map<String, CompletableFuture<Load.Outcome>> readsById = new HashMap<>();
 
     private @Nullable ChannelFuture connection;
     private long lastId;
 
-    RemoteCache(EventLoop loop, Address address) {
+    RemoteCache(EventLoop loop, Address address, long sizeBytes) {
         Network.PLAIN.requireAllowed(address);
         this.loop = loop;
         this.address = address;
+        this.sizeBytes = sizeBytes;
     }
 
     @Override
-    public CompletableFuture<Boolean> read(Path file, long offset, long lengthBytes) {
+    public CompletableFuture<Load.Outcome> load(Range range) {
         String id = Long.toString(++lastId);
-        CompletableFuture<Boolean> read = new CompletableFuture<>();
+        CompletableFuture<Load.Outcome> read = new CompletableFuture<>();
         readsById.put(id, read);
-        send("read " + id + " " + offset + " " + lengthBytes + " " + file);
+        send("read " + id + " " + describe(range));
         return read;
     }
 
     @Override
-    public void drop(Path file, long offset, long lengthBytes) {
+    public void drop(Range range) {
         if (connection != null) {
-            send("drop " + offset + " " + lengthBytes + " " + file);
+            send("drop " + describe(range));
         }
+    }
+
+    @Override
+    public long spareBytes() {
+        return sizeBytes;
+    }
+
+    private static String describe(Range range) {
+        return range.offset() + " " + range.lengthBytes() + " " + range.file();
     }
 
     private void send(String line) {
@@ -70,20 +81,20 @@ final class RemoteCache implements Cache {
 
     private void lost() {
         connection = null;
-        List<CompletableFuture<Boolean>> reads = List.copyOf(readsById.values());
+        List<CompletableFuture<Load.Outcome>> reads = List.copyOf(readsById.values());
         readsById.clear();
-        reads.forEach(read -> read.complete(false));
+        reads.forEach(read -> read.complete(Load.Outcome.FAILED));
     }
 
     private final class Answers extends SimpleChannelInboundHandler<ByteBuf> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf line) {
             String answer = line.toString(UTF_8);
-            CompletableFuture<Boolean> read = readsById.remove(answer.substring(answer.indexOf(' ') + 1));
+            CompletableFuture<Load.Outcome> read = readsById.remove(answer.substring(answer.indexOf(' ') + 1));
             if (read == null) {
                 context.close();
             } else {
-                read.complete(answer.startsWith("done "));
+                read.complete(answer.startsWith("done ") ? Load.Outcome.FROM_DISK : Load.Outcome.FAILED);
             }
         }
     }

@@ -164,7 +164,7 @@ final class AgentMachine extends ReceiverNode implements Guidance, HostScheduler
 
     @Override
     public long memoryBytes() {
-        return SETTINGS.memory().bytes();
+        return SETTINGS.memoryOrUsual().bytes();
     }
 
     @Override

@@ -128,7 +128,7 @@ public final class Deployment {
             agents.add(new AgentGate(
                     racks.ofHost(host),
                     host,
-                    settings.memory().bytes(),
+                    settings.memoryOrUsual().bytes(),
                     doubts.get(world.zoneNumber(cluster.rackOf(host))),
                     actions ->
                             Schedulers.create(settings, topology, host, actions, reports.apply(host), History.NONE)));

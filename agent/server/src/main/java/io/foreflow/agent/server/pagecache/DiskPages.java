@@ -1,0 +1,121 @@
+package io.foreflow.agent.server.pagecache;
+
+import io.foreflow.agent.frameworks.files.RegularFile;
+import io.foreflow.agent.scheduler.Load;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves one disk's files into and out of the page cache. It has threads of its own, so a disk that hangs delays no
+ * other: one starts reads in the order in which they were asked for, one waits for them, and one drops. A file is open
+ * only while one of them works on it, so a deleted file's space is freed at once.
+ */
+final class DiskPages {
+    private static final long DROP_ROUND_MILLIS = 30;
+    private static final Logger LOG = LoggerFactory.getLogger(DiskPages.class);
+
+    private final ExecutorService starter;
+    private final ExecutorService waiter;
+    private final ScheduledExecutorService dropper;
+    private final PendingDrops drops = new PendingDrops();
+    private final AtomicBoolean isDropping = new AtomicBoolean();
+    private final AtomicLong lostBytes = new AtomicLong();
+
+    /** Set by the first read, since only the disk's own threads may touch it. */
+    private volatile long pieceBytes;
+
+    DiskPages(int disk) {
+        starter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("load-" + disk, true));
+        waiter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("await-" + disk, true));
+        dropper = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("drop-" + disk, true));
+    }
+
+    CompletableFuture<Load.Outcome> load(Path path, long start, long end) {
+        drops.withdraw(path, start, end);
+        return CompletableFuture.supplyAsync(() -> startReading(path, start, end), starter)
+                .thenCompose(deviceBytes -> deviceBytes > 0
+                        ? CompletableFuture.supplyAsync(() -> awaitPages(path, start, end), waiter)
+                        : CompletableFuture.completedFuture(
+                                deviceBytes == 0 ? Load.Outcome.WAS_CACHED : Load.Outcome.FAILED));
+    }
+
+    void refresh(Path path, long start, long end) {
+        starter.execute(() -> lostBytes.addAndGet(Math.max(0, startReading(path, start, end))));
+    }
+
+    void drop(Path path, long start, long end) {
+        drops.add(path, start, end);
+        if (!isDropping.getAndSet(true)) {
+            dropper.execute(this::dropRound);
+        }
+    }
+
+    long lostBytes() {
+        return lostBytes.get();
+    }
+
+    /** Returns how many bytes the device was asked for, or -1 if the file does not have the range. */
+    private long startReading(Path path, long start, long end) {
+        try (RegularFile file = RegularFile.open(path)) {
+            if (end > file.sizeBytes()) {
+                return -1;
+            }
+            if (pieceBytes == 0) {
+                pieceBytes = DeviceReadSize.of(path);
+            }
+            long before = Kernel.deviceBytesOfThread();
+            for (long at = start & -Kernel.PAGE_BYTES; at < end; at += pieceBytes) {
+                Kernel.willNeed(file, at, Math.min(end, at + pieceBytes));
+            }
+            return Kernel.deviceBytesOfThread() - before;
+        } catch (IOException e) {
+            LOG.debug("Could not read ahead: {}", e.toString());
+            return -1;
+        }
+    }
+
+    /** A disk ends requests in any order, so this reads the last byte of each. */
+    private Load.Outcome awaitPages(Path path, long start, long end) {
+        try (RegularFile file = RegularFile.open(path)) {
+            Kernel.readNoFurther(file);
+            byte[] last = new byte[1];
+            for (long at = start & -Kernel.PAGE_BYTES; at < end; at += pieceBytes) {
+                if (file.read(last, 1, Math.min(end, at + pieceBytes) - 1) == 0) {
+                    return Load.Outcome.FAILED;
+                }
+            }
+            return Load.Outcome.FROM_DISK;
+        } catch (IOException e) {
+            LOG.debug("Could not read ahead: {}", e.toString());
+            return Load.Outcome.FAILED;
+        }
+    }
+
+    private void dropRound() {
+        for (Path path : drops.files()) {
+            List<PendingDrops.Drop> due = drops.nextRound(path);
+            if (!due.isEmpty()) {
+                try (RegularFile file = RegularFile.open(path)) {
+                    due.forEach(drop -> Kernel.dontNeed(file, drop.start(), drop.end()));
+                } catch (IOException e) {
+                    drops.withdraw(path, 0, Long.MAX_VALUE);
+                }
+            }
+        }
+        isDropping.set(false);
+        if (!drops.files().isEmpty() && !isDropping.getAndSet(true)) {
+            dropper.schedule(this::dropRound, DROP_ROUND_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+}

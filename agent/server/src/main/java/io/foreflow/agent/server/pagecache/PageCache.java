@@ -1,0 +1,80 @@
+package io.foreflow.agent.server.pagecache;
+
+import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.server.Cache;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operating system's page cache. The agent holds none of its bytes, and none of these methods waits. */
+public final class PageCache implements Cache {
+    private static final long MEMORY_PERIOD_MILLIS = 200;
+
+    /** Where the kernel hides its figures, as under systemd's {@code ProcSubset}. */
+    private static final long UNKNOWN_SPARE_BYTES = 1_000_000_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
+
+    private final Int2ObjectMap<DiskPages> disks = new Int2ObjectOpenHashMap<>();
+    private final SpareMemory memory = new SpareMemory(Path.of("/"));
+
+    private volatile long spareBytes = UNKNOWN_SPARE_BYTES;
+    private boolean warned;
+
+    public PageCache() {
+        readSpareMemory();
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spare-memory", true))
+                .scheduleWithFixedDelay(
+                        this::readSpareMemory, MEMORY_PERIOD_MILLIS, MEMORY_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public CompletableFuture<Load.Outcome> load(Range range) {
+        return diskOf(range).load(range.file(), range.offset(), range.end());
+    }
+
+    @Override
+    public void refresh(Range range) {
+        diskOf(range).refresh(range.file(), range.offset(), range.end());
+    }
+
+    @Override
+    public void drop(Range range) {
+        diskOf(range).drop(range.file(), range.offset(), range.end());
+    }
+
+    @Override
+    public long spareBytes() {
+        return spareBytes;
+    }
+
+    @Override
+    public long lostBytes() {
+        return disks.values().stream().mapToLong(DiskPages::lostBytes).sum();
+    }
+
+    private DiskPages diskOf(Range range) {
+        return disks.computeIfAbsent(range.disk(), DiskPages::new);
+    }
+
+    private void readSpareMemory() {
+        try {
+            spareBytes = memory.readShareBytes();
+        } catch (IOException | RuntimeException e) {
+            if (!warned) {
+                warned = true;
+                LOG.warn(
+                        "Cannot tell how much memory is spare, so takes it to be {} bytes: {}",
+                        spareBytes,
+                        e.toString());
+            }
+        }
+    }
+}

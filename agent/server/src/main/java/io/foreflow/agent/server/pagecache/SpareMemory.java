@@ -1,0 +1,108 @@
+package io.foreflow.agent.server.pagecache;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How much the agent can keep in the page cache without the kernel taking it away again. That is the free memory and
+ * the clean, inactive file pages, among which the agent's own lie. Active pages do not count, since the kernel spares
+ * them however stale they are. Pages that the agent reads are charged to its control group, so every limit on that
+ * group counts too.
+ *
+ * <p>The kernel frees clean pages before it refuses anyone memory, so a wrong figure cannot get a process killed.
+ */
+final class SpareMemory {
+    /** The kernel starts to reclaim well above {@code min_free_kbytes}. */
+    private static final int RESERVES = 3;
+
+    /** A group reclaims only at its limit, and the agent's own memory grows meanwhile. */
+    private static final double GROUP_SHARE = 0.9;
+
+    /** Beyond this, half of what is spare is left to other programs' files. */
+    private static final long TAKEN_WHOLE_BYTES = 1L << 30;
+
+    /** The names that one version of control groups gives to things. */
+    private record Version(String mount, List<String> limits, String usage, String inactive, List<String> unclean) {}
+
+    private static final Version V1 = new Version(
+            "sys/fs/cgroup/memory",
+            List.of("memory.limit_in_bytes"),
+            "memory.usage_in_bytes",
+            "total_inactive_file",
+            List.of("total_dirty", "total_writeback"));
+    private static final Version V2 = new Version(
+            "sys/fs/cgroup",
+            List.of("memory.max", "memory.high"),
+            "memory.current",
+            "inactive_file",
+            List.of("file_dirty", "file_writeback"));
+
+    private final Path root;
+
+    /** {@code /proc} and {@code /sys} are looked for under {@code root}. */
+    SpareMemory(Path root) {
+        this.root = root;
+    }
+
+    /** The agent's share, now. */
+    long readShareBytes() throws IOException {
+        Map<String, Long> host = table(root.resolve("proc/meminfo"));
+        long spareKibibytes = sum(host, List.of("MemFree:", "Inactive(file):"))
+                - sum(host, List.of("Dirty:", "Writeback:"))
+                - RESERVES * number(root.resolve("proc/sys/vm/min_free_kbytes"));
+        long spareBytes = spareKibibytes << 10;
+        long shareBytes = Math.min(spareBytes, (spareBytes + TAKEN_WHOLE_BYTES) / 2);
+        for (String line : Files.readAllLines(root.resolve("proc/self/cgroup"))) {
+            String[] fields = line.split(":", 3);
+            if (fields[1].isEmpty() || List.of(fields[1].split(",")).contains("memory")) {
+                shareBytes = Math.min(shareBytes, roomInGroup(fields[1].isEmpty() ? V2 : V1, fields[2], shareBytes));
+            }
+        }
+        return Math.max(0, shareBytes);
+    }
+
+    /** A container sees its own group as the mount, whatever its path is, so every directory up to there is tried. */
+    private long roomInGroup(Version version, String path, long mostBytes) throws IOException {
+        Path mount = root.resolve(version.mount);
+        long roomBytes = mostBytes;
+        for (Path group = Path.of(mount + path); group != null && group.startsWith(mount); group = group.getParent()) {
+            long limitBytes = Long.MAX_VALUE;
+            for (String name : version.limits) {
+                if (Files.exists(group.resolve(name))) {
+                    limitBytes = Math.min(limitBytes, number(group.resolve(name)));
+                }
+            }
+            // Version 1 gives "no limit" as a number near the largest.
+            if (limitBytes < Long.MAX_VALUE / 2) {
+                Map<String, Long> stat = table(group.resolve("memory.stat"));
+                long keptBytes = number(group.resolve(version.usage))
+                        - sum(stat, List.of(version.inactive))
+                        + sum(stat, version.unclean);
+                roomBytes = Math.min(roomBytes, (long) (GROUP_SHARE * limitBytes) - keptBytes);
+            }
+        }
+        return roomBytes;
+    }
+
+    private static long sum(Map<String, Long> table, List<String> keys) {
+        return keys.stream().mapToLong(key -> table.getOrDefault(key, 0L)).sum();
+    }
+
+    private static Map<String, Long> table(Path file) throws IOException {
+        Map<String, Long> table = new HashMap<>();
+        for (String line : Files.readAllLines(file)) {
+            String[] fields = line.split(" +", -1);
+            table.put(fields[0], Long.parseUnsignedLong(fields[1]));
+        }
+        return table;
+    }
+
+    private static long number(Path file) throws IOException {
+        String text = Files.readAllLines(file).get(0);
+        return text.equals("max") ? Long.MAX_VALUE : Long.parseLong(text);
+    }
+}

@@ -1,0 +1,127 @@
+package io.foreflow.agent.server.pagecache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.foreflow.agent.frameworks.files.RegularFile;
+import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.agent.server.Cache.Range;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against this machine's own kernel. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PageCacheTest {
+    private static final int MIB = 1 << 20;
+
+    private final PageCache cache = new PageCache();
+    private Path file = Path.of("");
+
+    @BeforeEach
+    void write(@TempDir Path directory) throws IOException {
+        file = Files.write(directory.resolve("data"), new byte[24 * MIB]);
+    }
+
+    @Test
+    void whatWasJustWrittenCostsNoRead() {
+        assertThat(load(1, 24 * MIB - 1)).isEqualTo(Outcome.WAS_CACHED);
+    }
+
+    @Test
+    void aLoadBringsInAllOfItsRangeAndNoMore() throws IOException {
+        evictAll();
+        assertThat(load(MIB + 1, 20 * MIB - 2)).isEqualTo(Outcome.FROM_DISK);
+        assertThat(deviceBytesToRead(MIB, 21 * MIB)).isZero();
+        assertThat(deviceBytesToRead(21 * MIB, 21 * MIB + 4096)).isPositive();
+    }
+
+    @Test
+    void aRefreshReadsOnlyWhatWasLost() throws IOException {
+        evictAll();
+        load(0, 4 * MIB);
+        cache.refresh(new Range(0, file, 0, 6 * MIB));
+        assertThat(load(0, 6 * MIB)).isEqualTo(Outcome.WAS_CACHED);
+        assertThat(cache.lostBytes()).isEqualTo(2 * MIB);
+    }
+
+    @Test
+    void aDropSparesTheRestOfTheFile() throws IOException {
+        evictAll();
+        load(0, 8 * MIB);
+        cache.drop(new Range(0, file, 0, 4 * MIB));
+        await().until(() -> deviceBytesToRead(0, 4096) > 0);
+        assertThat(deviceBytesToRead(4 * MIB, 8 * MIB)).isZero();
+    }
+
+    @Test
+    void aLoadFailsOnWhatIsMissingOrIsNoFile() throws Exception {
+        assertThat(load(2, 24 * MIB - 1)).isEqualTo(Outcome.FAILED);
+        Files.delete(file);
+        assertThat(load(0, 1)).isEqualTo(Outcome.FAILED);
+        assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                .isZero();
+        assertThat(load(0, 1)).isEqualTo(Outcome.FAILED);
+    }
+
+    @Test
+    void noFileStaysOpen() throws IOException {
+        load(0, MIB);
+        cache.drop(new Range(0, file, 0, MIB));
+        await().until(() -> {
+            try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+                return descriptors.noneMatch(this::isOfFile);
+            }
+        });
+    }
+
+    @Test
+    void aReadIsAsLongAsTheDeviceTakesInOneRequest(@TempDir Path device) throws IOException {
+        Path queue = Files.createDirectories(device.resolve("queue"));
+        Path partition = Files.createDirectories(device.resolve("sda1"));
+        Files.writeString(partition.resolve("partition"), "1\n");
+        Files.writeString(queue.resolve("max_segments"), "168\n");
+        Files.writeString(queue.resolve("max_sectors_kb"), "1280\n");
+        assertThat(DeviceReadSize.ofDevice(partition)).isEqualTo(168 * 4096);
+        Files.writeString(queue.resolve("max_sectors_kb"), "256\n");
+        assertThat(DeviceReadSize.ofDevice(device)).isEqualTo(256 * 1024);
+    }
+
+    private Outcome load(long offset, long lengthBytes) {
+        return cache.load(new Range(0, file, offset, lengthBytes)).join();
+    }
+
+    private void evictAll() throws IOException {
+        assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(file).type()), "the files must be on a device");
+        try (RandomAccessFile data = new RandomAccessFile(file.toFile(), "rw");
+                RegularFile opened = RegularFile.open(file)) {
+            data.getFD().sync();
+            Kernel.dontNeed(opened, 0, opened.sizeBytes());
+        }
+    }
+
+    private long deviceBytesToRead(long start, long end) throws IOException {
+        try (RegularFile opened = RegularFile.open(file)) {
+            Kernel.readNoFurther(opened);
+            long before = Kernel.deviceBytesOfThread();
+            opened.read(new byte[(int) (end - start)], (int) (end - start), start);
+            return Kernel.deviceBytesOfThread() - before;
+        }
+    }
+
+    private boolean isOfFile(Path descriptor) {
+        try {
+            return Files.readSymbolicLink(descriptor).equals(file);
+        } catch (IOException closedMeanwhile) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.foreflow.agent.server.pagecache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpareMemoryTest {
+    private static final long MIB = 1 << 20;
+
+    private Path root = Path.of("");
+
+    @BeforeEach
+    void makeHost(@TempDir Path directory) throws IOException {
+        root = directory;
+        write("proc/sys/vm/min_free_kbytes", 50 * 1024);
+        write("proc/self/cgroup", "0::/");
+        host(64 * 1024, 0, 0);
+    }
+
+    @Test
+    void aTightHostGivesItsFreeAndCleanInactivePagesLessTheKernelsReserve() throws IOException {
+        host(200, 500, 100);
+        assertThat(shareMebibytes()).isEqualTo(200 + 500 - 100 - 150);
+    }
+
+    @Test
+    void aHostUnderPressureGivesNothing() throws IOException {
+        host(60, 100, 90);
+        assertThat(shareMebibytes()).isZero();
+    }
+
+    @Test
+    void aLargeHostKeepsHalfOfWhatIsBeyondTheFirstGibibyte() throws IOException {
+        host(150 + 1024, 100_000, 0);
+        assertThat(shareMebibytes()).isEqualTo(1024 + 50_000);
+    }
+
+    @Test
+    void theTightestGroupAboveTheAgentCounts() throws IOException {
+        write("proc/self/cgroup", "0::/system.slice/agent.service");
+        write("sys/fs/cgroup/system.slice/agent.service/memory.max", "max");
+        write("sys/fs/cgroup/system.slice/memory.max", 4000 * MIB);
+        write("sys/fs/cgroup/system.slice/memory.high", 1000 * MIB);
+        write("sys/fs/cgroup/system.slice/memory.current", 700 * MIB);
+        write("sys/fs/cgroup/system.slice/memory.stat", "inactive_file " + 400 * MIB + "\nfile_dirty " + 20 * MIB);
+        assertThat(shareMebibytes()).isEqualTo(900 - 700 + 400 - 20);
+    }
+
+    @Test
+    void aContainerOnAnOldKernelFindsItsLimitAtTheMount() throws IOException {
+        write("proc/self/cgroup", "5:cpu,cpuacct:/docker/f00\n4:memory:/docker/f00\n1:name=systemd:/docker/f00");
+        write("sys/fs/cgroup/memory/memory.limit_in_bytes", 500 * MIB);
+        write("sys/fs/cgroup/memory/memory.usage_in_bytes", 300 * MIB);
+        write("sys/fs/cgroup/memory/memory.stat", "inactive_file 0\ntotal_inactive_file " + 100 * MIB);
+        assertThat(shareMebibytes()).isEqualTo(450 - 300 + 100);
+    }
+
+    @Test
+    void thisMachineCanBeRead() throws IOException {
+        assertThat(new SpareMemory(Path.of("/")).readShareBytes()).isBetween(0L, 1L << 46);
+    }
+
+    private long shareMebibytes() throws IOException {
+        return new SpareMemory(root).readShareBytes() / MIB;
+    }
+
+    private void host(long freeMebibytes, long inactiveMebibytes, long dirtyMebibytes) throws IOException {
+        write("proc/meminfo", """
+                MemFree:        %d kB
+                Active(file):   9000000 kB
+                Inactive(file): %d kB
+                Dirty:          %d kB
+                Writeback:      0 kB
+                HugePages_Total:       0""".formatted(freeMebibytes << 10, inactiveMebibytes << 10, dirtyMebibytes << 10));
+    }
+
+    private void write(String name, Object content) throws IOException {
+        Files.createDirectories(root.resolve(name).getParent());
+        Files.writeString(root.resolve(name), content + "\n");
+    }
+}
