@@ -1,6 +1,7 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
+import io.foreflow.common.model.Steering.Basis;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,18 @@ public class Fetch {
     /** Whether it was sent from the cache. That is known once it has been released. */
     public final boolean wasReadAhead() {
         return wasReadAhead;
+    }
+
+    /** Whether it waits at a gate, in a place that a controller chose. */
+    public final boolean waitsOnLeadersWord() {
+        return read != null
+                && read.stage == Read.Stage.WAITING
+                && (read.basis != Basis.DEFAULT || read.priority > 0 || read.braked);
+    }
+
+    /** Whether a controller wants it held even at an idle disk. */
+    public final boolean isBraked() {
+        return read != null && read.braked;
     }
 
     /** The reducer's host, or {@link #UNKNOWN_HOST} if the topology does not list it. */

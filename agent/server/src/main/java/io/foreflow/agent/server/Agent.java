@@ -170,8 +170,12 @@ public final class Agent implements HostService {
         AgentMetrics metrics =
                 new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
         timers.every(METRICS_NANOS, () -> publish(metrics));
-        if (history.isKept() && !config.controllers().isEmpty()) {
-            timers.every(HISTORY_NANOS, this::recordSteered);
+        if (history.isKept()) {
+            ConnectionHistory connections = new ConnectionHistory(history, dispatcher.connections());
+            timers.every(HISTORY_NANOS, () -> {
+                recordSteered();
+                connections.sample(term, timers.nanoTime());
+            });
         }
     }
 

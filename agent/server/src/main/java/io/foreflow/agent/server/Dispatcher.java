@@ -229,6 +229,10 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         return counts;
     }
 
+    Set<ServedConnection> connections() {
+        return connections;
+    }
+
     int heldRequests() {
         return connections.stream().mapToInt(ServedConnection::heldRequests).sum();
     }

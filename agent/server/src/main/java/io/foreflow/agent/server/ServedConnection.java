@@ -259,6 +259,19 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         }
     }
 
+    OpenRequests requests() {
+        return requests;
+    }
+
+    boolean isCapped() {
+        return pacer.isCapped();
+    }
+
+    /** Whether a request that was released now could be answered at once. */
+    boolean isFree() {
+        return requests.lastSent() == null && !outbox.isBlocked() && client.isWritable();
+    }
+
     int heldRequests() {
         return requests.countHeld() + doomed.count();
     }
