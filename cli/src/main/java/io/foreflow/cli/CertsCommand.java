@@ -8,6 +8,7 @@ import io.foreflow.common.net.Authority;
 import io.foreflow.common.settings.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -70,14 +71,24 @@ final class CertsCommand implements Callable<Integer> {
             description = "Host names or addresses by which browsers reach the controllers, for their certificates.")
     private List<String> controllerNames = List.of();
 
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            defaultValue = "730",
+            description = "How long new certificates of nodes last (default: ${DEFAULT-VALUE}).")
+    private int days;
+
     @ArgGroup
     private @Nullable Change change;
 
     @Override
     public Integer call() {
+        if (days < 1 || days > 7300) {
+            throw new BadInputException("--days must be from 1 to 7300");
+        }
         try {
             if (change != null && topologyFile == null) {
-                System.out.println(apply(change, Authority.existing(directory)));
+                System.out.println(apply(change, Authority.existing(directory).signingFor(Duration.ofDays(days))));
             } else if (change == null && topologyFile != null) {
                 System.out.println(issueMissing(
                         SettingsFile.read(topologyFile, Topology.class).value()));
@@ -101,7 +112,7 @@ final class CertsCommand implements Callable<Integer> {
                 Role.LEAF, topology.countRacks(),
                 Role.SPINE, topology.spines(),
                 Role.OPERATOR, 1);
-        Authority authority = Authority.in(directory);
+        Authority authority = Authority.in(directory).signingFor(Duration.ofDays(days));
         for (Map.Entry<Role, Integer> count : counts.entrySet()) {
             for (int index = 0; index < count.getValue(); index++) {
                 NodeId node = new NodeId(count.getKey(), index);

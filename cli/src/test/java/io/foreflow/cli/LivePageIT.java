@@ -88,7 +88,8 @@ class LivePageIT {
                     "h7/disk1 at 25%",
                     "Certificates that expire within 30 days: h11\n",
                     "In observe mode, which manages nothing: h12\n",
-                    "20 of 900 shuffles");
+                    "one disk has read 185% of the mean",
+                    "12 of 900 shuffles");
             assertThat(browser.text()).as("a dead host's last figures").doesNotContain("h5/disk");
             browser.type("input", "<IMG SRC=X>été");
             browser.awaitText("1 of 900 shuffles", NAME);
@@ -99,7 +100,7 @@ class LivePageIT {
             browser.type("input", "app-559/");
             browser.awaitText("cut off: every uplink of rack59 is down");
             browser.type("input", "");
-            browser.awaitText("20 of 900 shuffles");
+            browser.awaitText("12 of 900 shuffles");
             browser.assertWellFormed("live");
 
             browser.run("getSelection().selectAllChildren(document.querySelector('.lead'))");
@@ -144,6 +145,10 @@ class LivePageIT {
             boolean slow = host == 7 && disk == 1;
             report.addDisks(DiskReport.newBuilder()
                     .setStreams(1)
+                    .setSeeks(true)
+                    .setReads(5000)
+                    .setReadBytes(host == 13 && disk == 0 ? 80_000_000_000L : 40_000_000_000L)
+                    .setRemainingBytes(9_000_000_000L)
                     .setWaiting(slow || host == 5 ? 80 : (host + disk) % 9)
                     .setBytesPerSecond(slow ? 37_500_000 : 150_000_000));
         }

@@ -64,15 +64,17 @@ public final class Authority {
 
     private final Path directory;
     private final TlsFiles own;
+    private final Duration nodeLife;
 
-    private Authority(Path directory) {
+    private Authority(Path directory, Duration nodeLife) {
+        this.nodeLife = nodeLife;
         this.directory = directory;
         this.own = filesOf(directory, OWN_NAME);
     }
 
     /** Opens the directory's authority, or founds one if it has none. */
     public static Authority in(Path directory) throws IOException {
-        Authority authority = new Authority(Files.createDirectories(directory));
+        Authority authority = new Authority(Files.createDirectories(directory), NODE_LIFE);
         if (Files.notExists(authority.own.certificate())) {
             requireNoKey(authority.own);
             authority.found(List.of());
@@ -81,13 +83,18 @@ public final class Authority {
     }
 
     public static Authority existing(Path directory) {
-        Authority authority = new Authority(directory);
+        Authority authority = new Authority(directory, NODE_LIFE);
         for (Path file : List.of(authority.own.certificate(), authority.own.key())) {
             if (Files.notExists(file)) {
                 throw new BadInputException(file + " is missing, so this authority can sign nothing more; put it back");
             }
         }
         return authority;
+    }
+
+    /** The same authority, signing certificates that last this long and not two years. */
+    public Authority signingFor(Duration life) {
+        return new Authority(directory, life);
     }
 
     /** Where a node's files are, among those that an authority has issued. */
@@ -210,7 +217,7 @@ public final class Authority {
                         name))
                 .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        Object certificate = draft(issuer(), new X500Name("CN=" + node), pair.getPublic(), NODE_LIFE)
+        Object certificate = draft(issuer(), new X500Name("CN=" + node), pair.getPublic(), nodeLife)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

@@ -92,7 +92,6 @@ public final class FetchMeter implements Observer {
         return AgentReport.newBuilder()
                 .setTraffic(totals.traffic())
                 .setWaits(totals.waits())
-                .setReadAheadUsedBytes(totals.readAheadBytes)
                 .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(recentHoldNanos, earlierHoldNanos)))
                 .build();
     }

@@ -247,6 +247,7 @@ public final class Agent implements HostService {
                 transit.heldBytes(),
                 dispatcher.scheduler().disks(),
                 dispatcher.scheduler().counts(),
+                dispatcher.scheduler().cacheCounts(),
                 dispatcher.adapter().sight(),
                 control.status());
     }

@@ -21,6 +21,10 @@ final class AgentMetrics {
         counter("fetches_completed", "Fetches answered in full.", AgentStatus::fetchesCompleted);
         counter("fetches_abandoned", "Fetches refused or given up.", AgentStatus::fetchesAbandoned);
         counter("read_ahead_bytes", "Bytes read ahead of their fetches.", AgentStatus::readAheadBytes);
+        counter("read_ahead_used_bytes", "Bytes read ahead that a reducer took.", status -> status.cache()
+                .usedBytes());
+        counter("read_ahead_wasted_bytes", "Bytes read ahead and given up unused.", status -> status.cache()
+                .wastedBytes());
         counter("large_bytes", "Bytes of large fetches.", status -> status.counts()
                 .largeBytes());
         counter("predicted_bytes", "Bytes of large fetches announced in time.", status -> status.counts()
@@ -61,6 +65,14 @@ final class AgentMetrics {
             diskGauge(disk, "waiting", "Fetches at the gate.", DiskStatus::waiting);
             diskGauge(disk, "limit", "Reads that the gate allows.", DiskStatus::limit);
             diskGauge(disk, "bytes_per_second", "The best throughput measured lately.", DiskStatus::bytesPerSecond);
+            diskGauge(disk, "remaining_bytes", "Map output that has not been fetched.", DiskStatus::remainingBytes);
+            diskCounter(disk, "reads", "Contiguous reads, for fetches or ahead of them.", DiskStatus::reads);
+            diskCounter(disk, "read_bytes", "The size of those reads.", DiskStatus::readBytes);
+            diskCounter(
+                    disk,
+                    "idle_with_work_seconds",
+                    "Time without a read while fetches waited.",
+                    each -> each.idleWithWorkNanos() / 1e9);
         }
     }
 
@@ -93,10 +105,17 @@ final class AgentMetrics {
     }
 
     private void diskGauge(int disk, String name, String help, ToDoubleFunction<DiskStatus> value) {
-        ToDoubleFunction<AgentStatus> ofDisk = status -> status.disks().stream()
+        gauge("disk_" + name, help, ofDisk(disk, value), "disk", Integer.toString(disk));
+    }
+
+    private void diskCounter(int disk, String name, String help, ToDoubleFunction<DiskStatus> value) {
+        counter("disk_" + name, help, ofDisk(disk, value), "disk", Integer.toString(disk));
+    }
+
+    private static ToDoubleFunction<AgentStatus> ofDisk(int disk, ToDoubleFunction<DiskStatus> value) {
+        return status -> status.disks().stream()
                 .filter(each -> each.disk() == disk)
                 .mapToDouble(value)
                 .sum();
-        gauge("disk_" + name, help, ofDisk, "disk", Integer.toString(disk));
     }
 }

@@ -1,6 +1,7 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Adapter;
+import io.foreflow.agent.scheduler.CacheCounts;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.SchedulerCounts;
 import io.foreflow.common.status.Traffic;
@@ -39,5 +40,6 @@ record AgentStatus(
         long inTransitBytes,
         List<DiskStatus> disks,
         SchedulerCounts counts,
+        CacheCounts cache,
         Adapter.Sight sight,
         AgentClient.Status control) {}

@@ -38,12 +38,19 @@ final class LeaderReports {
                 .setProblem(status.problem())
                 .setCertificateExpiry(status.certificateExpiry())
                 .setHeldRequests(status.heldRequests())
-                .setReadAheadBytes(status.readAheadBytes());
+                .setReadAheadBytes(status.cache().readBytes())
+                .setReadAheadUsedBytes(status.cache().usedBytes())
+                .setReadAheadWastedBytes(status.cache().wastedBytes());
         for (DiskStatus disk : status.disks()) {
             builder.addDisks(DiskReport.newBuilder()
                     .setStreams(disk.streams())
                     .setWaiting(disk.waiting())
-                    .setBytesPerSecond(disk.bytesPerSecond()));
+                    .setBytesPerSecond(disk.bytesPerSecond())
+                    .setSeeks(disk.seeks())
+                    .setRemainingBytes(disk.remainingBytes())
+                    .setReads(disk.reads())
+                    .setReadBytes(disk.readBytes())
+                    .setIdleWithWorkMillis(disk.idleWithWorkNanos() / 1_000_000));
         }
         AgentReport report = builder.build();
         List<ShuffleReport> shuffles = meter.takeUnreported(SHUFFLES_MAX, nowNanos);

@@ -409,7 +409,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             return;
         }
         fetch.stage = Stage.ENDED;
-        fetch.timing.ended(fetch.receivedBytes, false, dispatcher.nowNanos());
+        fetch.timing.ended(fetch.receivedBytes, fetch.wasReadAhead(), dispatcher.nowNanos());
         if (fetch == streaming) {
             streaming = null;
             applyCap();

@@ -38,15 +38,18 @@ public record AgentView(
      * One of its disks.
      *
      * @param bytesPerSecond 0 if it has not been measured
-     * @param bytesPerRead the mean size of the agent's reads, or 0 if there were none
-     * @param idleWithWorkS how long it has stood idle while shuffle data on it was still to be fetched
+     * @param seeks whether it behaves like a spinning disk
+     * @param reads contiguous ones, for fetches or ahead of them
+     * @param idleWithWorkS how long it has read nothing while fetches waited for it
      */
     public record Disk(
             int streams,
             int waiting,
             long bytesPerSecond,
             long remainingBytes,
-            long bytesPerRead,
+            boolean seeks,
+            long reads,
+            long readBytes,
             double idleWithWorkS) {}
 
     static AgentView of(int number, Topology.Host host, boolean connected, AgentReport report) {
@@ -73,7 +76,9 @@ public record AgentView(
                                 disk.getWaiting(),
                                 disk.getBytesPerSecond(),
                                 disk.getRemainingBytes(),
-                                disk.getBytesPerRead(),
+                                disk.getSeeks(),
+                                disk.getReads(),
+                                disk.getReadBytes(),
                                 disk.getIdleWithWorkMillis() / 1e3))
                         .toList());
     }

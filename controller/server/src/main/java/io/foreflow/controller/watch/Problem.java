@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -25,6 +26,8 @@ public record Problem(boolean serious, String text) {
 
     private static final double SLOW_SHARE = 0.5;
     private static final int DISKS_COMPARED_MIN = 3;
+    private static final double UNEVEN_RATIO = 1.5;
+    private static final double UNEVEN_BYTES_MIN = 10e9;
 
     /** The serious ones first. */
     static List<Problem> findAll(List<AgentView> agents, PlanView plan, LinkFaults links, Instant now) {
@@ -63,6 +66,7 @@ public record Problem(boolean serious, String text) {
                         .sorted()
                         .toList());
         add(found, false, "Disks measured at under half of the median disk's rate", slowDisks(connected));
+        add(found, false, "Hosts that striping their disks would help more than Foreflow can", unevenHosts(connected));
         add(
                 found,
                 false,
@@ -114,6 +118,22 @@ public record Problem(boolean serious, String text) {
             }
         }
         return slow;
+    }
+
+    /** A host is done when its busiest disk is, and no schedule moves bytes from one disk to another. */
+    private static List<String> unevenHosts(List<AgentView> agents) {
+        List<String> uneven = new ArrayList<>();
+        for (AgentView agent : agents) {
+            LongSummaryStatistics read =
+                    agent.disks().stream().mapToLong(AgentView.Disk::readBytes).summaryStatistics();
+            double ratio = (double) read.getMax() / read.getAverage();
+            if (read.getAverage() >= UNEVEN_BYTES_MIN
+                    && ratio >= UNEVEN_RATIO
+                    && agent.disks().stream().anyMatch(AgentView.Disk::seeks)) {
+                uneven.add(agent.name() + " (one disk has read " + Words.percent(ratio) + " of the mean)");
+            }
+        }
+        return uneven;
     }
 
     private static List<String> names(List<AgentView> agents, Predicate<AgentView> which) {

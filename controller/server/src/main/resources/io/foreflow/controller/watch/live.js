@@ -1,7 +1,7 @@
 const PATIENCE_MS = 5000;
 const STALE_MS = 3500;
 const NOTICE_MS = 30 * 86400e3;
-const PAGE_ROWS = { shuffles: 20, agents: 8 };
+const PAGE_ROWS = { shuffles: 12, agents: 8 };
 
 // The last answer, and when it came. Only a leader has more than a status.
 let view = {};
@@ -125,9 +125,9 @@ const agentList = ({ agents }) => [
 function disks({ busiest_disks: busiest }) {
   const measured = (value, format) => value ? format(value) : 'not measured';
   return section('Which disks are busiest?', busiest.length ? 'Those with the most fetches now.' : 'No disk has a fetch now.',
-    !busiest.length ? '' : table(['Disk', 'Reading', 'Waiting', 'Best recent rate', 'Left to fetch', 'Mean read ahead', 'Idle with work left'],
+    !busiest.length ? '' : table(['Disk', 'Reading', 'Waiting', 'Best recent rate', 'Left to fetch', 'Mean read', 'Idle while fetches waited'],
       busiest.map(({ name: text, disk }) => [name(text), count(disk.streams), count(disk.waiting), measured(disk.bytes_per_second, rate),
-        bytes(disk.remaining_bytes), disk.bytes_per_read ? bytes(disk.bytes_per_read) : '–', seconds(disk.idle_with_work_s)])));
+        bytes(disk.remaining_bytes), disk.reads ? bytes(disk.read_bytes / disk.reads) : '–', seconds(disk.idle_with_work_s)])));
 }
 
 function links(racks, direction) {

@@ -1,6 +1,7 @@
 package io.foreflow.lab.report;
 
 import io.foreflow.common.settings.Size;
+import io.foreflow.lab.scenario.Scenario;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,10 +16,15 @@ public final class Comparison {
     private Comparison() {}
 
     /** A policy may have several runs. Returns the exit status: 0 if every run succeeded, and otherwise 1. */
-    public static int publish(String title, List<RunReport> runs, Optional<Path> directory, PrintStream out) {
+    public static int publish(
+            String title,
+            Optional<Scenario> scenario,
+            List<RunReport> runs,
+            Optional<Path> directory,
+            PrintStream out) {
         out.print(text(title, new Rounds(runs).typical()));
         directory.ifPresent(present -> {
-            ReportFiles.writeRuns(present, title, runs);
+            ReportFiles.writeRuns(present, title, scenario, runs);
             out.println("Report: " + present.resolve("report.html"));
         });
         return runs.stream().allMatch(RunReport::succeeded) ? 0 : 1;
@@ -36,8 +42,8 @@ public final class Comparison {
                     gain(run, "stock", runs),
                     gain(run, "local", runs),
                     boundS == null || !run.succeeded() ? "-" : times(run.makespanS() / boundS),
-                    seconds(run.jobMeanS()),
-                    seconds(run.jobP95S()),
+                    run.succeeded() ? seconds(run.jobMeanS()) : "-",
+                    run.succeeded() ? seconds(run.jobP95S()) : "-",
                     new Size(run.delivery().bytesVerified()).rounded()));
         }
         text.append('\n');

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Json;
 import io.foreflow.common.status.Page;
+import io.foreflow.lab.scenario.Scenario;
+import io.foreflow.lab.scenario.Target;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,9 +13,31 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Writes {@code report.json} and {@code report.html}. */
 public final class ReportFiles {
+    /** What the page shows of a run beyond its figures. */
+    private record Details(
+            boolean succeeded,
+            double stepS,
+            List<HeatRow> links,
+            List<HeatRow> disks,
+            Diagnosis.@Nullable Findings findings) {
+        static Details of(RunReport run, Optional<Scenario> scenario, Optional<Diagnosis> diagnosis) {
+            double stepS = run.loads().stepS();
+            List<HeatRow> links = HeatRow.of(run.loads().links(), Target.Kind.LINK, stepS, scenario);
+            List<HeatRow> disks = HeatRow.of(run.loads().disks(), Target.Kind.DISK, stepS, scenario);
+            return new Details(
+                    run.succeeded(),
+                    stepS,
+                    links,
+                    disks,
+                    diagnosis.map(it -> it.of(run, links, disks)).orElse(null));
+        }
+    }
+
     private ReportFiles() {}
 
     /** Call before a long run, so that a directory that cannot be written is refused at once. */
@@ -30,7 +54,7 @@ public final class ReportFiles {
     }
 
     /** The policies of one workload, side by side. */
-    public static void writeRuns(Path directory, String title, List<RunReport> runs) {
+    public static void writeRuns(Path directory, String title, Optional<Scenario> scenario, List<RunReport> runs) {
         Rounds rounds = new Rounds(runs);
         List<RunReport> typical = rounds.typical();
         Map<String, Object> json = new LinkedHashMap<>();
@@ -41,7 +65,15 @@ public final class ReportFiles {
         }
         Map<String, Object> page = new LinkedHashMap<>(json);
         page.put("title", title);
-        page.put("loads", typical.stream().map(RunReport::loads).toList());
+        Optional<Diagnosis> diagnosis =
+                scenario.map(night -> new Diagnosis(night, typical.get(0).boundS() != null));
+        page.put("floors", diagnosis.map(Diagnosis::floors).orElse(List.of()));
+        page.put("events", diagnosis.map(Diagnosis::events).orElse(List.of()));
+        page.put(
+                "details",
+                typical.stream()
+                        .map(run -> Details.of(run, scenario, diagnosis))
+                        .toList());
         write(directory, json, page);
     }
 

@@ -2,6 +2,7 @@ package io.foreflow.lab.report;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,19 +56,14 @@ public record RunReport(
         return jobs.stream().mapToDouble(JobSpan::endS).max().orElse(0);
     }
 
+    /** Of the jobs that finished. */
     public double jobMeanS() {
-        return jobs.stream()
-                .mapToDouble(job -> job.endS() - job.startS())
-                .average()
-                .orElse(0);
+        return finishedTimesS().average().orElse(0);
     }
 
     /** By nearest rank. */
     public double jobP95S() {
-        double[] times = jobs.stream()
-                .mapToDouble(job -> job.endS() - job.startS())
-                .sorted()
-                .toArray();
+        double[] times = finishedTimesS().sorted().toArray();
         return times.length == 0 ? 0 : times[(int) Math.ceil(0.95 * times.length) - 1];
     }
 
@@ -78,5 +74,9 @@ public record RunReport(
     /** Whether every job ended, every byte was right and every promise held. */
     public boolean succeeded() {
         return jobsFailed() == 0 && delivery.bytesVerified() == delivery.bytesExpected() && violations.isEmpty();
+    }
+
+    private DoubleStream finishedTimesS() {
+        return jobs.stream().filter(job -> !job.failed()).mapToDouble(job -> job.endS() - job.startS());
     }
 }

@@ -1,7 +1,11 @@
 package io.foreflow.lab.scenario;
 
+import io.foreflow.lab.scenario.Bound.Floor;
+import io.foreflow.lab.scenario.Bound.Kind;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * How long a job's undelivered bytes would keep each resource busy at its best rate. The resources are numbered: the
@@ -64,6 +68,31 @@ public final class JobLoad {
 
     Int2DoubleMap secondsByResource() {
         return seconds;
+    }
+
+    /** Names each numbered resource, and adds each host's disks taken together. */
+    static List<Floor> describe(Cluster cluster, Int2DoubleMap seconds) {
+        List<Floor> floors = new ArrayList<>();
+        int resource = 0;
+        for (int host = 0; host < cluster.hosts(); host++) {
+            double allDisks = 0;
+            for (int disk = 0; disk < cluster.disksPerHost(); disk++, resource++) {
+                floors.add(new Floor(Kind.DISK, nameOf(cluster, host) + "/disk" + disk, seconds.get(resource)));
+                allDisks += seconds.get(resource);
+            }
+            floors.add(new Floor(Kind.HOST_DISKS, nameOf(cluster, host), allDisks / cluster.disksPerHost()));
+        }
+        for (int way = 0; way < 2 * cluster.hosts(); way++, resource++) {
+            floors.add(new Floor(Kind.HOST_LINK, nameOf(cluster, way / 2), seconds.get(resource)));
+        }
+        for (int way = 0; way < 2 * cluster.racks(); way++, resource++) {
+            floors.add(new Floor(Kind.RACK_LINKS, "rack" + way / 2, seconds.get(resource)));
+        }
+        return floors;
+    }
+
+    private static String nameOf(Cluster cluster, int host) {
+        return "rack" + cluster.rackOf(host) + "/host" + host % cluster.hostsPerRack();
     }
 
     private int diskOf(int map) {

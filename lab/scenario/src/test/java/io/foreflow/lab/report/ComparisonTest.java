@@ -116,7 +116,11 @@ class ComparisonTest {
 
     private int publish(RunReport... runs) {
         return Comparison.publish(
-                "night", List.of(runs), Optional.of(directory), new PrintStream(printed, true, UTF_8));
+                "night",
+                Optional.empty(),
+                List.of(runs),
+                Optional.of(directory),
+                new PrintStream(printed, true, UTF_8));
     }
 
     private static RunReport run(String policy, String lastJob, double endS, long bytesVerified) {

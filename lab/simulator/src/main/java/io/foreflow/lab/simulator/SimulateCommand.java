@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -108,7 +109,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     + scenario.observed()
                             .map(real -> besideReality(real, reports))
                             .orElse("");
-            return Comparison.publish(title, reports, options.out(), System.out);
+            return Comparison.publish(title, Optional.of(scenario), reports, options.out(), System.out);
         } catch (OutOfMemoryError e) {
             throw new BadInputException(
                     file + ": too large for this Java heap; simulate one policy at a time, or allow more memory with"

@@ -76,7 +76,8 @@ public final class DemoCommand implements Callable<Integer> {
             return 1;
         }
         System.out.print(new Rounds(reports).jobTable());
-        return Comparison.publish(scenario.name() + " on " + options.framework(), reports, run.out(), System.out);
+        return Comparison.publish(
+                scenario.name() + " on " + options.framework(), Optional.of(scenario), reports, run.out(), System.out);
     }
 
     private List<RunReport> compare(Sandbox sandbox, HostLayout layout, Workload workload) throws IOException {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,7 +69,9 @@ public final class RunCommand implements Callable<Integer> {
                 whole = false;
             }
         }
-        int status = runs.isEmpty() ? 1 : Comparison.publish(scenario.name(), runs, options.out(), System.out);
+        int status = runs.isEmpty()
+                ? 1
+                : Comparison.publish(scenario.name(), Optional.of(scenario), runs, options.out(), System.out);
         return whole ? status : 1;
     }
 }

@@ -58,7 +58,7 @@ final class ReportCommand implements Callable<Integer> {
                         outcome.delivery(),
                         night.boundS(),
                         Audit.of(merged.resolve("history"), skew, outcome.findings()));
-        return Comparison.publish(night.name(), List.of(report), Optional.of(out), System.out);
+        return Comparison.publish(night.name(), Optional.empty(), List.of(report), Optional.of(out), System.out);
     }
 
     private NightRecord readNight() {
