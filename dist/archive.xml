@@ -9,6 +9,11 @@
       <source>../foreflow</source>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>src/main/yarn/node-health.sh</source>
+      <outputDirectory>yarn</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -27,12 +32,32 @@
     <fileSet>
       <directory>src/main</directory>
       <outputDirectory>.</outputDirectory>
+      <excludes>
+        <exclude>yarn/node-health.sh</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+    </dependencySet>
+    <!-- Otherwise these libraries unpack themselves into /tmp at each start, which may be full or noexec. -->
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>net.java.dev.jna:jna</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*.so</include>
+          <include>com/sun/jna/linux-x86-64/*.so</include>
+          <include>com/sun/jna/linux-aarch64/*.so</include>
+        </includes>
+      </unpackOptions>
     </dependencySet>
   </dependencySets>
 </assembly>

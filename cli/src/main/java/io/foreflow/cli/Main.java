@@ -19,7 +19,6 @@ import io.foreflow.lab.emulator.forwarder.ForwarderCommand;
 import io.foreflow.lab.emulator.switches.SwitchCommand;
 import io.foreflow.lab.harness.framework.DemoCommand;
 import io.foreflow.lab.harness.framework.DownCommand;
-import io.foreflow.lab.harness.framework.StatusCommand;
 import io.foreflow.lab.harness.framework.UpCommand;
 import io.foreflow.lab.harness.hedera.HederaCommand;
 import io.foreflow.lab.harness.run.RunCommand;
@@ -59,6 +58,7 @@ public final class Main {
             BenchCommand.class,
             // Operate a cluster.
             SettingsCommand.class,
+            TopologyCommand.class,
             CertsCommand.class,
             DoctorCommand.class,
             ControllerCommand.class,

@@ -1,5 +1,7 @@
 package io.foreflow.agent.admin;
 
+import java.util.ArrayList;
+import java.util.stream.Collectors;
 import io.foreflow.common.settings.Durations;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
@@ -16,8 +18,8 @@ import picocli.CommandLine.Option;
         name = "drain",
         description = {
             "Restart agents one at a time, each at a quiet moment, as after an upgrade.",
-            "It stops at the first agent that its supervisor does not bring back.",
-            "It exits with 1 if any agent reached the limit and cut a fetch."
+            "It skips agents that do not answer, and stops at one that comes back with a new problem, or not at all.",
+            "It exits with 1 unless every agent restarted and no fetch was cut."
         })
 public final class DrainCommand implements Callable<Integer> {
     private static final Duration RETURN_LIMIT = Duration.ofSeconds(30);
@@ -44,19 +46,30 @@ public final class DrainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        List<String> skipped = new ArrayList<>();
         try (StatusClient client = targets.newClient()) {
-            List<RemoteAgent> agents = targets.resolve(client);
-            for (int i = 0; i < agents.size(); i++) {
-                Thread.sleep(i == 0 ? 0 : gap.toMillis());
-                if (!agents.get(i).report(restart(agents.get(i)))) {
+            Duration pause = Duration.ZERO;
+            for (RemoteAgent agent : targets.resolve(client)) {
+                if (agent.get("/api/status").join().isMissingNode()) {
+                    agent.report(Reply.text(503, "no answer, so it is skipped"));
+                    skipped.add(agent.name());
+                    continue;
+                }
+                Thread.sleep(pause.toMillis());
+                pause = gap;
+                if (!agent.report(restart(agent))) {
                     return 1;
                 }
             }
         }
-        return anyCut ? 1 : 0;
+        if (!skipped.isEmpty()) {
+            System.err.println("foreflow: not restarted: " + String.join(", ", skipped));
+        }
+        return anyCut || !skipped.isEmpty() ? 1 : 0;
     }
 
     private Reply restart(RemoteAgent agent) throws InterruptedException {
+        List<String> oldProblems = agent.problems().join();
         OptionalLong before = agent.incarnation();
         Reply reply = agent.post("/api/drain?limit=" + Durations.format(limit)).join();
         if (reply.code() != Reply.OK) {
@@ -70,9 +83,12 @@ public final class DrainCommand implements Callable<Integer> {
             anyCut |= cut > 0;
             OptionalLong now = agent.incarnation();
             if (now.isPresent() && !now.equals(before)) {
+                List<String> problems = agent.problems().join();
+                String outcome = cut == 0 ? "restarted" : "restarted at the limit, which cut " + cut + " busy connection(s)";
+                // A new problem is probably in what is being rolled out, and would strike the other hosts too.
                 return Reply.text(
-                        Reply.OK,
-                        cut == 0 ? "restarted" : "restarted at the limit, which cut " + cut + " busy connection(s)");
+                        oldProblems.containsAll(problems) ? Reply.OK : 503,
+                        outcome + problems.stream().map(problem -> ". " + problem).collect(Collectors.joining()));
             }
         }
         return Reply.text(503, "did not come back; is it running under 'foreflow supervisor'?");

@@ -17,9 +17,6 @@ import picocli.CommandLine.Parameters;
 /** {@code foreflow mode}. */
 @Command(name = "mode", description = "Make running agents act, only observe, or pass everything through.")
 public final class ModeCommand implements Callable<Integer> {
-    /** Handshakes share one thread, and each request has only a few seconds. */
-    private static final int AT_ONCE = 100;
-
     @Parameters(paramLabel = "MODE", description = "active, observe or pass-through.")
     private String mode;
 
@@ -31,16 +28,10 @@ public final class ModeCommand implements Callable<Integer> {
         String uri = "/api/mode?mode=" + Scalars.format(parseMode());
         try (StatusClient client = targets.newClient()) {
             List<RemoteAgent> agents = targets.resolve(client);
-            // A silent agent keeps one place, and holds up nobody else.
-            Semaphore places = new Semaphore(AT_ONCE);
-            List<CompletableFuture<Reply>> replies = new ArrayList<>();
-            for (RemoteAgent agent : agents) {
-                places.acquire();
-                replies.add(agent.post(uri).whenComplete((reply, failure) -> places.release()));
-            }
+            List<Reply> replies = RemoteAgent.askEach(agents, agent -> agent.post(uri));
             int unchanged = 0;
             for (int i = 0; i < agents.size(); i++) {
-                unchanged += agents.get(i).report(replies.get(i).join()) ? 0 : 1;
+                unchanged += agents.get(i).report(replies.get(i)) ? 0 : 1;
             }
             if (unchanged > 0) {
                 System.err.println(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say which agents an operator's command is for. */
-final class Targets {
+public final class Targets {
     @Option(
             names = "--config",
             paramLabel = "FILE",
@@ -31,7 +31,7 @@ final class Targets {
             description = "These hosts of the topology instead, at the same status port.")
     private List<String> names = List.of();
 
-    @Option(names = "--all", description = "Every host of the topology instead, at the same status port.")
+    @Option(names = "--all", description = "Every host in service instead, at the same status port.")
     private boolean all;
 
     @Option(
@@ -69,14 +69,16 @@ final class Targets {
     }
 
     private List<Topology.Host> chosen(Path topologyFile) {
-        List<Topology.Host> hosts =
-                SettingsFile.read(topologyFile, Topology.class).value().hosts();
+        if (!all && names.isEmpty()) {
+            return List.of();
+        }
+        List<Topology.Host> hosts = Topology.read(topologyFile).hosts();
         return all
-                ? hosts
+                ? hosts.stream().filter(host -> !host.retired()).toList()
                 : names.stream()
                         .map(name -> hosts.stream()
                                 .filter(host -> host.name().equals(name))
-                                .findFirst()
+                                .reduce((earlier, later) -> later)
                                 .orElseThrow(() -> new BadInputException(topologyFile + " has no host named " + name)))
                         .toList();
     }

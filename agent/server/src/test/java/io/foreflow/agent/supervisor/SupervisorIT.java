@@ -138,6 +138,21 @@ class SupervisorIT {
     }
 
     @Test
+    void aDrainGoesPastADeadHostAndStopsAtSettingsThatAreRefused() throws Exception {
+        thread.submit(supervisor()::run);
+        nextWorker("active");
+        try (HostFiles dead = new HostFiles(host.directory.resolve("dead"))) {
+            assertThat(run(new DrainCommand(), "--config", dead.agentConfig("").toString(), "--config", config.toString()))
+                    .isOne();
+        }
+        nextWorker("active");
+
+        host.write("conf/spark-env.sh", "");
+        assertThat(run(new DrainCommand(), "--config", config.toString())).isOne();
+        nextWorker("active");
+    }
+
+    @Test
     void aPortThatIsTakenAtTheFirstStartEndsTheSupervisor() throws Exception {
         try (ServerSocket squatter = new ServerSocket(host.port, 1, InetAddress.getLoopbackAddress())) {
             assertThat(supervisor().run()).isEqualTo(Worker.BAD_INPUT);

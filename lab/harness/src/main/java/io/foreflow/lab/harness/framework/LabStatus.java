@@ -18,17 +18,15 @@ import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Asks each node of the kept cluster how it is. Exits with 1 if there is no cluster, or a node does not answer. */
-@Command(name = "status", description = "Show the cluster that 'foreflow up' started.")
-public final class StatusCommand implements Callable<Integer> {
-    @Mixin
-    private LabDirectory state;
+/** What {@code foreflow status} says of the cluster that {@code foreflow up} keeps. */
+public final class LabStatus {
+    private LabStatus() {}
 
-    @Override
-    public Integer call() throws IOException {
+    /** Returns whether there is a cluster, and every node of it answers. */
+    public static boolean show(LabDirectory state) throws IOException {
         if (state.keeper().isEmpty()) {
             System.out.println("No cluster is up. Start one with 'foreflow up'.");
-            return 1;
+            return false;
         }
         // Most of this command's time is spent loading the JSON and network libraries, so they load side by side.
         CompletableFuture<Statuses> opening = CompletableFuture.supplyAsync(() -> new Statuses(Network.PLAIN));
@@ -36,9 +34,9 @@ public final class StatusCommand implements Callable<Integer> {
         try (Statuses statuses = opening.join()) {
             if (description.isEmpty()) {
                 System.out.println("The cluster is starting.");
-                return 1;
+                return false;
             }
-            return show(description.get(), statuses) ? 0 : 1;
+            return show(description.get(), statuses);
         }
     }
 

@@ -1,0 +1,78 @@
+package io.foreflow.agent.admin;
+
+import java.util.stream.Collectors;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import io.foreflow.common.settings.Size;
+import io.foreflow.common.status.StatusClient;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.StringJoiner;
+
+/** What {@code foreflow status} says of a real cluster. It asks the agents themselves, so it needs no controller. */
+public final class FleetStatus {
+    /** The reasons why bytes go unmanaged, by their keys in an agent's status. */
+    private static final Map<String, String> REASONS = new TreeMap<>(Map.of(
+            "observed_bytes", "observed",
+            "pass_through_bytes", "passed through",
+            "encrypted_bytes", "encrypted",
+            "unlabelled_bytes", "not matched to a file"));
+
+    private record Answer(JsonNode status, List<String> problems) {}
+
+    private FleetStatus() {}
+
+    /** Prints a line for each agent, and returns whether all are healthy. */
+    public static boolean show(Targets targets) throws InterruptedException {
+        try (StatusClient client = targets.newClient()) {
+            List<RemoteAgent> agents = targets.resolve(client);
+            List<Answer> answers = RemoteAgent.askEach(
+                    agents, agent -> agent.get("/api/status").thenCombine(agent.problems(), Answer::new));
+            int nameWidth = agents.stream().mapToInt(agent -> agent.name().length()).max().orElse(0);
+            String row = "%-" + Math.max(nameWidth, 4) + "s  %-12s  %-8s  %-11s  %-8s  %-24s  %s%n";
+            System.out.printf(row, "HOST", "MODE", "VERSION", "GUIDED BY", "SERVED", "UNMANAGED", "HEALTH");
+            int healthy = 0;
+            for (int i = 0; i < agents.size(); i++) {
+                JsonNode status = answers.get(i).status();
+                String health = health(answers.get(i));
+                healthy += health.isEmpty() ? 1 : 0;
+                JsonNode session = status.at("/control/session");
+                long bytes = status.path("traffic").valueStream().mapToLong(JsonNode::asLong).sum();
+                System.out.printf(
+                        row,
+                        agents.get(i).name(),
+                        status.path("mode").asText("-"),
+                        status.path("version").asText("-"),
+                        session.path("leased").asBoolean() ? "controller" + session.path("controller") : "-",
+                        status.has("traffic") ? new Size(bytes).rounded() : "-",
+                        unmanaged(status.path("traffic"), bytes),
+                        health.isEmpty() ? "ok" : health);
+            }
+            System.out.println("\n" + healthy + " of " + agents.size() + " agents are healthy.");
+            return healthy == agents.size();
+        }
+    }
+
+    /** Empty if all is well. */
+    private static String health(Answer answer) {
+        if (answer.status().isMissingNode()) {
+            return "does not answer";
+        }
+        return Stream.concat(Stream.of(answer.status().path("problem").asText()), answer.problems().stream())
+                .filter(problem -> !problem.isEmpty())
+                .distinct()
+                .collect(Collectors.joining(". "));
+    }
+
+    private static String unmanaged(JsonNode traffic, long totalBytes) {
+        StringJoiner shares = new StringJoiner(", ").setEmptyValue("-");
+        REASONS.forEach((key, reason) -> {
+            long percent = Math.round(100.0 * traffic.path(key).asLong() / (double) Math.max(1, totalBytes));
+            if (percent > 0) {
+                shares.add(percent + "% " + reason);
+            }
+        });
+        return shares.toString();
+    }
+}

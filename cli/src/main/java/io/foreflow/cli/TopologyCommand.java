@@ -1,0 +1,79 @@
+package io.foreflow.cli;
+
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.BadInputException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import java.net.InetAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import java.util.Optional;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import io.foreflow.common.model.RackTable;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.common.model.Topology;
+import picocli.CommandLine.ArgGroup;
+
+/** {@code foreflow topology}. */
+@Command(
+        name = "topology",
+        description = {
+            "Print a topology with the hosts and racks of Hadoop's topology table.",
+            "Hosts keep their numbers. New ones are added at the end, and those that the table lacks are retired."
+        })
+final class TopologyCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "TABLE", description = "The file that net.topology.table.file.name names.")
+    private Path table;
+
+    @ArgGroup(multiplicity = "1")
+    private Start start = new Start();
+
+    private static final class Start {
+        @Option(names = "--update", paramLabel = "FILE", description = "The topology so far. It is not changed.")
+        private @Nullable Path file;
+
+        @Option(names = "--uplink", paramLabel = "RATE", description = "For a first topology: a rack's uplink.")
+        private String uplink = "";
+    }
+
+    @Override
+    public Integer call() {
+        Topology before = start.file == null ? example() : Topology.read(start.file);
+        List<Topology.Host> known = start.file == null ? List.of() : before.hosts();
+        List<Topology.Host> hosts = new RackTable(table, TopologyCommand::resolve).applyTo(known);
+        String settings = SettingsWriter.toYaml(before);
+        // Every key but the hosts is kept as it is.
+        System.out.print(settings.replaceAll("(?m)^(hosts:|- .*)\n", "") + "hosts:\n");
+        for (int number = 0; number < hosts.size(); number++) {
+            Topology.Host host = hosts.get(number);
+            Map<String, Object> keys = new LinkedHashMap<>();
+            keys.put("name", host.name());
+            keys.put("address", host.address());
+            keys.put("rack", host.rack());
+            keys.put("retired", Optional.of(true).filter(unused -> host.retired()));
+            System.out.println("  - " + SettingsWriter.toYaml(keys).strip() + "  # host " + number);
+            if (start.file != null && (number >= known.size() || !known.get(number).equals(host))) {
+                String change = number >= known.size() ? "new" : host.retired() ? "retired" : "changed";
+                System.err.println("Host " + number + ", " + host.name() + ", is " + change + ".");
+            }
+        }
+        return 0;
+    }
+
+    private Topology example() {
+        try {
+            return Topology.uniform(1, 1, 1, Rate.parse("10Gbit/s"), Rate.parse(start.uplink), 4000);
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException("--uplink: " + e.getMessage(), e);
+        }
+    }
+
+    private static Optional<String> resolve(String name) {
+        return Optional.ofNullable(new Address(name, 0).resolve().getAddress()).map(InetAddress::getHostAddress);
+    }
+}
