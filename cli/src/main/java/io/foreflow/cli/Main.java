@@ -2,6 +2,7 @@ package io.foreflow.cli;
 
 import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
+import io.foreflow.agent.admin.VerdictCommand;
 import io.foreflow.agent.doctor.DoctorCommand;
 import io.foreflow.agent.server.AgentCommand;
 import io.foreflow.agent.supervisor.SupervisorCommand;
@@ -66,6 +67,7 @@ public final class Main {
             SupervisorCommand.class,
             ReporterCommand.class,
             RulesCommand.class,
+            VerdictCommand.class,
             ModeCommand.class,
             DrainCommand.class,
             ReplicaCommand.class,

@@ -1,15 +1,15 @@
 package io.foreflow.cli;
 
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import io.foreflow.agent.admin.FleetStatus;
-import java.io.IOException;
+import io.foreflow.agent.admin.Targets;
 import io.foreflow.lab.harness.framework.LabDirectory;
 import io.foreflow.lab.harness.framework.LabStatus;
-import picocli.CommandLine.Mixin;
+import java.io.IOException;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import io.foreflow.agent.admin.Targets;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** {@code foreflow status}. */
 @Command(

@@ -1,23 +1,23 @@
 package io.foreflow.cli;
 
-import io.foreflow.common.settings.Address;
 import io.foreflow.common.BadInputException;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
+import io.foreflow.common.model.RackTable;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.common.settings.SettingsWriter;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import java.util.Optional;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.foreflow.common.model.RackTable;
-import io.foreflow.common.settings.Rate;
-import io.foreflow.common.settings.SettingsWriter;
-import io.foreflow.common.model.Topology;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code foreflow topology}. */
 @Command(
@@ -57,7 +57,8 @@ final class TopologyCommand implements Callable<Integer> {
             keys.put("rack", host.rack());
             keys.put("retired", Optional.of(true).filter(unused -> host.retired()));
             System.out.println("  - " + SettingsWriter.toYaml(keys).strip() + "  # host " + number);
-            if (start.file != null && (number >= known.size() || !known.get(number).equals(host))) {
+            if (start.file != null
+                    && (number >= known.size() || !known.get(number).equals(host))) {
                 String change = number >= known.size() ? "new" : host.retired() ? "retired" : "changed";
                 System.err.println("Host " + number + ", " + host.name() + ", is " + change + ".");
             }

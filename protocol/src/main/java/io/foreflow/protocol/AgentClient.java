@@ -5,6 +5,7 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.TopologySummary;
 import io.foreflow.wire.Transfers;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -99,6 +100,10 @@ public final class AgentClient implements Reports, AutoCloseable {
     @Override
     public void close() {
         connections.close();
+    }
+
+    public void topologyChanged(TopologySummary summary) {
+        receiver().topologyChanged(summary);
     }
 
     private AgentReceiver receiver() {

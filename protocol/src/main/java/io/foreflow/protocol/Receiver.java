@@ -8,6 +8,7 @@ import io.foreflow.wire.FromController;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -295,6 +296,10 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             lapsed(nowNanos);
             history.record("lease_ended", "term", held.term(), "cause", lowerCase(cause));
         }
+    }
+
+    void topologyChanged(TopologySummary summary) {
+        replicas.topologyChanged(summary);
     }
 
     private void refuse(int controller, FromController message, String cause) {

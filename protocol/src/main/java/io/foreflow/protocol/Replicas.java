@@ -25,8 +25,8 @@ final class Replicas {
 
     private final Replica[] replicas;
     private final ControllerLinks wire;
-    private final ToController hello;
     private final String[] complaints;
+    private ToController hello;
 
     Replicas(NodeId self, int count, TopologySummary topology, ControllerLinks wire) {
         this.complaints = new String[count];
@@ -41,6 +41,13 @@ final class Replicas {
         for (int controller = 0; controller < count; controller++) {
             disconnected(controller);
         }
+    }
+
+    /** Later greetings carry it. The node's own entry is as it was. */
+    void topologyChanged(TopologySummary summary) {
+        ToController.Builder next = hello.toBuilder();
+        next.getHelloBuilder().getTopologyBuilder().setHosts(summary.getHosts()).setDigest(summary.getDigest());
+        hello = next.build();
     }
 
     void connected(int controller, long nowNanos) {

@@ -1,18 +1,19 @@
 package io.foreflow.common.model;
 
-import java.util.ArrayList;
 import io.foreflow.common.BadInputException;
-import java.util.Collections;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.util.HashMap;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
+import java.util.function.Function;
+
 /**
  * Hadoop's table of racks, the file that {@code net.topology.table.file.name} names. Each line has a host's name or
  * address and then its rack, and a host often has a line for both.

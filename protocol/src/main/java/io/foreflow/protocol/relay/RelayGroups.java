@@ -24,8 +24,11 @@ public final class RelayGroups {
                 .filter(other -> topology.rackOf(other) == topology.rackOf(host))
                 .toArray();
         int first = Arrays.binarySearch(rack, host) / HOSTS_MAX * HOSTS_MAX;
-        return rack.length - first < RELAYS
-                ? List.of()
-                : Arrays.stream(rack, first, first + RELAYS).boxed().toList();
+        List<Integer> relays = Arrays.stream(rack, first, Math.min(rack.length, first + HOSTS_MAX))
+                .filter(other -> !topology.hosts().get(other).retired())
+                .limit(RELAYS)
+                .boxed()
+                .toList();
+        return relays.size() < RELAYS ? List.of() : relays;
     }
 }

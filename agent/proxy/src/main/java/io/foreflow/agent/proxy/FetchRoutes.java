@@ -42,7 +42,7 @@ final class FetchRoutes {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 // Otherwise a local port serves one connection in all, and not one for each remote host.
                 .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
-        for (int i = 0; i < hosts.size(); i++) {
+        for (int i : topology.serving().toArray()) {
             hostsByName.put(hosts.get(i).name().toLowerCase(Locale.ROOT), i);
             hostsByName.put(hosts.get(i).address(), i);
         }

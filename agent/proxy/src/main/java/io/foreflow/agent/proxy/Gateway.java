@@ -82,7 +82,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private final @Nullable Fabric fabric;
     private final Map<Integer, Server> serversByPort = new HashMap<>();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
-    private final FetchRoutes fetchRoutes;
+    private FetchRoutes fetchRoutes;
     private final List<Channel> listeners = new ArrayList<>();
     private final Set<Relay> relays = new HashSet<>();
 
@@ -103,15 +103,19 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         for (Service service : config.services()) {
             serversByPort.put(service.port(), new Server(service.server().resolve(), service.shuffle()));
         }
-        this.fetchRoutes = new FetchRoutes(sockets, topology, host, FetchRoutes.PATIENCE);
-        List<Topology.Host> hosts = topology.hosts();
-        for (int i = 0; i < hosts.size(); i++) {
-            hostsByAddress.put(hosts.get(i).address(), i);
-        }
+        follow(topology);
         this.fabric = config.leaf()
                 .map(leaf -> fabrics.attach(new Fabric.Attachment(
                         config, leaf, host, topology.rackOf(host), loop, transit, interceptor::isLeased, this::serve)))
                 .orElse(null);
+    }
+
+    /** Learns the hosts of a topology in which this one has kept its number. On the loop. */
+    public void follow(Topology topology) {
+        fetchRoutes = new FetchRoutes(sockets, topology, host, FetchRoutes.PATIENCE);
+        hostsByAddress.clear();
+        topology.serving()
+                .forEach(other -> hostsByAddress.put(topology.hosts().get(other).address(), other));
     }
 
     /** Binds its own addresses. */

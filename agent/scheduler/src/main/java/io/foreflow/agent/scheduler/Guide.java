@@ -13,7 +13,7 @@ final class Guide {
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
     private final Announcements announcements;
-    private final Topology topology;
+    private Topology topology;
     private final int rack;
     private @Nullable StandingPlan plan;
     private double draw;
@@ -54,6 +54,10 @@ final class Guide {
     /** The place in the order of gangs for one that has just begun. */
     long turnOf(LocalShuffle shuffle, long nowNanos) {
         return nowNanos;
+    }
+
+    void topologyChanged(Topology next) {
+        topology = next;
     }
 
     private boolean crossesRacks(Read read) {

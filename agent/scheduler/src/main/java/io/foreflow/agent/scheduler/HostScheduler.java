@@ -2,6 +2,7 @@ package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Observer;
 import java.util.List;
@@ -65,6 +66,9 @@ public interface HostScheduler extends Observer, Guidance {
      * number of nanoseconds, which is {@link Long#MAX_VALUE} when only an event can change anything.
      */
     long advance(long nowNanos);
+
+    /** Hosts have been added or retired. Those that it knew keep their numbers and racks. */
+    void topologyChanged(Topology topology);
 
     /** The memory that reading ahead has taken. */
     default long cachedBytes() {

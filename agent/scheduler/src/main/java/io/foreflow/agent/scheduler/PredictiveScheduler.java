@@ -19,7 +19,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     private final SchedulerSettings settings;
     private final int host;
-    private final int hosts;
+    private int hosts;
     private final Gates gates;
     private final Inventory inventory;
     private final Announcements announcements;
@@ -203,6 +203,12 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void loadEnded(Load load, Load.Outcome outcome, long nowNanos) {
         fetches.loadEnded(Objects.requireNonNull(load.state), outcome, nowNanos);
+    }
+
+    @Override
+    public void topologyChanged(Topology topology) {
+        hosts = topology.hosts().size();
+        guide.topologyChanged(topology);
     }
 
     @Override

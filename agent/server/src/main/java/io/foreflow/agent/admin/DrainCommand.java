@@ -1,14 +1,14 @@
 package io.foreflow.agent.admin;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import io.foreflow.common.settings.Durations;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -84,11 +84,15 @@ public final class DrainCommand implements Callable<Integer> {
             OptionalLong now = agent.incarnation();
             if (now.isPresent() && !now.equals(before)) {
                 List<String> problems = agent.problems().join();
-                String outcome = cut == 0 ? "restarted" : "restarted at the limit, which cut " + cut + " busy connection(s)";
+                String outcome =
+                        cut == 0 ? "restarted" : "restarted at the limit, which cut " + cut + " busy connection(s)";
                 // A new problem is probably in what is being rolled out, and would strike the other hosts too.
                 return Reply.text(
                         oldProblems.containsAll(problems) ? Reply.OK : 503,
-                        outcome + problems.stream().map(problem -> ". " + problem).collect(Collectors.joining()));
+                        outcome
+                                + problems.stream()
+                                        .map(problem -> ". " + problem)
+                                        .collect(Collectors.joining()));
             }
         }
         return Reply.text(503, "did not come back; is it running under 'foreflow supervisor'?");

@@ -1,14 +1,14 @@
 package io.foreflow.agent.admin;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
 import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.StatusClient;
-import java.util.stream.Stream;
-import java.util.TreeMap;
+import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What {@code foreflow status} says of a real cluster. It asks the agents themselves, so it needs no controller. */
 public final class FleetStatus {
@@ -29,7 +29,10 @@ public final class FleetStatus {
             List<RemoteAgent> agents = targets.resolve(client);
             List<Answer> answers = RemoteAgent.askEach(
                     agents, agent -> agent.get("/api/status").thenCombine(agent.problems(), Answer::new));
-            int nameWidth = agents.stream().mapToInt(agent -> agent.name().length()).max().orElse(0);
+            int nameWidth = agents.stream()
+                    .mapToInt(agent -> agent.name().length())
+                    .max()
+                    .orElse(0);
             String row = "%-" + Math.max(nameWidth, 4) + "s  %-12s  %-8s  %-11s  %-8s  %-24s  %s%n";
             System.out.printf(row, "HOST", "MODE", "VERSION", "GUIDED BY", "SERVED", "UNMANAGED", "HEALTH");
             int healthy = 0;
@@ -38,7 +41,10 @@ public final class FleetStatus {
                 String health = health(answers.get(i));
                 healthy += health.isEmpty() ? 1 : 0;
                 JsonNode session = status.at("/control/session");
-                long bytes = status.path("traffic").valueStream().mapToLong(JsonNode::asLong).sum();
+                long bytes = status.path("traffic")
+                        .valueStream()
+                        .mapToLong(JsonNode::asLong)
+                        .sum();
                 System.out.printf(
                         row,
                         agents.get(i).name(),

@@ -1,22 +1,21 @@
 package io.foreflow.agent.admin;
 
-import java.util.ArrayList;
-import java.util.function.Function;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.fasterxml.jackson.databind.node.MissingNode;
-import java.util.concurrent.Semaphore;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.foreflow.common.Json;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 
 /** One agent's status port, as an operator's command sees it. */
 record RemoteAgent(String name, Address address, Optional<Path> adminToken, StatusClient client) {
@@ -55,7 +54,8 @@ record RemoteAgent(String name, Address address, Optional<Path> adminToken, Stat
 
     /** What it is doing without, such as its newest settings. */
     CompletableFuture<List<String>> problems() {
-        return get("/api/problems").thenApply(list -> list.valueStream().map(JsonNode::asText).toList());
+        return get("/api/problems")
+                .thenApply(list -> list.valueStream().map(JsonNode::asText).toList());
     }
 
     /** Asks many agents side by side. A silent one keeps one place, and holds up nobody else. */

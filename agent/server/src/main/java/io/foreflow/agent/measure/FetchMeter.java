@@ -35,6 +35,7 @@ public final class FetchMeter implements Observer {
 
     private final Object2ObjectLinkedOpenHashMap<String, ShuffleAccount> accounts =
             new Object2ObjectLinkedOpenHashMap<>();
+    private final ObservedWaits observation = new ObservedWaits();
     private final BooleanSupplier passingThrough;
     private long recentSinceNanos;
     private long recentHoldNanos;
@@ -48,6 +49,10 @@ public final class FetchMeter implements Observer {
     /** Publishes the histograms. */
     public void bindTo(MeterRegistry metrics) {
         registry.add(metrics);
+    }
+
+    public ObservedWaits observation() {
+        return observation;
     }
 
     public ConnectionMeter connected() {

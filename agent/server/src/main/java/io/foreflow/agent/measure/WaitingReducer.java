@@ -23,7 +23,7 @@ final class WaitingReducer {
         this.id = id;
         this.account = account;
         this.sinceNanos = nowNanos;
-        account.waiting[wait.ordinal()]++;
+        count(1, nowNanos);
     }
 
     void add(FetchTiming fetch, long nowNanos) {
@@ -43,7 +43,7 @@ final class WaitingReducer {
             fetches.removeFirst();
         }
         if (fetches.isEmpty()) {
-            account.waiting[wait.ordinal()]--;
+            count(-1, nowNanos);
             connection.reducers.remove(id);
         }
     }
@@ -60,8 +60,13 @@ final class WaitingReducer {
     void update(long nowNanos) {
         connection.host.waited(account, wait, fetches.getFirst().disk, Math.max(0, nowNanos - sinceNanos), nowNanos);
         sinceNanos = nowNanos;
-        account.waiting[wait.ordinal()]--;
+        count(-1, nowNanos);
         wait = sent == 0 && connection.pace() == Wait.READING ? Wait.HELD : connection.pace();
-        account.waiting[wait.ordinal()]++;
+        count(1, nowNanos);
+    }
+
+    private void count(int change, long nowNanos) {
+        account.waiting[wait.ordinal()] += change;
+        connection.host.observation().change(wait, change, nowNanos);
     }
 }

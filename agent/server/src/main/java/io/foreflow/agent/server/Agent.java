@@ -2,6 +2,7 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.measure.ObservedWaits;
 import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Fabric;
@@ -19,6 +20,7 @@ import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.model.TopologyWatch;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Scalars;
@@ -32,6 +34,7 @@ import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.Assignments;
+import io.foreflow.wire.TopologySummary;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -73,6 +76,7 @@ public final class Agent implements HostService {
     private final Drain drain;
     private final Optional<SocketMarks> marks;
     private final GuidedActs steered = new GuidedActs("steered");
+    private final TopologyWatch topologyWatch;
 
     /** Of the lease that chunks are being steered under. */
     private long term;
@@ -83,6 +87,7 @@ public final class Agent implements HostService {
         // Java reads its network settings at their first use, which would otherwise be on the loop.
         ProxySelector.getDefault();
         this.config = config;
+        this.topologyWatch = new TopologyWatch(config.topology(), topology);
         this.state = config.state().map(StateDirectory::new);
         this.framework = settings.framework().orElseGet(config::findFramework);
         this.network = Network.of(config.tls());
@@ -130,9 +135,12 @@ public final class Agent implements HostService {
                 .orElse(config.mode());
         loop.submit(() -> startOnLoop(mode)).syncUninterruptibly();
         gateway.start(ports);
+        topologyWatch.start(this::follow);
+        problems.watch("The topology file is ignored", topologyWatch::refusal);
         statusServer
                 .healthUnless(loop, this::problem)
                 .json("/api/status", loop, this::status)
+                .json("/api/observed", loop, this::observed)
                 .action(
                         "/api/mode",
                         Executors.newSingleThreadExecutor(new DefaultThreadFactory("state", true)),
@@ -179,6 +187,16 @@ public final class Agent implements HostService {
         }
     }
 
+    /** Not on the loop, because a summary takes a pass over the hosts. */
+    private void follow(Topology topology) {
+        TopologySummary summary = ControllerAccess.summarise(topology);
+        loop.execute(() -> {
+            dispatcher.scheduler().topologyChanged(topology);
+            gateway.follow(topology);
+            control.topologyChanged(summary);
+        });
+    }
+
     /** Not on the loop, because saving waits for a disk. */
     private Reply setMode(Mode mode) {
         LOG.info("An operator has set the mode to {}", Scalars.format(mode));
@@ -217,6 +235,18 @@ public final class Agent implements HostService {
 
     private String problem() {
         return gateway.isLinked() ? service.problem().orElse("") : "the agent is not linked to its leaf";
+    }
+
+    private ObservedWaits.Summary observed() {
+        Traffic traffic = status().traffic();
+        return dispatcher
+                .meter()
+                .observation()
+                .summarise(
+                        traffic.observedBytes(),
+                        traffic.encryptedBytes(),
+                        framework.disks().size(),
+                        timers.nanoTime());
     }
 
     private AgentStatus status() {

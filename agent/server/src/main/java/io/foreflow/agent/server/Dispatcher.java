@@ -97,6 +97,7 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     }
 
     void setMode(Mode mode) {
+        meter.observation().setObserving(mode == Mode.OBSERVE, timers.nanoTime());
         this.mode = mode;
         readClock();
         connections.forEach(ServedConnection::applySteering);

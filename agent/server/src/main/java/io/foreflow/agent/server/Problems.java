@@ -4,7 +4,9 @@ import io.foreflow.common.BadInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -17,11 +19,17 @@ public final class Problems {
     private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
 
     private final Map<String, String> causesByLoss = new ConcurrentSkipListMap<>();
+    private final Map<String, Supplier<Optional<String>>> watched = new ConcurrentHashMap<>();
 
     public void add(String loss, String cause) {
         if (!cause.equals(causesByLoss.put(loss, cause))) {
             LOG.error("{}: {}", loss, cause);
         }
+    }
+
+    /** Adds a problem that comes and goes. */
+    public void watch(String loss, Supplier<Optional<String>> cause) {
+        watched.put(loss, cause);
     }
 
     /** Empty if the step refuses its input. */
@@ -47,7 +55,9 @@ public final class Problems {
 
     /** A sentence for each. */
     public List<String> list() {
-        return causesByLoss.entrySet().stream()
+        Map<String, String> all = new TreeMap<>(causesByLoss);
+        watched.forEach((loss, cause) -> cause.get().ifPresent(text -> all.put(loss, text)));
+        return all.entrySet().stream()
                 .map(problem -> problem.getKey() + ": " + problem.getValue())
                 .toList();
     }

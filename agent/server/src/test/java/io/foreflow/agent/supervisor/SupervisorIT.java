@@ -142,7 +142,12 @@ class SupervisorIT {
         thread.submit(supervisor()::run);
         nextWorker("active");
         try (HostFiles dead = new HostFiles(host.directory.resolve("dead"))) {
-            assertThat(run(new DrainCommand(), "--config", dead.agentConfig("").toString(), "--config", config.toString()))
+            assertThat(run(
+                            new DrainCommand(),
+                            "--config",
+                            dead.agentConfig("").toString(),
+                            "--config",
+                            config.toString()))
                     .isOne();
         }
         nextWorker("active");

@@ -65,8 +65,10 @@ public final class ControllerNode implements AutoCloseable {
         server.listen(network, config.listen());
         log = logs.start(config.replica(), network, server.controller(), failure::complete);
         server.start(log, failure::complete);
-        topologyWatch.start(next ->
-                server.controller().changeTopology(next, () -> new ClusterPlanner(config.planner(), next, jobRules)));
+        topologyWatch.start(next -> {
+            watch.follow(next);
+            server.controller().changeTopology(next, () -> new ClusterPlanner(config.planner(), next, jobRules));
+        });
         registerGauges();
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)

@@ -32,7 +32,7 @@ final class Stories {
     /** The one that was reported longest ago comes first. */
     private final Object2ObjectLinkedOpenHashMap<String, ShuffleTally> tallies = new Object2ObjectLinkedOpenHashMap<>();
 
-    private final Topology topology;
+    private Topology topology;
     private final ApplicationNames names;
     private final LinkFaults links;
     private Map<String, Planned> planned = Map.of();
@@ -43,11 +43,16 @@ final class Stories {
         this.links = links;
     }
 
+    void follow(Topology next) {
+        topology = next;
+    }
+
     void take(int host, AgentReport report, long nowMillis) {
         for (ShuffleReport shuffle : report.getShufflesList()) {
             ShuffleTally tally = tallies.getAndMoveToLast(shuffle.getName());
             if (tally == null) {
-                tally = new ShuffleTally(number -> topology.hosts().get(number).name());
+                tally = new ShuffleTally(
+                        number -> this.topology.hosts().get(number).name());
                 tallies.put(shuffle.getName(), tally);
             }
             tally.take(host, report.getIncarnation(), shuffle, nowMillis);

@@ -23,7 +23,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * The live page and its JSON routes. It has a thread of its own, samples the plan once a second and answers from the
@@ -34,11 +33,11 @@ public final class Watch implements AutoCloseable {
 
     private final ScheduledExecutorService thread = newThread("watch");
     private final ScheduledExecutorService lookups = newThread("names");
-    private final Topology topology;
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
     private final LinkFaults links = new LinkFaults();
     private final Stories stories;
     private final Map<Integer, AgentReport> reports = new HashMap<>();
+    private Topology topology;
     private Optional<PlanView> latest = Optional.empty();
 
     /** The sampler answers with nothing on a replica that does not lead. */
@@ -74,6 +73,14 @@ public final class Watch implements AutoCloseable {
         thread.execute(() -> {
             reports.put(host, report.toBuilder().clearShuffles().build());
             stories.take(host, report, nowMillis);
+        });
+    }
+
+    /** Goes on with a topology that keeps every host's number. Safe from any thread. */
+    public void follow(Topology next) {
+        thread.execute(() -> {
+            topology = next;
+            stories.follow(next);
         });
     }
 
@@ -115,7 +122,7 @@ public final class Watch implements AutoCloseable {
 
     private List<AgentView> agents(PlanView plan) {
         Set<Integer> absent = Set.copyOf(plan.absentHosts());
-        return IntStream.range(0, topology.hosts().size())
+        return topology.serving()
                 .mapToObj(host -> AgentView.of(
                         host,
                         topology.hosts().get(host),

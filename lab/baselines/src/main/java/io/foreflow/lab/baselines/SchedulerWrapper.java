@@ -10,6 +10,7 @@ import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import java.util.List;
@@ -88,6 +89,11 @@ abstract class SchedulerWrapper implements HostScheduler, HostScheduler.Actions 
     @Override
     public void loadEnded(Load load, Load.Outcome outcome, long nowNanos) {
         inner.loadEnded(load, outcome, nowNanos);
+    }
+
+    @Override
+    public void topologyChanged(Topology topology) {
+        inner.topologyChanged(topology);
     }
 
     @Override

@@ -1,0 +1,40 @@
+package io.foreflow.agent.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.agent.measure.ObservedWaits;
+import io.foreflow.common.Json;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusClient;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code foreflow verdict}. */
+@Command(name = "verdict", description = "Say from what agents measured in observe mode whether Foreflow can help.")
+public final class VerdictCommand implements Callable<Integer> {
+    @Mixin
+    private Targets targets;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        try (StatusClient client = targets.newClient()) {
+            List<RemoteAgent> agents = targets.resolve(client);
+            List<JsonNode> answers = RemoteAgent.askEach(agents, agent -> agent.get("/api/observed"));
+            Map<String, ObservedWaits.Summary> byHost = new LinkedHashMap<>();
+            for (int i = 0; i < agents.size(); i++) {
+                if (answers.get(i).isObject()) {
+                    byHost.put(
+                            agents.get(i).name(),
+                            Json.MAPPER.convertValue(answers.get(i), ObservedWaits.Summary.class));
+                } else {
+                    agents.get(i).report(Reply.text(503, "no answer, so it is left out"));
+                }
+            }
+            Verdict.of(byHost).forEach(System.out::println);
+            return byHost.size() == agents.size() ? 0 : 1;
+        }
+    }
+}

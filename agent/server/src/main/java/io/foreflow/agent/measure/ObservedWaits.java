@@ -1,0 +1,72 @@
+package io.foreflow.agent.measure;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * For how long a host's disks and network kept some reducer waiting while its agent only observed. It is the clock's time,
+ * however many reducers waited at once, so it can be set against how long the jobs took.
+ */
+public final class ObservedWaits {
+    /** A longer time with no fetch is taken to lie between jobs. */
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /**
+     * What {@code /api/observed} answers.
+     *
+     * @param inUseS from the first fetch to the last, without the gaps of over a minute
+     */
+    public record Summary(
+            long observedBytes, long encryptedBytes, int disks, double inUseS, double diskWaitS, double networkWaitS) {}
+
+    private final int[] waiting = new int[Wait.values().length];
+    private final long[] waitedNanos = new long[waiting.length];
+    private boolean observing;
+    private boolean everUsed;
+    private long inUseNanos;
+    private long changedNanos;
+
+    public void setObserving(boolean now, long nowNanos) {
+        advance(nowNanos);
+        observing = now;
+    }
+
+    public Summary summarise(long observedBytes, long encryptedBytes, int disks, long nowNanos) {
+        if (isWaitedFor()) {
+            advance(nowNanos);
+        }
+        return new Summary(
+                observedBytes,
+                encryptedBytes,
+                disks,
+                inUseNanos / 1e9,
+                waitedNanos[Wait.READING.ordinal()] / 1e9,
+                waitedNanos[Wait.SENDING.ordinal()] / 1e9);
+    }
+
+    /** One more reducer, or one fewer, waits for that. */
+    void change(Wait wait, int reducers, long nowNanos) {
+        advance(nowNanos);
+        everUsed = true;
+        waiting[wait.ordinal()] += reducers;
+    }
+
+    private void advance(long nowNanos) {
+        long passedNanos = nowNanos - changedNanos;
+        changedNanos = nowNanos;
+        if (observing && everUsed && passedNanos > 0) {
+            inUseNanos += isWaitedFor() || passedNanos < IDLE_NANOS ? passedNanos : 0;
+            for (int wait = 0; wait < waiting.length; wait++) {
+                waitedNanos[wait] += waiting[wait] > 0 ? passedNanos : 0;
+            }
+        }
+    }
+
+    private boolean isWaitedFor() {
+        for (int reducers : waiting) {
+            if (reducers > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
