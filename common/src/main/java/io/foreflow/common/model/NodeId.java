@@ -18,7 +18,8 @@ public record NodeId(Role role, int index) {
         AGENT,
         LEAF,
         SPINE,
-        OPERATOR
+/** Numbered as its host is. It has no certificate and no session. */
+RELAY, OPERATOR
     }
 
     public static Optional<NodeId> parse(String name) {

@@ -20,7 +20,7 @@ record Roster(int hosts, int racks, int spines) {
             case AGENT -> index < hosts ? index : -1;
             case LEAF -> index < racks ? hosts + index : -1;
             case SPINE -> index < spines ? hosts + racks + index : -1;
-            case CONTROLLER, OPERATOR -> -1;
+            case CONTROLLER, RELAY, OPERATOR -> -1;
         };
     }
 }

@@ -100,6 +100,18 @@ class BrokenMechanismTest {
     }
 
     @Test
+void aRelayThatEndsTlsCanAcknowledgeWhatNoLeaderHolds() {
+compare(Sabotage.TRUSTED_RELAY, Promise.DURABILITY, 3, World::addRelays, world -> {
+assertThat(world.agents).allMatch(ReceiverNode::isRelayed);
+world.relays.forEach(relay -> relay.lyingUntilNanos = world.time.now() + 300 * MS);
+submitJobs(world);
+world.time.runFor(250 * MS);
+world.leader().orElseThrow().kill(false);
+world.time.runFor(3 * SECOND);
+});
+}
+
+@Test
     void withoutReorderingReducersGetWrongBytes() {
         compare(Sabotage.NO_REORDERING, Promise.BYTES, 3, world -> {
             world.weather.cast(new Spell((from, to) -> from == world.spines.get(0), 0, 0, 1, 30 * MS), 5 * SECOND);
@@ -126,18 +138,21 @@ class BrokenMechanismTest {
         world.weather.cast(Spell.betweenControllers(some), spanNanos);
     }
 
-    private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> story) {
+    private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> story) { compare(sabotage, promise, replicas, world -> {}, story); }
+
+private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> setUp, Consumer<World> story) {
         List<Violation> seen = new ArrayList<>();
-        Verdict sound = play(new World(SEED, replicas, Sabotage.NONE, seen::add), story);
+        Verdict sound = play(new World(SEED, replicas, Sabotage.NONE, seen::add), setUp, story);
         assertThat(seen).isEmpty();
         assertThat(sound.violations()).isEmpty();
 
-        Verdict broken = play(new World(SEED, replicas, sabotage, seen::add), story);
+        Verdict broken = play(new World(SEED, replicas, sabotage, seen::add), setUp, story);
         assertThat(seen).map(violation -> violation.promise.name()).contains(promise.name());
         assertThat(broken.breaks(promise)).as("%s", broken).isTrue();
     }
 
-    private Verdict play(World world, Consumer<World> story) {
+    private Verdict play(World world, Consumer<World> setUp, Consumer<World> story) {
+setUp.accept(world);
         // An overloaded controller would refuse the transfers that a story is about.
         world.transfersMax = Long.MAX_VALUE;
         world.nodes().forEach(Node::start);

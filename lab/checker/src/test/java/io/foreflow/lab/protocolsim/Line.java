@@ -1,5 +1,7 @@
 package io.foreflow.lab.protocolsim;
 
+import java.util.function.Consumer;
+
 import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.server.BadMessageException;
 import io.foreflow.controller.server.Peer;
@@ -7,16 +9,27 @@ import io.foreflow.controller.server.PeerChannel;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 
-/** One connection from an agent or a switch to a controller. Unlike TCP, it may lose, repeat and reorder. */
+/** One connection from an agent or a switch to a controller. It may go through a relay. Unlike TCP, it may lose, repeat and reorder. */
 final class Line implements PeerChannel {
     private final ReceiverNode client;
     private final ControllerMachine server;
     private final Life serverLife;
     private final Life.Strand shardThread;
-    private Peer peer;
+    private final RelayMachine relay;
+private final Life relayLife;
+FromController lastFromController = FromController.getDefaultInstance();
+
+/** Whether a controller's word has come through. */
+boolean worked;
+
+private Peer peer;
     private boolean closedAtServer;
 
-    Line(ReceiverNode client, ControllerMachine server) {
+    /** {@code relay} is null for a direct connection. */
+Line(ReceiverNode client, RelayMachine relay, ControllerMachine server) {
+this.relay = relay;
+relayLife = relay == null ? null : relay.life;
+if (relay != null) { relay.lines.add(this); }
         this.client = client;
         this.server = server;
         serverLife = server.life;
@@ -26,8 +39,7 @@ final class Line implements PeerChannel {
         shardThread.execute(() -> peer = server.controller.shards().get(number).accept(this, server.time.now()));
     }
 
-    void toController(ToController message) {
-        atServer(() -> {
+    void toController(ToController message) { toServer(onward -> relay.up(this, message, onward), () -> {
             try {
                 peer.received(message, server.time.now());
             } catch (BadMessageException e) {
@@ -40,9 +52,30 @@ final class Line implements PeerChannel {
         });
     }
 
-    void hangUp() {
-        atServer(this::close);
-    }
+    void hangUp() { toServer(onward -> relay.hold(0, onward), this::close); }
+
+void relayHungUp() {
+atServer(relay, this::close);
+resetFromRelay();
+}
+
+/** The agent's TLS refuses it, unless agents have been made to trust their relay. */
+void forgeToClient(FromController forged) {
+client.world.weather.send(relay, client, () -> {
+if (client.world.sabotage == Sabotage.TRUSTED_RELAY) {
+client.arrived(this, server.id.index(), forged, server.time.now());
+} else {
+client.lost(this, server.id.index());
+hangUp();
+}
+});
+}
+
+/** The controller's TLS refuses it. */
+void forgeToServer() { atServer(relay, this::close); }
+
+@Override
+public boolean isRelayed() { return relay != null; }
 
     @Override
     public boolean isFrom(NodeId node) {
@@ -53,8 +86,8 @@ final class Line implements PeerChannel {
     public void send(FromController message) {
         long sentNanos = server.time.now();
         if (!closedAtServer) {
-            client.world.weather.send(
-                    server, client, () -> client.arrived(this, server.id.index(), message, sentNanos));
+            lastFromController = message;
+toClient(() -> client.arrived(this, server.id.index(), message, sentNanos));
         }
     }
 
@@ -66,13 +99,38 @@ final class Line implements PeerChannel {
         if (!closedAtServer) {
             closedAtServer = true;
             server.lines.remove(this);
+if (relay != null) { relay.lines.remove(this); }
             shardThread.execute(() -> peer.disconnected());
             reset();
         }
     }
 
-    private void atServer(Runnable action) {
-        client.world.weather.send(client, server, () -> {
+    private void toServer(Consumer<Runnable> atRelay, Runnable action) {
+if (relay == null) {
+atServer(client, action);
+return;
+}
+client.world.weather.send(client, relay, () -> {
+if (relayLife.isAlive()) {
+atRelay.accept(() -> atServer(relay, action));
+} else if (relay.life.isAlive()) {
+resetFromRelay();
+}
+});
+}
+
+private void toClient(Runnable arrival) {
+Weather weather = client.world.weather;
+if (relay == null) {
+weather.send(server, client, arrival);
+} else {
+weather.send(server, relay, () -> { if (relayLife.isAlive()) { relay.down(() -> weather.send(relay, client, arrival)); } });
+}
+}
+
+private void resetFromRelay() { client.world.weather.send(relay, client, () -> client.lost(this, server.id.index())); }
+
+private void atServer(Node from, Runnable action) { client.world.weather.send(from, server, () -> {
             if (serverLife.isAlive()) {
                 shardThread.execute(() -> {
                     if (!closedAtServer) {
@@ -87,6 +145,6 @@ final class Line implements PeerChannel {
     }
 
     private void reset() {
-        client.world.weather.send(server, client, () -> client.lost(this, server.id.index()));
+        toClient(() -> client.lost(this, server.id.index()));
     }
 }

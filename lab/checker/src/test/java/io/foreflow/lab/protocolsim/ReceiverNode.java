@@ -1,5 +1,10 @@
 package io.foreflow.lab.protocolsim;
 
+import io.foreflow.protocol.Routes;
+import java.util.List;
+import java.util.stream.Stream;
+import io.foreflow.protocol.relay.RelayGroups;
+
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.model.NodeId;
@@ -21,6 +26,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     Receiver receiver;
 
     private Line[] lines;
+private Routes[] routes;
     // Seen on the wire, and so not the receiver's own word.
     private long latestWordSentNanos;
     private long unansweredReportNanos;
@@ -38,6 +44,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     final void boot() {
         loop = life.newStrand();
         lines = new Line[world.controllers.size()];
+routes = Stream.generate(() -> new Routes(relays().size())).limit(lines.length).toArray(Routes[]::new);
         unansweredReportNanos = NONE;
         receiver = newReceiver(new ReceiverIo(
                 lines.length,
@@ -72,7 +79,8 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
             if (lines[controller] != line) {
                 return;
             }
-            if (!message.hasStanding() && !message.hasClose()) {
+            line.worked = true;
+if (!message.hasStanding() && !message.hasClose()) {
                 latestWordSentNanos = Math.max(latestWordSentNanos, sentNanos);
             }
             if (message.hasAnswer() || message.hasResume()) {
@@ -86,6 +94,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
         loop.execute(() -> {
             if (lines[controller] == line) {
                 lines[controller] = null;
+if (line.worked) { routes[controller].lost(); } else { routes[controller].failed(); }
                 receiver.disconnected(controller, time.now());
             }
         });
@@ -108,7 +117,26 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
         lost(line, controller);
     }
 
-    private void tick() {
+    boolean isRelayed() {
+int controller = receiver.status().controller();
+return controller >= 0 && lines[controller] != null && lines[controller].isRelayed();
+}
+
+private List<RelayMachine> relays() {
+return id.role() != NodeId.Role.AGENT || world.relays.isEmpty() ? List.of() : RelayGroups.relaysOf(World.TOPOLOGY, id.index()).stream().map(world.relays::get).toList();
+}
+
+/** Null to go straight to the controller. */
+private RelayMachine nextRelay(Routes ways) {
+while (ways.relay().isPresent()) {
+RelayMachine relay = relays().get(ways.relay().getAsInt());
+if (relay.life.isAlive()) { return relay; }
+ways.failed();
+}
+return null;
+}
+
+private void tick() {
         loop.schedule(this::tick, receiver.tick(time.now()));
     }
 
@@ -116,7 +144,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
         for (ControllerMachine server : world.controllers) {
             int controller = server.id.index();
             if (lines[controller] == null && server.life.isAlive()) {
-                lines[controller] = new Line(this, server);
+                lines[controller] = new Line(this, nextRelay(routes[controller]), server);
                 receiver.connected(controller, time.now());
             }
         }

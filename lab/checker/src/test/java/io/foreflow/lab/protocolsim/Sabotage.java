@@ -23,7 +23,9 @@ enum Sabotage {
     NO_MEMBERSHIP,
     /** Epochs are not compared, and a leader renews leases without asking its quorum. */
     NO_FENCE,
-    /** Chunks are numbered as they arrive. */
+    /** TLS ends at the relay, so an agent cannot tell its word from the leader's. */
+TRUSTED_RELAY,
+/** Chunks are numbered as they arrive. */
     NO_REORDERING,
     NO_LEASE;
 

@@ -8,6 +8,7 @@ final class Tally {
     long faults;
     long terms;
     long restores;
+long lies;
     long startsRefused;
     long acknowledged;
     long epochsRefused;
@@ -22,6 +23,7 @@ final class Tally {
         faults += other.faults;
         terms += other.terms;
         restores += other.restores;
+lies += other.lies;
         startsRefused += other.startsRefused;
         acknowledged += other.acknowledged;
         epochsRefused += other.epochsRefused;
@@ -36,14 +38,14 @@ final class Tally {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%,d steps, %,d faults, %,d leaders, %,d snapshots restored, %,d wrong lists refused, %,d transfers acknowledged, %,d epochs"
+                "%,d steps, %,d faults, %,d leaders, %,d snapshots restored, %,d wrong lists refused, %,d messages through lying relays, %,d transfers acknowledged, %,d epochs"
                         + " refused, %,d packets steered and %,d ruled, %,d blocks verified; guidance was at most %d ms"
                         + " old, and placement resumed within %d ms of a leader's loss",
                 steps,
                 faults,
                 terms,
                 restores,
-                startsRefused,
+                startsRefused, lies,
                 acknowledged,
                 epochsRefused,
                 steeredPackets,

@@ -45,7 +45,7 @@ final class Machines implements Places {
             case CONTROLLER -> controllers.get(node.index() % controllers.size());
             case LEAF -> switches.get(node.index() % switches.size());
             case SPINE -> switches.get((racks + node.index()) % switches.size());
-            case AGENT -> hosts.get(node.index() % hosts.size());
+            case AGENT, RELAY -> hosts.get(node.index() % hosts.size());
         };
     }
 
