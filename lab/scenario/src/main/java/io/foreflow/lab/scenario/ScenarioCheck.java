@@ -124,7 +124,8 @@ final class ScenarioCheck {
             case CONTROLLER -> exists("controller", target.index(), CONTROLLERS_MAX, "events", position);
             case SPINE, LINK -> exists("spine", target.index(), cluster.spines(), "events", position);
             case MACHINE, AGENT, DISK -> exists("host", target.index(), cluster.hostsPerRack(), "events", position);
-            case LEADER, FOLLOWER, CONTROLLERS, LEAF -> {}
+            case RELAY -> exists("relay", target.index(), cluster.hostsPerRack() < 2 ? 0 : 2, "events", position);
+case LEADER, FOLLOWER, CONTROLLERS, LEAF -> {}
         }
     }
 

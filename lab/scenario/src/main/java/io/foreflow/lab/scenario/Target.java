@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 /**
  * The part of the cluster that an event names.
  *
- * @param rack the rack of a leaf, a link, a machine, an agent or a disk; otherwise 0
+ * @param rack the rack of a leaf, a link, a machine, an agent, a relay or a disk; otherwise 0
  * @param index the controller, the spine (of a link too), or the host within its rack; otherwise 0
  * @param disk the disk within its host; otherwise 0
  */
@@ -22,6 +22,7 @@ public record Target(Kind kind, int rack, int index, int disk) {
         LEAF("leafR"),
         MACHINE("rackR/hostI"),
         AGENT("rackR/hostI/agent"),
+RELAY("rackR/hostI/relay"),
         LINK("rackR/spineI"),
         DISK("rackR/hostI/diskD");
 
@@ -50,7 +51,8 @@ public record Target(Kind kind, int rack, int index, int disk) {
             }
         }
         throw new IllegalArgumentException("'" + text + "' is not a target such as leader, follower, controllers, "
-                + "controller0, spine2, leaf1, rack1/host3, rack1/host3/agent, rack1/host3/disk0 or rack0/spine1");
+                + "controller0, spine2, leaf1, rack1/host3, rack1/host3/agent, rack1/host0/relay, "
++ "rack1/host3/disk0 or rack0/spine1");
     }
 
     /** The number in the whole cluster of a machine, or of the host of an agent or a disk. */

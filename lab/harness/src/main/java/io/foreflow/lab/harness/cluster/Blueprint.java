@@ -1,5 +1,9 @@
 package io.foreflow.lab.harness.cluster;
 
+import io.foreflow.protocol.relay.RelayGroups;
+import io.foreflow.protocol.relay.RelaySettings;
+import io.foreflow.lab.scenario.Target;
+
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
@@ -217,7 +221,8 @@ public final class Blueprint {
         settings.put("framework", framework(host));
         settings.put("scheduler", scheduler().scaledDown(scale));
         settings.put("controllers", controllersFrom(id, "listen"));
-        settings.put("cache", local(host, "cache"));
+        settings.put("relay", relay(id));
+settings.put("cache", local(host, "cache"));
         settings.put("state", id + ".state");
         add(id, Node.Kind.AGENT, settings);
     }
@@ -234,7 +239,17 @@ public final class Blueprint {
         };
     }
 
-    private Map<String, Object> gateway(int host) {
+    /** Relays run where the product would start them, and in any scenario that strikes one. */
+private Map<String, Object> relay(NodeId agent) {
+boolean used = hardware.hosts() >= RelaySettings.DEFAULT.fromHosts()
+|| layout.scenario().events().stream().anyMatch(event -> event.effect().target().kind() == Target.Kind.RELAY);
+List<NodeId> relays = RelayGroups.relaysOf(topology(), agent.index()).stream().filter(host -> used).map(host -> new NodeId(Role.RELAY, host)).toList();
+return Map.of(
+"via", relays.stream().map(relay -> wiring.route(agent, relay, reachable(relay, "listen"))).toList(),
+"listen", relays.stream().filter(relay -> relay.index() == agent.index()).findAny().map(own -> reachable(own, "listen")));
+}
+
+private Map<String, Object> gateway(int host) {
         Map<String, Object> gateway = new LinkedHashMap<>();
         List<Object> services = new ArrayList<>();
         gateway.put("services", services);

@@ -60,7 +60,8 @@ final class Victims {
             case LEAF -> List.of(new NodeId(Role.LEAF, target.rack()));
             case MACHINE -> List.of(new NodeId(Role.AGENT, target.host(hardware)));
             case AGENT -> hasAgents() ? List.of(new NodeId(Role.AGENT, target.host(hardware))) : List.of();
-            case LINK, DISK -> throw new IllegalArgumentException(target + " is not a process");
+            case RELAY -> controllers.isEmpty() ? List.of() : List.of(new NodeId(Role.RELAY, target.host(hardware)));
+case LINK, DISK -> throw new IllegalArgumentException(target + " is not a process");
         };
     }
 
