@@ -1,15 +1,18 @@
 package io.foreflow.protocol;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.wire.Answer;
+import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -50,6 +53,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     private LongConsumer acknowledgements = end -> {};
     private long offeredNanos;
     private boolean announcedSinceFlush;
+    private boolean packing;
     /** Since when announcements have waited for a report to carry them. */
     private OptionalLong queuedNanos = OptionalLong.empty();
 
@@ -157,6 +161,7 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     @Override
     void resumed(Resume resume, long nowNanos) {
+        packing = resume.getReadsPacked();
         acknowledgeBelow(resume.getNextSequence());
         guidance.resumed(nowNanos);
         flush(nowNanos);
@@ -165,7 +170,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     @Override
     void guided(FromController message, long nowNanos) {
         switch (message.getBodyCase()) {
-            case ASSIGNMENTS -> guidance.assigned(message.getAssignments(), nowNanos);
+            case ASSIGNMENTS -> guidance.assigned(unpack(message.getAssignments()), nowNanos);
             case ADVICE -> guidance.advised(message.getAdvice(), nowNanos);
             case ANSWER -> answered(message.getAnswer(), nowNanos);
             default -> {}
@@ -203,13 +208,21 @@ public final class AgentReceiver extends Receiver implements Reports {
         return safeguards.leaseNanos() - waitedNanos;
     }
 
+    private static Assignments unpack(Assignments assignments) {
+        try {
+            return Packing.unpack(assignments);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private boolean mayAnnounce(long nowNanos) {
         return backlog.transfers().size() > 0 && nowNanos - retryNanos >= 0;
     }
 
     private void offer(long nowNanos) {
         boolean announcing = mayAnnounce(nowNanos);
-        UnacknowledgedReports.Offer offer = backlog.offer(announcing);
+        UnacknowledgedReports.Offer offer = backlog.offer(announcing, packing);
         inFlight = offer;
         offeredNanos = nowNanos;
         if (announcing) {

@@ -36,7 +36,8 @@ final class Replicas {
                 .setHello(Hello.newBuilder()
                         .setVersion(Protocol.VERSION)
                         .setNode(self.toString())
-                        .setTopology(topology))
+                        .setTopology(topology)
+                        .setReadsPacked(true))
                 .build();
         for (int controller = 0; controller < count; controller++) {
             disconnected(controller);

@@ -66,11 +66,11 @@ final class UnacknowledgedReports {
     }
 
     /** Everything in the offer stays here too, until it is acknowledged. */
-    Offer offer(boolean withTransfers) {
+    Offer offer(boolean withTransfers, boolean packed) {
         Report.Builder report = Report.newBuilder();
         long endSequence = 0;
         for (Transfers batch : transfers.oldest(withTransfers ? REPORT_TRANSFERS_MAX : 0)) {
-            report.addTransfers(batch.toByteString());
+            report.addTransfers((packed ? Packing.pack(batch) : batch).toByteString());
             endSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
         }
         offeredEnd = Math.max(offeredEnd, endSequence);

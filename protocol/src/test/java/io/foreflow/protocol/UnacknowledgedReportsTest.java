@@ -14,20 +14,20 @@ class UnacknowledgedReportsTest {
         backlog.add(Batches.of(0, 1));
         backlog.add(Endings.newBuilder().addSequence(0).build());
 
-        assertThat(backlog.offer(true).report().getSerializedSize()).isZero();
+        assertThat(backlog.offer(true, false).report().getSerializedSize()).isZero();
     }
 
     @Test
     void theEndOfAnOfferedTransferIsKeptUntilAcknowledged() {
         backlog.add(Batches.of(0, 2));
-        backlog.offer(true);
+        backlog.offer(true, false);
         backlog.add(Endings.newBuilder().addSequence(0).build());
-        UnacknowledgedReports.Offer offer = backlog.offer(false);
+        UnacknowledgedReports.Offer offer = backlog.offer(false, false);
         backlog.add(Endings.newBuilder().addSequence(1).build());
         backlog.forgetEndings(offer);
 
         assertThat(offer.report().getEndings(0).getSequenceList()).containsExactly(0L);
-        assertThat(backlog.offer(false).report().getEndings(0).getSequenceList())
+        assertThat(backlog.offer(false, false).report().getEndings(0).getSequenceList())
                 .containsExactly(1L);
     }
 
@@ -50,7 +50,7 @@ class UnacknowledgedReportsTest {
             sparse.add(far + row * 9L, -row, Integer.MAX_VALUE, 65_535, 1023, (1L << 50) - 1);
         }
         sparse.finish().forEach(backlog::add);
-        backlog.offer(true);
+        backlog.offer(true, false);
         for (int cause = 0; cause <= Cause.MISPREDICTED_VALUE; cause++) {
             Endings.Builder endings = Endings.newBuilder().setCauseValue(cause);
             for (int row = 1; row < 100_000; row++) {
@@ -59,6 +59,7 @@ class UnacknowledgedReportsTest {
             backlog.add(endings.build());
         }
 
-        assertThat(backlog.offer(true).report().getSerializedSize()).isLessThan(Protocol.TO_CONTROLLER_MAX_BYTES - 100);
+        assertThat(backlog.offer(true, false).report().getSerializedSize())
+                .isLessThan(Protocol.TO_CONTROLLER_MAX_BYTES - 100);
     }
 }

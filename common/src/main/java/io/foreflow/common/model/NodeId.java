@@ -18,8 +18,9 @@ public record NodeId(Role role, int index) {
         AGENT,
         LEAF,
         SPINE,
-/** Numbered as its host is. It has no certificate and no session. */
-RELAY, OPERATOR
+        /** Numbered as its host is. It has no certificate and no session. */
+        RELAY,
+        OPERATOR
     }
 
     public static Optional<NodeId> parse(String name) {

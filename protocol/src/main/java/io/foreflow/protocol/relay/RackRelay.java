@@ -33,9 +33,9 @@ public final class RackRelay implements AutoCloseable {
     public static final long URGENT_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("urgent", 2000));
 
     /** A JVM option that tells a relay's process from its agent's in a list of processes. */
-public static final String PROCESS_MARK = "-Dforeflow.process=relay";
+    public static final String PROCESS_MARK = "-Dforeflow.process=relay";
 
-private static final long GREETING_PATIENCE_MILLIS = 3000;
+    private static final long GREETING_PATIENCE_MILLIS = 3000;
     private static final long REFUSED_WAIT_MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long REFUSED_WAIT_MAX_NANOS = TimeUnit.SECONDS.toNanos(10);
 

@@ -1,9 +1,8 @@
 package io.foreflow.agent.supervisor;
 
-import io.foreflow.protocol.relay.RackRelay;
-
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostSettings;
+import io.foreflow.protocol.relay.RackRelay;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
@@ -69,7 +68,8 @@ final class RelayKeeper {
             LOG.warn("The relay (process {}) ended with status {}", process.pid(), process.exitValue());
         }
         try {
-            process = ChildJvm.running(RelayProcess.class, List.of(RackRelay.PROCESS_MARK), arguments.toArray(String[]::new))
+            process = ChildJvm.running(
+                            RelayProcess.class, List.of(RackRelay.PROCESS_MARK), arguments.toArray(String[]::new))
                     .redirectOutput(ProcessBuilder.Redirect.INHERIT)
                     .start();
             LOG.info("Started this rack's relay (process {})", process.pid());

@@ -103,6 +103,11 @@ public final class Replica implements ReplicatedLog {
     }
 
     @Override
+    public int entryFormat() {
+        return logic.entryFormat();
+    }
+
+    @Override
     public ReplicaStatus status() {
         return logic.status();
     }

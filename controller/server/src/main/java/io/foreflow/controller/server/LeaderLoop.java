@@ -155,6 +155,7 @@ final class LeaderLoop {
             Resume.Builder resume = Resume.newBuilder()
                     .setNextSequence(resumed.live().nextSequence())
                     .setOldestLiveSequence(resumed.live().firstLiveFrom(0))
+                    .setReadsPacked(proposals.allowPacking())
                     .setRenewalMillis(renewalMillisOf(resumed.session()));
             outbox.send(resumed.session(), FromController.newBuilder().setResume(resume));
             forPlanner.add(resumed);

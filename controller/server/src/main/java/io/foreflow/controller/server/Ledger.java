@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.history.History;
 import io.foreflow.controller.raft.StateMachine.Snapshot;
+import io.foreflow.protocol.Packing;
 import io.foreflow.protocol.TransferTable;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.Endings;
@@ -32,6 +33,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Ledger {
     static final int FORMAT = 1;
+
+    /** Entries in this format may hold packed transfers. Snapshots never do. */
+    static final int PACKED_FORMAT = 2;
 
     /** Beyond this the log's thread enters them itself, which slows commits and so admission. */
     private static final long POSTED_MAX_BYTES = 16L << 20;
@@ -89,7 +93,7 @@ public final class Ledger {
     private void enter(byte[] bytes) {
         try {
             LedgerEntry entry = LedgerEntry.parseFrom(bytes);
-            requireKnown(entry.getFormat());
+            requireKnown(entry.getFormat(), PACKED_FORMAT);
             for (Change change : entry.getChangesList()) {
                 apply(change);
             }
@@ -109,7 +113,7 @@ public final class Ledger {
         // Not parseDelimitedFrom, which takes a message that is cut off between two fields for a whole one.
         CodedInputStream messages = CodedInputStream.newInstance(in);
         SnapshotHeader header = SnapshotHeader.parseFrom(messages.readByteArray());
-        requireKnown(header.getFormat());
+        requireKnown(header.getFormat(), FORMAT);
         books.clear();
         live.set(0);
         for (int i = 0; i < header.getBooks(); i++) {
@@ -183,7 +187,7 @@ public final class Ledger {
     private static void addAll(TransferTable transfers, List<ByteString> batches)
             throws InvalidProtocolBufferException {
         for (ByteString batch : batches) {
-            transfers.add(Transfers.parseFrom(batch));
+            transfers.add(Packing.unpack(Transfers.parseFrom(batch)));
         }
     }
 
@@ -204,10 +208,10 @@ public final class Ledger {
         }
     }
 
-    private static void requireKnown(int format) {
-        if (format != FORMAT) {
-            throw new IllegalStateException("the stored state has format " + format + ", and this version reads only "
-                    + FORMAT + "; run the version that wrote it");
+    private static void requireKnown(int format, int newest) {
+        if (format < FORMAT || format > newest) {
+            throw new IllegalStateException("the stored state has format " + format + ", and this version reads up to "
+                    + newest + "; run the version that wrote it");
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.foreflow.controller.server;
 
 import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.Packing;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.Answer;
 import io.foreflow.wire.Assignments;
@@ -34,6 +35,7 @@ public final class Peer {
     private long lastSessionId = Long.MIN_VALUE;
     private long heardNanos;
     private boolean unflushed;
+    private boolean readsPacked;
     private String objection = "";
 
     Peer(IoShard shard, PeerChannel connection, long nowNanos) {
@@ -95,6 +97,10 @@ public final class Peer {
         }
         to.confirmedNonce = Math.max(to.confirmedNonce, message.getNonce());
         to.resumed |= message.hasResume();
+        to.mayPack |= message.getResume().getReadsPacked();
+        if (readsPacked && message.hasAssignments()) {
+            message.setAssignments(Packing.pack(message.getAssignments()));
+        }
         write(message.setSession(to.id)
                 .setIndex(to.sent++)
                 .setTerm(to.term.number)
@@ -136,6 +142,7 @@ public final class Peer {
             }
             checkTopology(claimed, hello);
             node = claimed;
+            readsPacked = hello.getReadsPacked();
         }
         sendStanding();
     }
@@ -220,7 +227,7 @@ public final class Peer {
             return;
         }
         try {
-            List<Transfers> batches = ReportReader.read(report, current.nextSequence);
+            List<Transfers> batches = ReportReader.read(report, current.nextSequence, current.mayPack);
             List<Assignments> assignments = new ArrayList<>(batches.size());
             for (Transfers batch : batches) {
                 Assignments chosen = current.term.planner.choose(current.slot, batch);

@@ -62,6 +62,15 @@ final class Proposals {
         }
     }
 
+    /** Whether reports may hold packed transfers. Once it has said so, every entry of the term is marked as such. */
+    boolean allowPacking() {
+        boolean allowed = log.entryFormat() >= Ledger.PACKED_FORMAT && !Boolean.getBoolean("nopack");
+        if (allowed) {
+            entry.setFormat(Ledger.PACKED_FORMAT);
+        }
+        return allowed;
+    }
+
     private void propose(long nowNanos) {
         Proposed proposed = new Proposed(onCommit, nowNanos);
         byte[] bytes = entry.build().toByteArray();

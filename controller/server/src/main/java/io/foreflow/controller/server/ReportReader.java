@@ -2,6 +2,7 @@ package io.foreflow.controller.server;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.foreflow.protocol.Packing;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Report;
 import io.foreflow.wire.Transfers;
@@ -17,18 +18,24 @@ final class ReportReader {
     /** What the ledger can store. A host that only the agent knows yet gets default routing. */
     private static final int HOST_LIMIT = 1 << 16;
 
+    /** More than a frame holds unpacked. Packed rows may take no bytes at all. */
+    private static final int ROWS_MAX = 1 << 19;
+
     private ReportReader() {}
 
     /** Its batches must come in order, from {@code nextSequence} or later. */
-    static List<Transfers> read(Report report, long nextSequence) throws BadMessageException {
+    static List<Transfers> read(Report report, long nextSequence, boolean mayPack) throws BadMessageException {
         List<Transfers> batches = new ArrayList<>(report.getTransfersCount());
         long next = nextSequence;
+        int rows = 0;
         for (ByteString encoded : report.getTransfersList()) {
-            Transfers batch = parse(encoded);
+            Transfers batch = parse(encoded, mayPack);
             long first = batch.getFirstSequence();
             require(first >= next && first < SEQUENCE_LIMIT, "sequence numbers out of order");
             checkRows(batch);
             batches.add(batch);
+            rows += batch.getSizeBytesCount();
+            require(rows <= ROWS_MAX, "too many rows");
             next = first + batch.getSizeBytesCount();
         }
         for (Endings endings : report.getEndingsList()) {
@@ -44,9 +51,11 @@ final class ReportReader {
         };
     }
 
-    private static Transfers parse(ByteString encoded) throws BadMessageException {
+    private static Transfers parse(ByteString encoded, boolean mayPack) throws BadMessageException {
         try {
-            return Transfers.parseFrom(encoded);
+            Transfers batch = Transfers.parseFrom(encoded);
+            require(mayPack || batch.getPacked().isEmpty(), "packed transfers, which some replica cannot read");
+            return Packing.unpack(batch);
         } catch (InvalidProtocolBufferException e) {
             throw new BadMessageException("a report with unreadable transfers: " + e.getMessage());
         }

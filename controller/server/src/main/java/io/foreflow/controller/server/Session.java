@@ -25,6 +25,9 @@ final class Session {
     /** One past the last transfer that this session has been let announce. */
     long nextSequence;
 
+    /** Whether it has been told that it may send packed transfers. */
+    boolean mayPack;
+
     Session(long id, NodeId node, int slot, Term term, Peer peer) {
         this.id = id;
         this.node = node;

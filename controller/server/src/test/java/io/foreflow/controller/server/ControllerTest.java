@@ -1,11 +1,13 @@
 package io.foreflow.controller.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.foreflow.common.model.Topology;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.protocol.Packing;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -243,6 +245,24 @@ class ControllerTest {
         assertThat(ledger.bookOf(0).transfers().all()).containsExactly(Fixtures.batch(1, 99));
         assertThat(agent.assigned).hasSize(99);
         assertThat(agent.receiver.counts().announcedAgain()).isEqualTo(99);
+    }
+
+    @Test
+    void transfersArePackedOnlyOnceEveryReplicaReadsThem() {
+        agent.announce(0, 4);
+        rig.pass(10);
+        assertThat(ledger.bookOf(0).transfers().all())
+                .as("sizes are exact unless packed")
+                .containsExactly(Fixtures.batch(0, 4));
+
+        rig.entryFormat = Ledger.PACKED_FORMAT;
+        Rig.Agent later = rig.start(1);
+        rig.pass(200);
+        later.announce(0, 4);
+        rig.pass(10);
+        assertThat(ledger.bookOf(1).transfers().all())
+                .containsExactly(assertDoesNotThrow(() -> Packing.unpack(Packing.pack(Fixtures.batch(0, 4)))));
+        assertThat(later.assigned).hasSize(4);
     }
 
     @Test

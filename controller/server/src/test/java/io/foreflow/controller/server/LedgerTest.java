@@ -67,10 +67,10 @@ class LedgerTest {
 
     @Test
     void refusesALaterFormat() {
-        byte[] entry = LedgerEntry.newBuilder().setFormat(2).build().toByteArray();
+        byte[] entry = LedgerEntry.newBuilder().setFormat(3).build().toByteArray();
 
         ledger.post(entry);
-        assertThatThrownBy(ledger::catchUp).hasMessageContaining("format 2");
+        assertThatThrownBy(ledger::catchUp).hasMessageContaining("format 3");
     }
 
     /** The files were written once, by the first version. Never write them again. */

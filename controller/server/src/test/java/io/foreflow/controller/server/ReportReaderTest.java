@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.planner.Planner;
+import io.foreflow.protocol.Packing;
 import io.foreflow.protocol.TransferTable;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Endings;
@@ -21,7 +22,8 @@ class ReportReaderTest {
     @Property(tries = 5000, seed = "1")
     void whateverPassesCanBeStoredAndPlaced(@ForAll long seed) {
         Random random = new Random(seed);
-        byte[] bytes = Fixtures.batch(random.nextInt(200), 4).toByteArray();
+        Transfers sound = Fixtures.batch(random.nextInt(200), 4);
+        byte[] bytes = (seed % 2 == 0 ? sound : Packing.pack(sound)).toByteArray();
         for (int flips = random.nextInt(1, 4); flips > 0; flips--) {
             bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
         }
@@ -62,6 +64,6 @@ class ReportReaderTest {
     }
 
     private static List<Transfers> read(Report.Builder report) throws BadMessageException {
-        return ReportReader.read(report.build(), 0);
+        return ReportReader.read(report.build(), 0, true);
     }
 }

@@ -89,6 +89,7 @@ final class Rig implements ReplicatedLog {
     boolean confirming = true;
     boolean leaderRunning = true;
     boolean planning = true;
+    int entryFormat = 1;
     long nowNanos;
 
     private final Queue<Runnable> events = new ArrayDeque<>();
@@ -146,6 +147,11 @@ final class Rig implements ReplicatedLog {
     @Override
     public int replicaCount() {
         return 1;
+    }
+
+    @Override
+    public int entryFormat() {
+        return entryFormat;
     }
 
     @Override

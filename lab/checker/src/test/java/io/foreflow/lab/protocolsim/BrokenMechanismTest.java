@@ -100,18 +100,18 @@ class BrokenMechanismTest {
     }
 
     @Test
-void aRelayThatEndsTlsCanAcknowledgeWhatNoLeaderHolds() {
-compare(Sabotage.TRUSTED_RELAY, Promise.DURABILITY, 3, World::addRelays, world -> {
-assertThat(world.agents).allMatch(ReceiverNode::isRelayed);
-world.relays.forEach(relay -> relay.lyingUntilNanos = world.time.now() + 300 * MS);
-submitJobs(world);
-world.time.runFor(250 * MS);
-world.leader().orElseThrow().kill(false);
-world.time.runFor(3 * SECOND);
-});
-}
+    void aRelayThatEndsTlsCanAcknowledgeWhatNoLeaderHolds() {
+        compare(Sabotage.TRUSTED_RELAY, Promise.DURABILITY, 3, World::addRelays, world -> {
+            assertThat(world.agents).allMatch(ReceiverNode::isRelayed);
+            world.relays.forEach(relay -> relay.lyingUntilNanos = world.time.now() + 300 * MS);
+            submitJobs(world);
+            world.time.runFor(250 * MS);
+            world.leader().orElseThrow().kill(false);
+            world.time.runFor(3 * SECOND);
+        });
+    }
 
-@Test
+    @Test
     void withoutReorderingReducersGetWrongBytes() {
         compare(Sabotage.NO_REORDERING, Promise.BYTES, 3, world -> {
             world.weather.cast(new Spell((from, to) -> from == world.spines.get(0), 0, 0, 1, 30 * MS), 5 * SECOND);
@@ -138,9 +138,12 @@ world.time.runFor(3 * SECOND);
         world.weather.cast(Spell.betweenControllers(some), spanNanos);
     }
 
-    private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> story) { compare(sabotage, promise, replicas, world -> {}, story); }
+    private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> story) {
+        compare(sabotage, promise, replicas, world -> {}, story);
+    }
 
-private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<World> setUp, Consumer<World> story) {
+    private void compare(
+            Sabotage sabotage, Promise promise, int replicas, Consumer<World> setUp, Consumer<World> story) {
         List<Violation> seen = new ArrayList<>();
         Verdict sound = play(new World(SEED, replicas, Sabotage.NONE, seen::add), setUp, story);
         assertThat(seen).isEmpty();
@@ -152,7 +155,7 @@ private void compare(Sabotage sabotage, Promise promise, int replicas, Consumer<
     }
 
     private Verdict play(World world, Consumer<World> setUp, Consumer<World> story) {
-setUp.accept(world);
+        setUp.accept(world);
         // An overloaded controller would refuse the transfers that a story is about.
         world.transfersMax = Long.MAX_VALUE;
         world.nodes().forEach(Node::start);

@@ -38,7 +38,9 @@ final class Faults {
         WIPE,
         REWIND,
         REPLACE,
-        WRONG_PEERS, LYING_RELAY }
+        WRONG_PEERS,
+        LYING_RELAY
+    }
 
     private final World world;
     private final Timeline time;
@@ -75,7 +77,7 @@ final class Faults {
         ControllerMachine controller = time.chance(0.5) ? world.leader().orElse(backedUp) : any(world.controllers);
         boolean anyNode = kind.compareTo(Kind.DEAFEN) <= 0 && time.chance(0.5);
         boolean onRelay = !world.relays.isEmpty() && (kind == Kind.LYING_RELAY || (anyNode && time.chance(0.5)));
-Node node = onRelay ? any(world.relays) : anyNode ? any(world.receivers()) : controller;
+        Node node = onRelay ? any(world.relays) : anyNode ? any(world.receivers()) : controller;
         String name = kind.name().toLowerCase(Locale.ROOT);
         history.record("struck", "kind", name, "target", node.toString(), "span_ms", spanNanos / MS);
         switch (kind) {
@@ -98,8 +100,12 @@ Node node = onRelay ? any(world.relays) : anyNode ? any(world.receivers()) : con
             case RESTART_ALL -> world.controllers.forEach(each -> restart(each, time.random.nextLong(spanNanos)));
             case STUCK_DISK -> controller.disk.stuckUntilNanos = time.now() + spanNanos;
             case WRONG_PEERS -> mislist(controller, spanNanos);
-            case LYING_RELAY -> { if (node instanceof RelayMachine relay) { relay.lyingUntilNanos = time.now() + spanNanos; } }
-case FILL -> fill(controller, spanNanos);
+            case LYING_RELAY -> {
+                if (node instanceof RelayMachine relay) {
+                    relay.lyingUntilNanos = time.now() + spanNanos;
+                }
+            }
+            case FILL -> fill(controller, spanNanos);
             case WIPE, REWIND, REPLACE -> loseDisk(kind, controller, spanNanos);
         }
     }

@@ -1,13 +1,12 @@
 package io.foreflow.lab.protocolsim;
 
-import java.util.function.Consumer;
-
 import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.server.BadMessageException;
 import io.foreflow.controller.server.Peer;
 import io.foreflow.controller.server.PeerChannel;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
+import java.util.function.Consumer;
 
 /** One connection from an agent or a switch to a controller. It may go through a relay. Unlike TCP, it may lose, repeat and reorder. */
 final class Line implements PeerChannel {
@@ -16,20 +15,22 @@ final class Line implements PeerChannel {
     private final Life serverLife;
     private final Life.Strand shardThread;
     private final RelayMachine relay;
-private final Life relayLife;
-FromController lastFromController = FromController.getDefaultInstance();
+    private final Life relayLife;
+    FromController lastFromController = FromController.getDefaultInstance();
 
-/** Whether a controller's word has come through. */
-boolean worked;
+    /** Whether a controller's word has come through. */
+    boolean worked;
 
-private Peer peer;
+    private Peer peer;
     private boolean closedAtServer;
 
     /** {@code relay} is null for a direct connection. */
-Line(ReceiverNode client, RelayMachine relay, ControllerMachine server) {
-this.relay = relay;
-relayLife = relay == null ? null : relay.life;
-if (relay != null) { relay.lines.add(this); }
+    Line(ReceiverNode client, RelayMachine relay, ControllerMachine server) {
+        this.relay = relay;
+        relayLife = relay == null ? null : relay.life;
+        if (relay != null) {
+            relay.lines.add(this);
+        }
         this.client = client;
         this.server = server;
         serverLife = server.life;
@@ -39,7 +40,8 @@ if (relay != null) { relay.lines.add(this); }
         shardThread.execute(() -> peer = server.controller.shards().get(number).accept(this, server.time.now()));
     }
 
-    void toController(ToController message) { toServer(onward -> relay.up(this, message, onward), () -> {
+    void toController(ToController message) {
+        toServer(onward -> relay.up(this, message, onward), () -> {
             try {
                 peer.received(message, server.time.now());
             } catch (BadMessageException e) {
@@ -52,30 +54,36 @@ if (relay != null) { relay.lines.add(this); }
         });
     }
 
-    void hangUp() { toServer(onward -> relay.hold(0, onward), this::close); }
+    void hangUp() {
+        toServer(onward -> relay.hold(0, onward), this::close);
+    }
 
-void relayHungUp() {
-atServer(relay, this::close);
-resetFromRelay();
-}
+    void relayHungUp() {
+        atServer(relay, this::close);
+        resetFromRelay();
+    }
 
-/** The agent's TLS refuses it, unless agents have been made to trust their relay. */
-void forgeToClient(FromController forged) {
-client.world.weather.send(relay, client, () -> {
-if (client.world.sabotage == Sabotage.TRUSTED_RELAY) {
-client.arrived(this, server.id.index(), forged, server.time.now());
-} else {
-client.lost(this, server.id.index());
-hangUp();
-}
-});
-}
+    /** The agent's TLS refuses it, unless agents have been made to trust their relay. */
+    void forgeToClient(FromController forged) {
+        client.world.weather.send(relay, client, () -> {
+            if (client.world.sabotage == Sabotage.TRUSTED_RELAY) {
+                client.arrived(this, server.id.index(), forged, server.time.now());
+            } else {
+                client.lost(this, server.id.index());
+                hangUp();
+            }
+        });
+    }
 
-/** The controller's TLS refuses it. */
-void forgeToServer() { atServer(relay, this::close); }
+    /** The controller's TLS refuses it. */
+    void forgeToServer() {
+        atServer(relay, this::close);
+    }
 
-@Override
-public boolean isRelayed() { return relay != null; }
+    @Override
+    public boolean isRelayed() {
+        return relay != null;
+    }
 
     @Override
     public boolean isFrom(NodeId node) {
@@ -87,7 +95,7 @@ public boolean isRelayed() { return relay != null; }
         long sentNanos = server.time.now();
         if (!closedAtServer) {
             lastFromController = message;
-toClient(() -> client.arrived(this, server.id.index(), message, sentNanos));
+            toClient(() -> client.arrived(this, server.id.index(), message, sentNanos));
         }
     }
 
@@ -99,38 +107,47 @@ toClient(() -> client.arrived(this, server.id.index(), message, sentNanos));
         if (!closedAtServer) {
             closedAtServer = true;
             server.lines.remove(this);
-if (relay != null) { relay.lines.remove(this); }
+            if (relay != null) {
+                relay.lines.remove(this);
+            }
             shardThread.execute(() -> peer.disconnected());
             reset();
         }
     }
 
     private void toServer(Consumer<Runnable> atRelay, Runnable action) {
-if (relay == null) {
-atServer(client, action);
-return;
-}
-client.world.weather.send(client, relay, () -> {
-if (relayLife.isAlive()) {
-atRelay.accept(() -> atServer(relay, action));
-} else if (relay.life.isAlive()) {
-resetFromRelay();
-}
-});
-}
+        if (relay == null) {
+            atServer(client, action);
+            return;
+        }
+        client.world.weather.send(client, relay, () -> {
+            if (relayLife.isAlive()) {
+                atRelay.accept(() -> atServer(relay, action));
+            } else if (relay.life.isAlive()) {
+                resetFromRelay();
+            }
+        });
+    }
 
-private void toClient(Runnable arrival) {
-Weather weather = client.world.weather;
-if (relay == null) {
-weather.send(server, client, arrival);
-} else {
-weather.send(server, relay, () -> { if (relayLife.isAlive()) { relay.down(() -> weather.send(relay, client, arrival)); } });
-}
-}
+    private void toClient(Runnable arrival) {
+        Weather weather = client.world.weather;
+        if (relay == null) {
+            weather.send(server, client, arrival);
+        } else {
+            weather.send(server, relay, () -> {
+                if (relayLife.isAlive()) {
+                    relay.down(() -> weather.send(relay, client, arrival));
+                }
+            });
+        }
+    }
 
-private void resetFromRelay() { client.world.weather.send(relay, client, () -> client.lost(this, server.id.index())); }
+    private void resetFromRelay() {
+        client.world.weather.send(relay, client, () -> client.lost(this, server.id.index()));
+    }
 
-private void atServer(Node from, Runnable action) { client.world.weather.send(from, server, () -> {
+    private void atServer(Node from, Runnable action) {
+        client.world.weather.send(from, server, () -> {
             if (serverLife.isAlive()) {
                 shardThread.execute(() -> {
                     if (!closedAtServer) {

@@ -30,7 +30,13 @@ class ProtocolTest {
     void forTenThousandSeeds() {
         runSeeds(10_000);
 
-        assertThat(List.of(total.restores, total.lies, total.startsRefused, total.epochsRefused, total.steeredPackets, total.ruledPackets))
+        assertThat(List.of(
+                        total.restores,
+                        total.lies,
+                        total.startsRefused,
+                        total.epochsRefused,
+                        total.steeredPackets,
+                        total.ruledPackets))
                 .doesNotContain(0L);
     }
 

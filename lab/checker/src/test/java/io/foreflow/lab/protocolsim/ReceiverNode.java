@@ -1,10 +1,5 @@
 package io.foreflow.lab.protocolsim;
 
-import io.foreflow.protocol.Routes;
-import java.util.List;
-import java.util.stream.Stream;
-import io.foreflow.protocol.relay.RelayGroups;
-
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.model.NodeId;
@@ -12,11 +7,15 @@ import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.ControllerLinks;
 import io.foreflow.protocol.Receiver;
 import io.foreflow.protocol.ReceiverIo;
+import io.foreflow.protocol.Routes;
+import io.foreflow.protocol.relay.RelayGroups;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** What agents and switches share: one thread, a production {@link Receiver}, and its connections. */
 abstract class ReceiverNode extends Node implements ControllerLinks {
@@ -26,7 +25,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     Receiver receiver;
 
     private Line[] lines;
-private Routes[] routes;
+    private Routes[] routes;
     // Seen on the wire, and so not the receiver's own word.
     private long latestWordSentNanos;
     private long unansweredReportNanos;
@@ -44,7 +43,9 @@ private Routes[] routes;
     final void boot() {
         loop = life.newStrand();
         lines = new Line[world.controllers.size()];
-routes = Stream.generate(() -> new Routes(relays().size())).limit(lines.length).toArray(Routes[]::new);
+        routes = Stream.generate(() -> new Routes(relays().size()))
+                .limit(lines.length)
+                .toArray(Routes[]::new);
         unansweredReportNanos = NONE;
         receiver = newReceiver(new ReceiverIo(
                 lines.length,
@@ -80,7 +81,7 @@ routes = Stream.generate(() -> new Routes(relays().size())).limit(lines.length).
                 return;
             }
             line.worked = true;
-if (!message.hasStanding() && !message.hasClose()) {
+            if (!message.hasStanding() && !message.hasClose()) {
                 latestWordSentNanos = Math.max(latestWordSentNanos, sentNanos);
             }
             if (message.hasAnswer() || message.hasResume()) {
@@ -94,7 +95,11 @@ if (!message.hasStanding() && !message.hasClose()) {
         loop.execute(() -> {
             if (lines[controller] == line) {
                 lines[controller] = null;
-if (line.worked) { routes[controller].lost(); } else { routes[controller].failed(); }
+                if (line.worked) {
+                    routes[controller].lost();
+                } else {
+                    routes[controller].failed();
+                }
                 receiver.disconnected(controller, time.now());
             }
         });
@@ -118,25 +123,31 @@ if (line.worked) { routes[controller].lost(); } else { routes[controller].failed
     }
 
     boolean isRelayed() {
-int controller = receiver.status().controller();
-return controller >= 0 && lines[controller] != null && lines[controller].isRelayed();
-}
+        int controller = receiver.status().controller();
+        return controller >= 0 && lines[controller] != null && lines[controller].isRelayed();
+    }
 
-private List<RelayMachine> relays() {
-return id.role() != NodeId.Role.AGENT || world.relays.isEmpty() ? List.of() : RelayGroups.relaysOf(World.TOPOLOGY, id.index()).stream().map(world.relays::get).toList();
-}
+    private List<RelayMachine> relays() {
+        return id.role() != NodeId.Role.AGENT || world.relays.isEmpty()
+                ? List.of()
+                : RelayGroups.relaysOf(World.TOPOLOGY, id.index()).stream()
+                        .map(world.relays::get)
+                        .toList();
+    }
 
-/** Null to go straight to the controller. */
-private RelayMachine nextRelay(Routes ways) {
-while (ways.relay().isPresent()) {
-RelayMachine relay = relays().get(ways.relay().getAsInt());
-if (relay.life.isAlive()) { return relay; }
-ways.failed();
-}
-return null;
-}
+    /** Null to go straight to the controller. */
+    private RelayMachine nextRelay(Routes ways) {
+        while (ways.relay().isPresent()) {
+            RelayMachine relay = relays().get(ways.relay().getAsInt());
+            if (relay.life.isAlive()) {
+                return relay;
+            }
+            ways.failed();
+        }
+        return null;
+    }
 
-private void tick() {
+    private void tick() {
         loop.schedule(this::tick, receiver.tick(time.now()));
     }
 

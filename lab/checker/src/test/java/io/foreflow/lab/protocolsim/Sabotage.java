@@ -24,8 +24,8 @@ enum Sabotage {
     /** Epochs are not compared, and a leader renews leases without asking its quorum. */
     NO_FENCE,
     /** TLS ends at the relay, so an agent cannot tell its word from the leader's. */
-TRUSTED_RELAY,
-/** Chunks are numbered as they arrive. */
+    TRUSTED_RELAY,
+    /** Chunks are numbered as they arrive. */
     NO_REORDERING,
     NO_LEASE;
 
@@ -96,6 +96,11 @@ TRUSTED_RELAY,
             @Override
             public int replicaCount() {
                 return log.replicaCount();
+            }
+
+            @Override
+            public int entryFormat() {
+                return log.entryFormat();
             }
 
             @Override

@@ -8,7 +8,7 @@ final class Tally {
     long faults;
     long terms;
     long restores;
-long lies;
+    long lies;
     long startsRefused;
     long acknowledged;
     long epochsRefused;
@@ -23,7 +23,7 @@ long lies;
         faults += other.faults;
         terms += other.terms;
         restores += other.restores;
-lies += other.lies;
+        lies += other.lies;
         startsRefused += other.startsRefused;
         acknowledged += other.acknowledged;
         epochsRefused += other.epochsRefused;
@@ -45,7 +45,8 @@ lies += other.lies;
                 faults,
                 terms,
                 restores,
-                startsRefused, lies,
+                startsRefused,
+                lies,
                 acknowledged,
                 epochsRefused,
                 steeredPackets,

@@ -32,18 +32,21 @@ final class World {
     final List<AgentMachine> agents;
     final List<SwitchMachine> leaves;
     final List<SwitchMachine> spines;
-    
-/** One on each host, or none. */
-final List<RelayMachine> relays = new ArrayList<>();
 
-long transfersMax;
+    /** One on each host, or none. */
+    final List<RelayMachine> relays = new ArrayList<>();
+
+    long transfersMax;
 
     /** The product as it is, and the first violation ends the run. */
     World(long seed) {
         this(seed, seed % 2 == 0 ? 3 : 5, Sabotage.NONE, violation -> {
-            throw violation; });
-if (seed % 4 >= 2) { addRelays(); }
-}
+            throw violation;
+        });
+        if (seed % 4 >= 2) {
+            addRelays();
+        }
+    }
 
     World(long seed, int replicas, Sabotage sabotage, Consumer<Violation> onViolation) {
         this.sabotage = sabotage;
@@ -64,16 +67,20 @@ if (seed % 4 >= 2) { addRelays(); }
     }
 
     /** Call before anything starts. */
-void addRelays() { agents.forEach(agent -> relays.add(new RelayMachine(this, agent.id.index()))); }
+    void addRelays() {
+        agents.forEach(agent -> relays.add(new RelayMachine(this, agent.id.index())));
+    }
 
-List<ReceiverNode> receivers() {
+    List<ReceiverNode> receivers() {
         return Stream.of(agents, leaves, spines)
                 .<ReceiverNode>flatMap(List::stream)
                 .toList();
     }
 
     List<Node> nodes() {
-        return Stream.of(controllers, relays, receivers()).<Node>flatMap(List::stream).toList();
+        return Stream.of(controllers, relays, receivers())
+                .<Node>flatMap(List::stream)
+                .toList();
     }
 
     Optional<ControllerMachine> leader() {

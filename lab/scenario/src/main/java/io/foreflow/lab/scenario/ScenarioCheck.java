@@ -125,7 +125,7 @@ final class ScenarioCheck {
             case SPINE, LINK -> exists("spine", target.index(), cluster.spines(), "events", position);
             case MACHINE, AGENT, DISK -> exists("host", target.index(), cluster.hostsPerRack(), "events", position);
             case RELAY -> exists("relay", target.index(), cluster.hostsPerRack() < 2 ? 0 : 2, "events", position);
-case LEADER, FOLLOWER, CONTROLLERS, LEAF -> {}
+            case LEADER, FOLLOWER, CONTROLLERS, LEAF -> {}
         }
     }
 

@@ -22,7 +22,7 @@ public record Target(Kind kind, int rack, int index, int disk) {
         LEAF("leafR"),
         MACHINE("rackR/hostI"),
         AGENT("rackR/hostI/agent"),
-RELAY("rackR/hostI/relay"),
+        RELAY("rackR/hostI/relay"),
         LINK("rackR/spineI"),
         DISK("rackR/hostI/diskD");
 
@@ -52,7 +52,7 @@ RELAY("rackR/hostI/relay"),
         }
         throw new IllegalArgumentException("'" + text + "' is not a target such as leader, follower, controllers, "
                 + "controller0, spine2, leaf1, rack1/host3, rack1/host3/agent, rack1/host0/relay, "
-+ "rack1/host3/disk0 or rack0/spine1");
+                + "rack1/host3/disk0 or rack0/spine1");
     }
 
     /** The number in the whole cluster of a machine, or of the host of an agent or a disk. */

@@ -1,6 +1,8 @@
 package io.foreflow.controller.raft.logic;
 
+import io.foreflow.controller.raft.ReplicatedLog;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ final class Contact {
 
     private final ReplicaIncarnations incarnations;
     private final AtomicLongArray heardTicks;
+    private final AtomicIntegerArray entryFormats;
     private final AtomicLong ticks = new AtomicLong();
     private @Nullable Mark awaited;
     private @Nullable Mark reached;
@@ -27,11 +30,18 @@ final class Contact {
     Contact(ReplicaIncarnations incarnations) {
         this.incarnations = incarnations;
         heardTicks = new AtomicLongArray(incarnations.count());
+        entryFormats = new AtomicIntegerArray(incarnations.count());
     }
 
     /** Safe from any thread. */
-    void heard(int replica) {
+    void heard(int replica, int entryFormat) {
         heardTicks.set(replica, ticks.get());
+        entryFormats.set(replica, entryFormat);
+    }
+
+    /** Safe from any thread. */
+    int entryFormat() {
+        return Math.max(1, incarnations.others().map(entryFormats::get).reduce(ReplicatedLog.ENTRY_FORMAT, Math::min));
     }
 
     void leaderHasCommitted(long index) {

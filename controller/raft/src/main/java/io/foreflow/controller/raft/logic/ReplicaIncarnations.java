@@ -1,5 +1,6 @@
 package io.foreflow.controller.raft.logic;
 
+import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.wire.replica.Answer;
 import io.foreflow.wire.replica.PeerMessage;
 import java.util.Arrays;
@@ -64,6 +65,7 @@ final class ReplicaIncarnations {
                 replica,
                 message.setIncarnation(incarnation)
                         .setCluster(membership.cluster())
+                        .setEntryFormat(ReplicatedLog.ENTRY_FORMAT)
                         .build());
     }
 

@@ -120,7 +120,7 @@ public final class ReplicaLogic implements ReplicatedLog {
             return;
         }
         boolean fromHolder = incarnations.holder(from) == message.getIncarnation();
-        contact.heard(from);
+        contact.heard(from, message.getEntryFormat());
         if (fromHolder && message.hasPing()) {
             parts.heartbeats().onPing(from, message.getTerm(), message.getPing());
         } else if (fromHolder && message.hasPong()) {
@@ -170,6 +170,11 @@ public final class ReplicaLogic implements ReplicatedLog {
     @Override
     public int replicaCount() {
         return incarnations.count();
+    }
+
+    @Override
+    public int entryFormat() {
+        return contact.entryFormat();
     }
 
     @Override

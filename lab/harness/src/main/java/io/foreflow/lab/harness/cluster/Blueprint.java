@@ -1,9 +1,5 @@
 package io.foreflow.lab.harness.cluster;
 
-import io.foreflow.protocol.relay.RelayGroups;
-import io.foreflow.protocol.relay.RelaySettings;
-import io.foreflow.lab.scenario.Target;
-
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
@@ -15,6 +11,9 @@ import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.lab.harness.hedera.HederaConfig;
 import io.foreflow.lab.harness.routers.RouterPlan;
 import io.foreflow.lab.scenario.Policy;
+import io.foreflow.lab.scenario.Target;
+import io.foreflow.protocol.relay.RelayGroups;
+import io.foreflow.protocol.relay.RelaySettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -222,7 +221,7 @@ public final class Blueprint {
         settings.put("scheduler", scheduler().scaledDown(scale));
         settings.put("controllers", controllersFrom(id, "listen"));
         settings.put("relay", relay(id));
-settings.put("cache", local(host, "cache"));
+        settings.put("cache", local(host, "cache"));
         settings.put("state", id + ".state");
         add(id, Node.Kind.AGENT, settings);
     }
@@ -240,16 +239,27 @@ settings.put("cache", local(host, "cache"));
     }
 
     /** Relays run where the product would start them, and in any scenario that strikes one. */
-private Map<String, Object> relay(NodeId agent) {
-boolean used = hardware.hosts() >= RelaySettings.DEFAULT.fromHosts()
-|| layout.scenario().events().stream().anyMatch(event -> event.effect().target().kind() == Target.Kind.RELAY);
-List<NodeId> relays = RelayGroups.relaysOf(topology(), agent.index()).stream().filter(host -> used).map(host -> new NodeId(Role.RELAY, host)).toList();
-return Map.of(
-"via", relays.stream().map(relay -> wiring.route(agent, relay, reachable(relay, "listen"))).toList(),
-"listen", relays.stream().filter(relay -> relay.index() == agent.index()).findAny().map(own -> reachable(own, "listen")));
-}
+    private Map<String, Object> relay(NodeId agent) {
+        boolean used = hardware.hosts() >= RelaySettings.DEFAULT.fromHosts()
+                || layout.scenario().events().stream()
+                        .anyMatch(event -> event.effect().target().kind() == Target.Kind.RELAY);
+        List<NodeId> relays = RelayGroups.relaysOf(topology(), agent.index()).stream()
+                .filter(host -> used)
+                .map(host -> new NodeId(Role.RELAY, host))
+                .toList();
+        return Map.of(
+                "via",
+                        relays.stream()
+                                .map(relay -> wiring.route(agent, relay, reachable(relay, "listen")))
+                                .toList(),
+                "listen",
+                        relays.stream()
+                                .filter(relay -> relay.index() == agent.index())
+                                .findAny()
+                                .map(own -> reachable(own, "listen")));
+    }
 
-private Map<String, Object> gateway(int host) {
+    private Map<String, Object> gateway(int host) {
         Map<String, Object> gateway = new LinkedHashMap<>();
         List<Object> services = new ArrayList<>();
         gateway.put("services", services);

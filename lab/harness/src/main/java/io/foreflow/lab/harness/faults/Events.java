@@ -1,8 +1,5 @@
 package io.foreflow.lab.harness.faults;
 
-import io.foreflow.protocol.relay.RackRelay;
-
-
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.lab.harness.cluster.Blueprint;
@@ -15,6 +12,7 @@ import io.foreflow.lab.scenario.Effect.Fault;
 import io.foreflow.lab.scenario.Event;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.scenario.Target;
+import io.foreflow.protocol.relay.RackRelay;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -177,8 +175,10 @@ public final class Events implements AutoCloseable {
     }
 
     private boolean removesController(Fault fault, List<NodeId> nodes, Optional<Leader> leader) {
-        if (nodes.get(0).role() == NodeId.Role.RELAY) { return false; }
-if (nodes.get(0).role() == NodeId.Role.AGENT) {
+        if (nodes.get(0).role() == NodeId.Role.RELAY) {
+            return false;
+        }
+        if (nodes.get(0).role() == NodeId.Role.AGENT) {
             return CUTS.contains(fault.kind()) && !victims.controllers().isEmpty();
         }
         long lost = victims.controllers().stream().filter(silenced::has).count();
@@ -198,9 +198,11 @@ if (nodes.get(0).role() == NodeId.Role.AGENT) {
         }
         List<Child> children =
                 nodes.stream().flatMap(node -> childrenOf(node, fault.target())).toList();
-        List<ProcessHandle> family =
-                children.stream().flatMap(child -> struckOf(child, fault.target().kind())).toList();
-boolean agentAlone = fault.target().kind() == Target.Kind.AGENT || fault.target().kind() == Target.Kind.RELAY;
+        List<ProcessHandle> family = children.stream()
+                .flatMap(child -> struckOf(child, fault.target().kind()))
+                .toList();
+        boolean agentAlone =
+                fault.target().kind() == Target.Kind.AGENT || fault.target().kind() == Target.Kind.RELAY;
         return switch (fault.kind()) {
             case KILL -> () -> agentAlone ? killAgent(family, lasts) : processes.kill(children, family);
             case PAUSE -> () -> processes.freeze(agentAlone ? family.subList(1, family.size()) : family);
@@ -214,21 +216,25 @@ boolean agentAlone = fault.target().kind() == Target.Kind.AGENT || fault.target(
     }
 
     /** The child's own process, and those beneath it that the target means. */
-private static Stream<ProcessHandle> struckOf(Child child, Target.Kind kind) {
-List<ProcessHandle> family = child.family();
-return family.stream().filter(process -> switch (kind) {
-case AGENT -> !isRelay(process);
-case RELAY -> isRelay(process) || process.equals(family.get(0));
-default -> true;
-});
-}
+    private static Stream<ProcessHandle> struckOf(Child child, Target.Kind kind) {
+        List<ProcessHandle> family = child.family();
+        return family.stream().filter(process -> switch (kind) {
+            case AGENT -> !isRelay(process);
+            case RELAY -> isRelay(process) || process.equals(family.get(0));
+            default -> true;
+        });
+    }
 
-private static boolean isRelay(ProcessHandle process) {
-return process.info().commandLine().filter(line -> line.contains(RackRelay.PROCESS_MARK)).isPresent();
-}
+    private static boolean isRelay(ProcessHandle process) {
+        return process.info()
+                .commandLine()
+                .filter(line -> line.contains(RackRelay.PROCESS_MARK))
+                .isPresent();
+    }
 
-private Stream<Child> childrenOf(NodeId node, Target target) {
-        Child own = cluster.child((node.role() == NodeId.Role.RELAY ? new NodeId(NodeId.Role.AGENT, node.index()) : node).toString());
+    private Stream<Child> childrenOf(NodeId node, Target target) {
+        Child own = cluster.child(
+                (node.role() == NodeId.Role.RELAY ? new NodeId(NodeId.Role.AGENT, node.index()) : node).toString());
         return target.kind() == Target.Kind.MACHINE
                 ? Stream.of(own, cluster.child(Blueprint.disksOf(node.index())), hosts.get(node.index()))
                 : Stream.of(own);

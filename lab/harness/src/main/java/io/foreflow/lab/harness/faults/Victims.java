@@ -61,7 +61,7 @@ final class Victims {
             case MACHINE -> List.of(new NodeId(Role.AGENT, target.host(hardware)));
             case AGENT -> hasAgents() ? List.of(new NodeId(Role.AGENT, target.host(hardware))) : List.of();
             case RELAY -> controllers.isEmpty() ? List.of() : List.of(new NodeId(Role.RELAY, target.host(hardware)));
-case LINK, DISK -> throw new IllegalArgumentException(target + " is not a process");
+            case LINK, DISK -> throw new IllegalArgumentException(target + " is not a process");
         };
     }
 
