@@ -15,6 +15,9 @@ public interface Observer {
      */
     void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos);
 
+    /** A stage has begun to read a shuffle that another has read before, as a sort does after sampling it. */
+    default void shuffleReadAgain(Shuffle shuffle, long nowNanos) {}
+
     /** That reducer has ended, and so has had whatever it reads straight from this host's files. */
     default void reducerEnded(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {}
 }

@@ -24,6 +24,11 @@ final class LocalShuffle {
     /** How often a request has contradicted {@link #reducers}, by first partition. */
     final Int2IntOpenHashMap contradictions = new Int2IntOpenHashMap(0);
 
+    /** How many stages have read it before the present one, by any host's word. */
+    int earlierReads;
+    /** How many of those repeats this host's own logs have shown. */
+    int stagesRepeatingHere;
+
     /** The shuffle has at least this many maps. */
     int maps;
     /** No reducer of an adaptive shuffle is known to read more. */

@@ -38,7 +38,9 @@ final class Observations {
     }
 
     void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, int host, long nowNanos) {
+        LocalShuffle local = inventory.shuffle(shuffle.key());
         Reducer reducer = Reducer.newBuilder()
+                .setEarlierReads(local == null ? 0 : local.earlierReads)
                 .setShuffle(shuffle.key())
                 .setFirstPartition(firstPartition)
                 .setEndPartition(endPartition)

@@ -96,6 +96,14 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public void shuffleReadAgain(Shuffle shuffle, long nowNanos) {
+        LocalShuffle local = inventory.shuffle(shuffle.key());
+        if (local != null) {
+            predictor.readAgain(local, ++local.stagesRepeatingHere);
+        }
+    }
+
+    @Override
     public void resumed(long nowNanos) {
         observations.reportAllAgain(nowNanos);
     }

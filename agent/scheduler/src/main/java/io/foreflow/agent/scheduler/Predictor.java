@@ -67,6 +67,7 @@ final class Predictor {
 
     /** A reducer reads these partitions, by the planner's word. */
     void reducerKnown(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
+        readAgain(shuffle, reducer.getEarlierReads());
         if (isWorthPredicting(shuffle, reducer.getFirstPartition(), reducer.getEndPartition())) {
             readers.sighted(shuffle, reducer, nowNanos);
         }
@@ -75,6 +76,18 @@ final class Predictor {
     /** Call after each batch of events, before the announcements are sent. */
     void settle(long nowNanos) {
         readers.settle(nowNanos);
+    }
+
+    /** If this read is news, every block may be fetched once more, by other reducers. */
+    void readAgain(LocalShuffle shuffle, int earlierReads) {
+        if (earlierReads <= shuffle.earlierReads) {
+            return;
+        }
+        shuffle.earlierReads = earlierReads;
+        shuffle.reducers.clear();
+        shuffle.split.clear();
+        shuffle.contradictions.clear();
+        shuffle.outputs.forEach(output -> output.markUnfetched(0, output.file.partitions()));
     }
 
     void reducerGone(LocalShuffle shuffle, int firstPartition) {

@@ -52,6 +52,18 @@ class PredictionTest {
     }
 
     @Test
+    void aBlockThatWasFetchedIsPredictedAgainOnceItsShuffleIsReadAgain() {
+        host.request(output, 5);
+        host.run(1);
+        host.scheduler.shuffleReadAgain(output.shuffle(), 0);
+        host.relay(output, 5, REMOTE);
+        host.run(1);
+        host.request(output, 5);
+
+        assertThat(host.scheduler.counts().predictedShare()).isEqualTo(0.5);
+    }
+
+    @Test
     void anOutputWrittenAfterItsReducerStartedIsPredicted() {
         host.relay(output, 5, REMOTE);
         host.write(0, 30 * MB);

@@ -192,6 +192,16 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     }
 
     @Override
+    public void reducerEnded(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
+        scheduler.reducerEnded(shuffle, firstPartition, endPartition, heard(nowNanos));
+    }
+
+    @Override
+    public void shuffleReadAgain(Shuffle shuffle, long nowNanos) {
+        scheduler.shuffleReadAgain(shuffle, heard(nowNanos));
+    }
+
+    @Override
     public void resumed(long nowNanos) {
         scheduler.resumed(heard(nowNanos));
     }

@@ -20,6 +20,12 @@ final class HadoopOutput extends IndexedOutput {
         return true;
     }
 
+    /** Nothing tells, before its first request, whether a job has been pointed at the agent. */
+    @Override
+    public boolean isFetchedThroughAgent() {
+        return false;
+    }
+
     @Override
     public boolean isAskedAgainIfAbandoned() {
         return true;

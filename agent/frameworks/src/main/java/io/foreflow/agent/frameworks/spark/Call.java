@@ -27,15 +27,32 @@ sealed interface Call {
             return heapBytesOf(writer) + (long) CHUNK_BYTES * chunks.size();
         }
 
+        /**
+         * As much of its task's range as it shows. A task leaves out each map's empty partitions at either end, and may cut
+         * one map's blocks between two calls.
+         */
+        TaskRanges.Range range() {
+            int first = Integer.MAX_VALUE;
+            int end = 0;
+            for (Chunk chunk : chunks) {
+                first = Math.min(first, chunk.firstPartition());
+                end = Math.max(end, chunk.endPartition());
+            }
+            return new TaskRanges.Range(first, end);
+        }
+
+        /** If so, {@link #range} is all of its task's: one map's blocks run to the range's end, and the next's from its start. */
+        boolean spansMaps() {
+            return !chunks.get(0).output().equals(chunks.get(chunks.size() - 1).output());
+        }
+
+        int shuffle() {
+            return chunks.get(0).output().shuffle();
+        }
+
         /** Whether its task reads more than one partition, as when adaptive execution has coalesced them. */
         boolean spansPartitions() {
-            int first = chunks.get(0).firstPartition();
-            for (Chunk chunk : chunks) {
-                if (chunk.firstPartition() != first || chunk.endPartition() != first + 1) {
-                    return true;
-                }
-            }
-            return false;
+            return range().end() - range().first() > 1;
         }
     }
 

@@ -47,6 +47,10 @@ final class ExecutorLog implements LogTailer.Reader {
             if (!old) {
                 tasks.accept(new TaskLine.NeedsShuffle(Integer.parseInt(found.group(1))));
             }
+        } else if (text.contains(" non-empty blocks including ")) {
+            if (!old) {
+                tasks.accept(new TaskLine.Fetches());
+            }
         } else if (text.contains("Code generated in ")) {
             tasks.accept(new TaskLine.RunsSql());
         } else if ((found = find(text, "Created local directory", DIRECTORY)) != null) {

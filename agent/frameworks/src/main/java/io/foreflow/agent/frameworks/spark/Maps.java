@@ -1,10 +1,17 @@
 package io.foreflow.agent.frameworks.spark;
 
-/** What one application's logs say about its map outputs on this host. */
+import io.foreflow.common.model.MapOutput;
+
+/** What is known of one application besides its files, and what that learns from them. */
 interface Maps {
+    void written(int shuffle, MapOutput output);
+
     /** Whether adaptive execution may be coalescing and splitting its partitions. */
     boolean isAdaptive();
 
-    /** A task's place in its stage, or {@link io.foreflow.common.model.MapOutput#NO_PLACE}. An output bears its task's id. */
+    /** Whether it has been seen to reach the shuffle service through the agent. */
+    boolean usesAgent();
+
+    /** A task's place in its stage, or {@link MapOutput#NO_PLACE}. An output bears its task's id. */
     int placeOf(long task);
 }

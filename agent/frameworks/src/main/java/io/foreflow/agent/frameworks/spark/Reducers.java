@@ -1,63 +1,59 @@
 package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.agent.frameworks.Recent;
+import io.foreflow.agent.frameworks.files.Offsets;
+import io.foreflow.agent.frameworks.spark.TaskRanges.Range;
 import io.foreflow.common.model.MapOutput;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out which partitions one application's tasks on this host will read. A request says so for certain. A log line
- * comes earlier, but names no shuffle, and its task index is the partition only in a stage's first attempt without
- * adaptive execution. So a stage's lines are believed only while requests bear them out. Pure, and owned by the loop.
+ * Works out which partitions of which shuffles one application's tasks on this host will read. A task's own request says
+ * so for certain, but seldom passes this host. Its log line comes earlier, but names only a stage and an index. So stages
+ * are matched to shuffles by what follows their start, and indexes to partitions by {@link TaskRanges}. Pure, and owned
+ * by the loop.
  */
 final class Reducers implements Maps {
     /** A stage asks for its shuffles as soon as its first task is running. */
     private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** Some requests disagree even with a true log, by overtaking their line. */
-    private static final int AGREEMENTS_PER_DISAGREEMENT = 2;
+    private static final int SHUFFLES_PER_STAGE_MAX = 16;
 
     /** Hears each reducer once, as far as memory reaches. */
     interface Sink {
-        void reducer(int shuffle, int firstPartition, int endPartition, long nowNanos);
+        /** A stage here has begun to read the shuffle, which another stage has read before. */
+        void readAgain(int shuffle, long nowNanos);
+
+        void started(int shuffle, int firstPartition, int endPartition, long nowNanos);
+
+        void ended(int shuffle, int firstPartition, int endPartition, long nowNanos);
     }
 
-    private record Range(int shuffle, int first, int end) {}
-
-    private enum Evidence {
-        LOG,
-        REQUEST
-    }
-
-    private static final class Stage {
-        final boolean retried;
-        final long startedNanos;
-        final Set<Integer> shuffles = new HashSet<>();
-        final Map<Long, Integer> indexByTask = new Recent<>(1024);
-        boolean anyEnded;
-        int agreements;
-        int disagreements;
-
-        Stage(boolean retried, long startedNanos) {
-            this.retried = retried;
-            this.startedNanos = startedNanos;
-        }
-    }
+    private record Reducer(int shuffle, Range range) {}
 
     private final Sink sink;
     private final Map<TaskLine.StageId, Stage> stages = new Recent<>(64);
-    private final Map<Range, Evidence> seen = new Recent<>(2048);
+    private final Map<Integer, ShuffleProfile> profiles = new Recent<>(64);
+    private final Map<Integer, Stage> lastReaders = new Recent<>(64);
+    private final Set<Reducer> reported = Collections.newSetFromMap(new Recent<>(2048));
 
     /** Kept past a task's end, which may be heard of before its output is. */
     private final Map<Long, Integer> placeByTask = new Recent<>(1024);
 
-    /** Whether it runs SQL, or a task has read several partitions. If so, each stage has to earn trust first. */
+    private @Nullable Stage latestReader;
+
+    /** Whether it runs SQL, or a task has read several partitions. If not, a task's index is its partition. */
     private boolean coalesces;
+
+    private boolean usesAgent;
 
     Reducers(Sink sink) {
         this.sink = sink;
@@ -66,61 +62,83 @@ final class Reducers implements Maps {
     void logged(TaskLine line, long nowNanos) {
         if (line instanceof TaskLine.Started started) {
             Stage stage = stages.computeIfAbsent(started.stage(), id -> new Stage(id.attempt() > 0, nowNanos));
-            stage.indexByTask.put(started.task(), started.index());
+            stage.running.put(started.task(), new Stage.Task(started.index()));
             if (!stage.retried) {
                 placeByTask.put(started.task(), started.index());
             }
             predict(stage, nowNanos);
         } else if (line instanceof TaskLine.Ended ended) {
             Stage stage = stages.get(ended.stage());
-            Integer index = stage == null ? null : stage.indexByTask.remove(ended.task());
-            if (stage != null && index != null) {
-                stage.anyEnded = true;
-                // Another attempt at the same partition is a new reducer.
-                stage.shuffles.forEach(shuffle -> seen.remove(new Range(shuffle, index, index + 1)));
+            Stage.Task task = stage == null ? null : stage.running.remove(ended.task());
+            if (stage != null && task != null) {
+                end(stage, task, nowNanos);
             }
         } else if (line instanceof TaskLine.RunsSql) {
             coalesces = true;
         } else if (line instanceof TaskLine.NeedsShuffle needs && reading(needs.shuffle()) == null) {
-            Stage stage = only(candidate -> !candidate.anyEnded && nowNanos - candidate.startedNanos < YOUNG_NANOS);
-            if (stage != null) {
-                stage.shuffles.add(needs.shuffle());
-                predict(stage, nowNanos);
-            }
+            bind(young(stage -> true, nowNanos), needs.shuffle(), nowNanos);
+        } else if (line instanceof TaskLine.Fetches
+                && latestReader != null
+                && stages.values().stream().allMatch(stage -> stage.running.isEmpty() || stage.shuffles.isEmpty())) {
+            // It has not asked where any outputs are, so it knew: a sort reads again what the stage before it sampled.
+            Stage stage = young(candidate -> true, nowNanos);
+            List.copyOf(latestReader.shuffles).forEach(shuffle -> bind(stage, shuffle, nowNanos));
         }
     }
 
-    /** A request named these partitions, and {@code several} says that its task reads more than one. */
+    /** A task on this host has asked for these partitions, and {@code several} says that it reads more than one. */
     void requested(int shuffle, int firstPartition, int endPartition, boolean several, long nowNanos) {
-        Evidence before = seen.put(new Range(shuffle, firstPartition, endPartition), Evidence.REQUEST);
-        if (before == Evidence.REQUEST) {
-            return;
-        } else if (before == null) {
-            sink.reducer(shuffle, firstPartition, endPartition, nowNanos);
-        }
+        Range range = new Range(firstPartition, endPartition);
         coalesces |= several;
-        Stage stage = reading(shuffle);
-        if (stage == null && !several) {
-            stage = only(candidate -> candidate.indexByTask.containsValue(firstPartition));
+        if (reading(shuffle) == null && !several) {
+            bind(
+                    only(stage -> stage.running.values().stream().anyMatch(task -> task.index == firstPartition)),
+                    shuffle,
+                    nowNanos);
         }
-        if (stage == null) {
-            return;
-        }
-        stage.shuffles.add(shuffle);
-        if (!several && stage.indexByTask.containsValue(firstPartition)) {
-            stage.agreements++;
-            predict(stage, nowNanos);
-        } else if (coalesces) {
-            // One split or coalesced partition shifts every later index, however many agreed before it.
-            stage.agreements = 0;
-        } else {
-            stage.disagreements++;
+        report(shuffle, range, nowNanos);
+        if (!several || endPartition - firstPartition > 1) {
+            learn(shuffle, range, false, nowNanos);
         }
     }
 
-    /** A task elsewhere has read several partitions. Where local requests are not overheard, this is the only warning. */
-    void coalescingSeen() {
-        coalesces = true;
+    /** A task elsewhere has asked this host for its range, or perhaps for only a piece if it is not known to be {@code whole}. */
+    void served(int shuffle, Range range, boolean whole, long nowNanos) {
+        usesAgent = true;
+        coalesces |= range.end() - range.first() > 1;
+        ShuffleProfile profile = profiles.get(shuffle);
+        if (profile != null && reading(shuffle) == null) {
+            // Another host's task has been quicker than ours, if this is the first request since a stage started here.
+            bind(
+                    young(
+                            stage -> stage.shuffles.isEmpty()
+                                    && (!profile.wasAsked || profile.askedNanos - stage.startedNanos < 0),
+                            nowNanos),
+                    shuffle,
+                    nowNanos);
+        }
+        if (profile != null) {
+            profile.wasAsked = true;
+            profile.askedNanos = nowNanos;
+        }
+        Stage reader = lastReaders.get(shuffle);
+        if (reader != null && range.end() <= Offsets.PARTITIONS_MAX) {
+            reader.askedByAnotherHost(range.first(), range.end());
+        }
+        learn(shuffle, range, whole, nowNanos);
+    }
+
+    /** One of its executors has reached its own host's shuffle service through the agent. */
+    void connected() {
+        usesAgent = true;
+    }
+
+    @Override
+    public void written(int shuffle, MapOutput output) {
+        if (output.partitions() <= ShuffleProfile.PARTITIONS_MAX) {
+            profiles.computeIfAbsent(shuffle, key -> new ShuffleProfile(output.partitions()))
+                    .add(output);
+        }
     }
 
     @Override
@@ -129,34 +147,102 @@ final class Reducers implements Maps {
     }
 
     @Override
+    public boolean usesAgent() {
+        return usesAgent;
+    }
+
+    @Override
     public int placeOf(long task) {
         return placeByTask.getOrDefault(task, MapOutput.NO_PLACE);
     }
 
-    private void predict(Stage stage, long nowNanos) {
-        int needed = AGREEMENTS_PER_DISAGREEMENT * (stage.disagreements + (coalesces ? 1 : 0));
-        // A join's skewed partition may have been split on other hosts, and nothing here says so until it is too late.
-        boolean adaptiveJoin = coalesces && stage.shuffles.size() > 1;
-        if (stage.retried || adaptiveJoin || stage.agreements < needed) {
+    private void bind(@Nullable Stage stage, int shuffle, long nowNanos) {
+        if (stage == null || stage.shuffles.size() == SHUFFLES_PER_STAGE_MAX || !stage.shuffles.add(shuffle)) {
             return;
         }
-        for (int shuffle : stage.shuffles) {
-            for (int index : stage.indexByTask.values()) {
-                if (seen.putIfAbsent(new Range(shuffle, index, index + 1), Evidence.LOG) == null) {
-                    sink.reducer(shuffle, index, index + 1, nowNanos);
-                }
+        latestReader = stage;
+        if (lastReaders.put(shuffle, stage) != null && !stage.retried) {
+            reported.removeIf(reducer -> reducer.shuffle == shuffle);
+            sink.readAgain(shuffle, nowNanos);
+        }
+        for (Stage.Task task : stage.running.values()) {
+            if (task.range != null) {
+                report(shuffle, task.range, nowNanos);
             }
+        }
+        predict(stage, nowNanos);
+    }
+
+    private void learn(int shuffle, Range range, boolean whole, long nowNanos) {
+        ShuffleProfile profile = profiles.get(shuffle);
+        Stage stage = lastReaders.get(shuffle);
+        if (profile != null && profile.asked(range.first(), range.end(), whole) && stage != null) {
+            predict(stage, nowNanos);
+        }
+    }
+
+    private void predict(Stage stage, long nowNanos) {
+        List<Stage.Task> open = stage.running.values().stream()
+                .filter(task -> task.range == null)
+                .toList();
+        if (!stage.isPredictable() || open.isEmpty()) {
+            return;
+        }
+        IntFunction<Optional<Range>> ranges = rangesOf(stage, true);
+        for (Stage.Task task : open) {
+            ranges.apply(stage.placeOf(task)).ifPresent(range -> {
+                task.range = range;
+                stage.shuffles.forEach(shuffle -> report(shuffle, range, nowNanos));
+            });
+        }
+    }
+
+    private void end(Stage stage, Stage.Task task, long nowNanos) {
+        Range range = task.range;
+        if (range != null) {
+            for (int shuffle : stage.shuffles) {
+                // Another attempt at the same partitions is a new reducer.
+                reported.remove(new Reducer(shuffle, range));
+                sink.ended(shuffle, range.first(), range.end(), nowNanos);
+            }
+        }
+        stage.ended(task, rangesOf(stage, false));
+    }
+
+    /** If it must be {@code sure}, it gives nothing beyond a partition that may have been split. */
+    private IntFunction<Optional<Range>> rangesOf(Stage stage, boolean sure) {
+        if (!coalesces) {
+            return place -> place < 0 ? Optional.empty() : Optional.of(new Range(place, place + 1));
+        }
+        Optional<TaskRanges> inferred = TaskRanges.infer(stage.shuffles.stream()
+                .map(profiles::get)
+                .filter(Objects::nonNull)
+                .toList());
+        boolean maySplit = sure && stage.shuffles.size() > 1;
+        return place -> inferred.flatMap(ranges -> ranges.at(place)
+                .filter(range -> !maySplit
+                        || !ranges.hasHotPartition(Math.min(stage.checkedPartition(), range.first()), range.end())));
+    }
+
+    private void report(int shuffle, Range range, long nowNanos) {
+        if (reported.add(new Reducer(shuffle, range))) {
+            sink.started(shuffle, range.first(), range.end(), nowNanos);
         }
     }
 
     private @Nullable Stage reading(int shuffle) {
-        return only(stage -> stage.shuffles.contains(shuffle));
+        Stage stage = lastReaders.get(shuffle);
+        return stage == null || stage.running.isEmpty() ? null : stage;
+    }
+
+    private @Nullable Stage young(Predicate<Stage> fits, long nowNanos) {
+        return only(stage -> !stage.anyEnded() && nowNanos - stage.startedNanos < YOUNG_NANOS && fits.test(stage));
     }
 
     /** The one running stage that fits, or null if there are none or several. */
     private @Nullable Stage only(Predicate<Stage> fits) {
         List<Stage> fitting = stages.values().stream()
-                .filter(stage -> !stage.indexByTask.isEmpty() && fits.test(stage))
+                .filter(stage -> !stage.running.isEmpty() && fits.test(stage))
                 .toList();
         return fitting.size() == 1 ? fitting.get(0) : null;
     }

@@ -14,6 +14,7 @@ import io.foreflow.common.plan.Observer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /** Watches Apache Spark 3.5 and 4 through its index files, its executors' logs and its block transfer protocol. */
 public final class SparkAdapter implements Adapter {
@@ -51,8 +52,7 @@ public final class SparkAdapter implements Adapter {
 
     @Override
     public Conversation serve(Conversation.Listener listener) {
-        return new SparkConversation(
-                catalog, application -> reducersOf(application).coalescingSeen(), all, listener);
+        return new SparkConversation(catalog, this::accepted, all, listener);
     }
 
     @Override
@@ -83,10 +83,43 @@ public final class SparkAdapter implements Adapter {
                 line -> logs.onLoop(() -> reducersOf(application).logged(line, System.nanoTime())));
     }
 
+    private void accepted(Call call) {
+        if (call instanceof Call.Open open) {
+            reducersOf(open.writer().application())
+                    .served(open.shuffle(), open.range(), open.spansMaps(), System.nanoTime());
+        } else if (call instanceof Call.Register register) {
+            reducersOf(register.executor().application()).connected();
+        } else if (call instanceof Call.Login login) {
+            // Anyone can begin to log in, so this makes no room for a new application.
+            Optional.ofNullable(applications.get(login.application())).ifPresent(Reducers::connected);
+        }
+    }
+
     private Reducers reducersOf(String application) {
-        return applications.computeIfAbsent(
-                application,
-                name -> new Reducers((shuffle, first, end, nowNanos) ->
-                        observer.reducerSeen(shuffles.of(name, shuffle), first, end, nowNanos)));
+        return applications.computeIfAbsent(application, name -> new Reducers(new Reports(name)));
+    }
+
+    /** Tells the observer of one application's reducers. */
+    private final class Reports implements Reducers.Sink {
+        private final String application;
+
+        Reports(String application) {
+            this.application = application;
+        }
+
+        @Override
+        public void readAgain(int shuffle, long nowNanos) {
+            observer.shuffleReadAgain(shuffles.of(application, shuffle), nowNanos);
+        }
+
+        @Override
+        public void started(int shuffle, int firstPartition, int endPartition, long nowNanos) {
+            observer.reducerSeen(shuffles.of(application, shuffle), firstPartition, endPartition, nowNanos);
+        }
+
+        @Override
+        public void ended(int shuffle, int firstPartition, int endPartition, long nowNanos) {
+            observer.reducerEnded(shuffles.of(application, shuffle), firstPartition, endPartition, nowNanos);
+        }
     }
 }

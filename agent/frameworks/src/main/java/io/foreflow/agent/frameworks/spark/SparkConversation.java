@@ -16,7 +16,7 @@ final class SparkConversation implements Conversation {
     private static final long CONNECTION_HEAP_BYTES = 48 << 20;
 
     private final HostBlocks host;
-    private final Consumer<String> coalescing;
+    private final Consumer<Call> acceptedCalls;
     private final AllConversations all;
     private final Listener listener;
     private final Allowance memory;
@@ -30,9 +30,9 @@ final class SparkConversation implements Conversation {
     private boolean opaque;
     private boolean closed;
 
-    /** {@code coalescing} hears of applications whose tasks read several partitions each. */
-    SparkConversation(HostBlocks host, Consumer<String> coalescing, AllConversations all, Listener listener) {
-        this.coalescing = coalescing;
+    /** {@code acceptedCalls} hears of each call that the server has answered, before anything else is done about it. */
+    SparkConversation(HostBlocks host, Consumer<Call> acceptedCalls, AllConversations all, Listener listener) {
+        this.acceptedCalls = acceptedCalls;
         this.host = host;
         this.all = all;
         this.listener = listener;
@@ -120,14 +120,14 @@ final class SparkConversation implements Conversation {
     }
 
     private void accepted(@Nullable Call call, ByteBuf answer) {
+        if (call != null) {
+            acceptedCalls.accept(call);
+        }
         if (call instanceof Call.Register register && !answer.isReadable()) {
             host.registered(register.executor(), register.directories(), register.subdirectories());
         } else if (call instanceof Call.Login login) {
             listener.introduced(login.application());
         } else if (call instanceof Call.Open open) {
-            if (open.spansPartitions()) {
-                coalescing.accept(open.writer().application());
-            }
             streams.opened(open, Messages.streamHandle(answer));
         }
     }

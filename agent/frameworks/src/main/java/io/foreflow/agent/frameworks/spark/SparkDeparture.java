@@ -26,20 +26,12 @@ final class SparkDeparture implements Departure, FrameReader.Sink {
                 || !(Messages.call(Frame.from(frame, Frame.BODY)) instanceof Call.Open open)) {
             return;
         }
-        int first = Integer.MAX_VALUE;
-        int end = 0;
-        boolean batched = false;
-        for (Call.Chunk chunk : open.chunks()) {
-            first = Math.min(first, chunk.firstPartition());
-            end = Math.max(end, chunk.endPartition());
-            batched |= chunk.endPartition() - chunk.firstPartition() > 1;
-        }
+        boolean batched = open.chunks().stream().anyMatch(chunk -> chunk.endPartition() - chunk.firstPartition() > 1);
         Reducers reducers = reducersOf.apply(open.writer().application());
-        int shuffle = open.chunks().get(0).output().shuffle();
+        int shuffle = open.shuffle();
         long nowNanos = System.nanoTime();
         if (batched || !open.spansPartitions()) {
-            // A batch leaves out a map's empty partitions at either end, so the widest is the task's range.
-            reducers.requested(shuffle, first, end, batched, nowNanos);
+            reducers.requested(shuffle, open.range().first(), open.range().end(), batched, nowNanos);
         } else {
             for (Call.Chunk chunk : open.chunks()) {
                 reducers.requested(shuffle, chunk.firstPartition(), chunk.endPartition(), true, nowNanos);

@@ -26,6 +26,11 @@ final class SparkOutput extends IndexedOutput {
     }
 
     @Override
+    public boolean isFetchedThroughAgent() {
+        return store.maps.usesAgent();
+    }
+
+    @Override
     public int place() {
         return place;
     }

@@ -55,8 +55,12 @@ final class Store {
         this.quota = quota;
         this.outputs = new OutputTable<>(
                 id -> executor.application(),
-                (id, index, data) ->
-                        new SparkOutput(shuffles.of(executor.application(), id.shuffle()), id, this, index, data),
+                (id, index, data) -> {
+                    var output =
+                            new SparkOutput(shuffles.of(executor.application(), id.shuffle()), id, this, index, data);
+                    maps.written(id.shuffle(), output);
+                    return output;
+                },
                 quota,
                 observer);
     }

@@ -14,6 +14,9 @@ sealed interface TaskLine {
     /** Some task is the first on its executor to read this shuffle. */
     record NeedsShuffle(int shuffle) implements TaskLine {}
 
+    /** Some task has begun to read a shuffle. */
+    record Fetches() implements TaskLine {}
+
     /** Some task has compiled a SQL plan, and adaptive execution is on for SQL by default. */
     record RunsSql() implements TaskLine {}
 }

@@ -5,17 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class ReducersTest {
     private static final long SECOND = 1_000_000_000;
 
     private final List<String> heard = new ArrayList<>();
-    private final Reducers reducers =
-            new Reducers((shuffle, first, end, nowNanos) -> heard.add(shuffle + ":" + first + "-" + end));
+    private final Reducers reducers = new Reducers(new StartedReducers(heard));
     private long nowNanos;
     private final ExecutorLog log =
             new ExecutorLog(Path.of("app/0/stderr"), listing -> {}, line -> reducers.logged(line, nowNanos));
@@ -82,40 +78,22 @@ class ReducersTest {
     }
 
     @Test
-    void believesASqlStageOnlyOnceRequestsAgreeWithIt() {
+    void believesNoIndexOfASqlStageBeforeRequestsShowHowItIsCut() {
         log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
         running(4, "1.0");
-        running(5, "1.0");
-        running(6, "1.0");
         needs(0);
-        reducers.requested(0, 4, 5, false, nowNanos);
-        assertThat(heard).containsExactly("0:4-5");
-        reducers.requested(0, 5, 6, false, nowNanos);
-        assertThat(heard).containsExactly("0:4-5", "0:5-6", "0:6-7");
+        assertThat(heard).isEmpty();
     }
 
     @Test
-    void stopsBelievingASqlStageAtItsFirstShift() {
-        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
-        for (int index = 0; index < 10; index++) {
-            running(index, "1.0");
-            reducers.requested(0, index, index + 1, false, nowNanos);
-        }
-        reducers.requested(0, 14, 15, false, nowNanos);
-        running(11, "1.0");
-        assertThat(heard).endsWith("0:9-10", "0:14-15");
-    }
-
-    @Test
-    void neverBelievesTheIndexesOfASqlJoin() {
-        log.line("INFO CodeGenerator: Code generated in 8.1 ms", true);
-        for (int index = 0; index < 5; index++) {
-            running(index, "2.0");
-            reducers.requested(0, index, index + 1, false, nowNanos);
-            reducers.requested(1, index, index + 1, false, nowNanos);
-        }
-        running(5, "2.0");
-        assertThat(heard).hasSize(10);
+    void stopsBelievingAStageWhenAnotherHostReadsWhatOurTaskWasTakenToRead() {
+        running(4, "1.0");
+        running(5, "1.0");
+        needs(0);
+        reducers.served(0, new TaskRanges.Range(4, 5), true, nowNanos);
+        log.line("INFO Executor: Finished task 4.0 in stage 1.0 (TID 104)", false);
+        running(9, "1.0");
+        assertThat(heard).containsExactly("0:4-5", "0:5-6");
     }
 
     @Test
@@ -125,20 +103,6 @@ class ReducersTest {
         log.line("ERROR Executor: Exception in task 4.0 in stage 1.0 (TID 104)", false);
         log.line("INFO Executor: Running task 4.1 in stage 1.0 (TID 200)", false);
         assertThat(heard).containsExactly("0:4-5", "0:4-5");
-    }
-
-    @Property(seed = "3")
-    void survivesDamagedLines(@ForAll long seed) {
-        Random random = new Random(seed);
-        StringBuilder line =
-                new StringBuilder("Running task 6.0 in stage 3.0 (TID 86) Don't have map outputs for shuffle 1,");
-        for (int left = random.nextInt(6); left > 0; left--) {
-            line.insert(
-                    random.nextInt(line.length()),
-                    random.nextBoolean() ? "99999999999" : String.valueOf((char) random.nextInt(200)));
-        }
-        log.line(line.toString(), false);
-        assertThat(heard).noneMatch(reducer -> reducer.contains(":-"));
     }
 
     private void running(int index, String stage) {

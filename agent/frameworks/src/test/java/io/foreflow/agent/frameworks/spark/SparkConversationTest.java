@@ -132,7 +132,7 @@ class SparkConversationTest {
         byte[] flush = new byte[1 << 16];
         Arrays.fill(flush, (byte) -1);
         Transcript transcript = new Transcript();
-        try (Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript)) {
+        try (Conversation conversation = new SparkConversation(host, this::accepted, all, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             for (int left = 70; left > 0 && !transcript.events.contains("opaque"); left--) {
                 sent.get(1).writeBytes(flush);
@@ -147,8 +147,7 @@ class SparkConversationTest {
                             transcript.toClient.toByteArray(), sent.get(1).toByteArray()))
                     .isEqualTo(-1);
         }
-        Departure departure = new SparkDeparture(name -> new Reducers(
-                (shuffle, first, end, nowNanos) -> assertThat(first).isBetween(0, end - 1)));
+        Departure departure = new SparkDeparture(name -> new Reducers(new StartedReducers(new ArrayList<>())));
         for (int turn = 0; turn < turns.size(); turn += 2) {
             ByteBuf bytes = Unpooled.wrappedBuffer(turns.get(turn));
             departure.overhear(bytes);
@@ -191,7 +190,7 @@ class SparkConversationTest {
     })
     void requestsWaitInOrderForALookup(String outcome, String events) {
         Transcript transcript = new Transcript();
-        Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript);
+        Conversation conversation = new SparkConversation(host, this::accepted, all, transcript);
         byte[] calls = join(call(1, fetch(WRITER, 0, SLOW_MAP, false, 1, 3)), call(2, fetch(WRITER, 0, 7, false, 2)));
         byte[] requests = join(Wire.askStreamed("50_0"), Wire.askStreamed("51_0"), ask(50, 1));
         feed(conversation, List.of(calls, join(handle(1, 50, 2), handle(2, 51, 1)), requests), new Random(1));
@@ -251,7 +250,7 @@ class SparkConversationTest {
         byte[] frame = call(1, new byte[4_000_000]);
         List<Conversation> conversations = new ArrayList<>();
         for (int i = 0; i < 160; i++) {
-            conversations.add(new SparkConversation(host, coalescing::add, all, new Transcript()));
+            conversations.add(new SparkConversation(host, this::accepted, all, new Transcript()));
             conversations.get(i).fromClient(Unpooled.wrappedBuffer(frame, 0, 10));
             conversations.get(i).fromClient(Unpooled.wrappedBuffer(frame, 10, 10));
         }
@@ -303,7 +302,7 @@ class SparkConversationTest {
     void skippingAnyPartOfABlockLosesNoEvent(@ForAll long seed) {
         Random random = new Random(seed);
         Transcript transcript = new Transcript();
-        Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript);
+        Conversation conversation = new SparkConversation(host, this::accepted, all, transcript);
         for (int turn = 0; turn < TURNS.size(); turn++) {
             if (turn % 2 == 0) {
                 conversation.fromClient(Unpooled.wrappedBuffer(TURNS.get(turn)));
@@ -318,7 +317,7 @@ class SparkConversationTest {
     @Test
     void saysNothingAfterBeingClosedInMidBlock() {
         Transcript transcript = new Transcript();
-        Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript);
+        Conversation conversation = new SparkConversation(host, this::accepted, all, transcript);
         byte[] answer = chunk(50, 0, 200);
         feed(
                 conversation,
@@ -335,7 +334,7 @@ class SparkConversationTest {
 
     private Transcript play(List<byte[]> turns, Random random) {
         Transcript transcript = new Transcript();
-        try (Conversation conversation = new SparkConversation(host, coalescing::add, all, transcript)) {
+        try (Conversation conversation = new SparkConversation(host, this::accepted, all, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             assertThat(transcript.toServer.toByteArray()).isEqualTo(sent.get(0).toByteArray());
             assertThat(transcript.toClient.toByteArray()).isEqualTo(sent.get(1).toByteArray());
@@ -366,5 +365,11 @@ class SparkConversationTest {
             }
         }
         return sent;
+    }
+
+    private void accepted(Call call) {
+        if (call instanceof Call.Open open && open.spansPartitions()) {
+            coalescing.add(open.writer().application());
+        }
     }
 }
