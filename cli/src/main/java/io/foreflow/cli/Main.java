@@ -72,6 +72,9 @@ public final class Main {
             DrainCommand.class,
             ReplicaCommand.class,
             ExplainCommand.class,
+            ForecastCommand.class,
+            NightCommand.class,
+            JobsCommand.class,
             // The lab's own nodes.
             SwitchCommand.class,
             ForwarderCommand.class,

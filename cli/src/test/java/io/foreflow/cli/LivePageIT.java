@@ -2,7 +2,6 @@ package io.foreflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.common.Json;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.model.Topology;
@@ -25,8 +24,6 @@ import io.foreflow.wire.ShuffleReport;
 import io.foreflow.wire.TrafficCounts;
 import io.foreflow.wire.WaitTimes;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -38,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The live page in a real browser, over made-up reports from 60 racks and 900 jobs. */
 class LivePageIT {
@@ -67,13 +63,12 @@ class LivePageIT {
             "unreachable", List.of(2))));
 
     @Test
-    void answersAnOperatorsQuestionsAndSaysWhenItIsStale(@TempDir Path directory) throws IOException {
+    void answersAnOperatorsQuestionsAndSaysWhenItIsStale() throws IOException {
         Address address = Address.loopback(freePorts.next());
-        PageSettings settings = new PageSettings(
-                List.of(Address.loopback(1), address, Address.loopback(2)),
-                List.of(listApplications(directory).toUri().toString()));
+        PageSettings settings = new PageSettings(List.of(Address.loopback(1), address, Address.loopback(2)));
         Optional<PlanView> view = Optional.of(planWithADeadLeaf());
-        try (Watch watch = new Watch(server, TOPOLOGY, settings, () -> CompletableFuture.completedFuture(view))) {
+        try (Watch watch = new Watch(
+                server, TOPOLOGY, settings, LivePageIT::nameOf, () -> CompletableFuture.completedFuture(view))) {
             server.json("/api/status", Runnable::run, () -> new HashMap<>(status))
                     .listen(Optional.of(address), Network.PLAIN, Optional.empty());
             IntStream.range(0, TOPOLOGY.hosts().size()).forEach(host -> watch.reported(reportOf(host), host));
@@ -121,12 +116,8 @@ class LivePageIT {
         }
     }
 
-    private static Path listApplications(Path directory) throws IOException {
-        List<Map<String, String>> applications = IntStream.range(0, JOBS)
-                .mapToObj(job -> Map.of("id", "app-" + job, "name", job == 7 ? NAME : "Nightly-" + job))
-                .toList();
-        return Files.write(
-                directory.resolve("apps.json"), Json.MAPPER.writeValueAsBytes(Map.of("activeapps", applications)));
+    private static String nameOf(String id) {
+        return id.equals("app-7") ? NAME : id.replace("app-", "Nightly-");
     }
 
     /** Host 7 has a slow disk. Each host has a part in one job. */

@@ -21,6 +21,7 @@ final class Backlog {
     private final double[] upSecondsPerByte;
     private final double[] downSecondsPerByte;
     private final double reducerBytesPerSecond;
+    private double diskRateMin;
     private double longestSeconds;
 
     /** The worst that the shuffle being added has met. */
@@ -38,6 +39,13 @@ final class Backlog {
         upSecondsPerByte = secondsPerByte(links, links.upRate);
         downSecondsPerByte = secondsPerByte(links, links.downRate);
         reducerBytesPerSecond = Math.min(layout.nicBytesPerSecond, REDUCER_DISKS * disks.typicalRate());
+    }
+
+    /** An empty one in which no disk is slower than the typical, since one reading says little of the rest of a night. */
+    Backlog withHealthyDisks() {
+        Backlog copy = emptyCopy();
+        copy.diskRateMin = disks.typicalRate();
+        return copy;
     }
 
     Backlog emptyCopy() {
@@ -68,6 +76,12 @@ final class Backlog {
         return longestSeconds;
     }
 
+    /** The least time for so many bytes, spread evenly over every disk and uplink. */
+    double secondsIfSpread(double bytes) {
+        double uplinks = Arrays.stream(upSecondsPerByte).average().orElse(0) / layout.racks;
+        return bytes * Math.max(uplinks, 1 / disks.totalRate());
+    }
+
     /** How long the reducer needs if nothing is ahead of it. */
     double seconds(ReducerState reducer) {
         return (double) reducer.remainingBytes / reducerBytesPerSecond;
@@ -81,7 +95,9 @@ final class Backlog {
         for (int disk = 0; disk < bytesByDisk.length; disk++) {
             if (bytesByDisk[disk] > 0) {
                 bytes += (double) bytesByDisk[disk];
-                note(diskSeconds[host][disk] += (double) bytesByDisk[disk] / disks.rate(host, disk));
+                note(
+                        diskSeconds[host][disk] +=
+                                (double) bytesByDisk[disk] / Math.max(disks.rate(host, disk), diskRateMin));
             }
         }
         int rack = layout.rackOf(host);

@@ -2,6 +2,7 @@ package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
@@ -17,7 +18,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /** Places each transfer at once by the plan in force, and makes a new plan a few times a second. */
 public final class ClusterPlanner implements Planner {
@@ -41,7 +41,7 @@ public final class ClusterPlanner implements Planner {
     private final TransferLoad ledger;
     private final Links links;
     private final DiskReadings disks;
-    private final Supplier<List<JobRule>> jobRules;
+    private final Urgency urgency;
     private final Precedence precedence = new Precedence();
     private final Ordering ordering;
     private final Paths paths;
@@ -68,17 +68,17 @@ public final class ClusterPlanner implements Planner {
     private long pathNanos;
 
     public ClusterPlanner(PlannerSettings settings, Topology topology) {
-        this(settings, topology, settings::jobs);
+        this(settings, topology, Foresight.ofRules(settings::jobs));
     }
 
-    /** @param jobRules asked before each plan, in place of the settings' rules */
-    public ClusterPlanner(PlannerSettings settings, Topology topology, Supplier<List<JobRule>> jobRules) {
+    /** The foresight's rules apply, in place of the settings'. */
+    public ClusterPlanner(PlannerSettings settings, Topology topology, Foresight foresight) {
         this.settings = settings;
-        this.jobRules = jobRules;
         layout = new FlatTopology(topology);
         ledger = new TransferLoad(layout);
         links = new Links(layout, ledger);
         disks = new DiskReadings(layout);
+        urgency = new Urgency(foresight);
         ordering = new Ordering(layout, disks, settings.brakes());
 
         paths = new Paths(layout, ledger);
@@ -259,7 +259,8 @@ public final class ClusterPlanner implements Planner {
         if (settings.order()) {
             List<ShuffleState> active = shuffles.active(nowNanos);
             Backlog backlog = new Backlog(layout, links, disks);
-            ordering.rank(precedence.lineUp(active, jobRules.get(), backlog, nowNanos), backlog);
+            urgency.weigh(active, backlog);
+            ordering.rank(precedence.lineUp(active, backlog, nowNanos), backlog);
             Shuffles.stage(active, output);
             roundIntervalNanos = Math.max(
                     Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts),

@@ -37,6 +37,13 @@ final class DiskReadings {
         return state(host, disk).getQueuedMillis() / 1e3;
     }
 
+    /** Of the whole cluster, if every host had as many disks as the one with most. */
+    double totalRate() {
+        return typicalRate
+                * byHost.size()
+                * byHost.stream().mapToInt(List::size).reduce(1, Math::max);
+    }
+
     double typicalRate() {
         return typicalRate;
     }

@@ -30,6 +30,11 @@ final class Ordering {
     /** Of the slack that a shuffle would have if no disk were idling for it. */
     private static final double FEEDER_SLACK = 0.2;
 
+    /** Of its slack otherwise, so that a shuffle on the night's critical path passes other jobs' lifted reducers. */
+    private static final double CRITICAL_SLACK = 0.03;
+    /** A shuffle with more than this part of all bytes ahead of it would only undo the order by passing them. */
+    private static final double CRITICAL_AHEAD_MAX = 0.5;
+
     /** A reducer gets a row of its own in the plan only if it is this far ahead of its shuffle. */
     private static final double LIFT_MIN = 0.7;
     /** A reducer is read ahead for when it needs this part of its shuffle's time, and a few seconds at least. */
@@ -70,6 +75,7 @@ final class Ordering {
         }
         double bytesAhead = 0;
         for (ShuffleState shuffle : order) {
+            shuffle.isCritical &= bytesAhead < CRITICAL_AHEAD_MAX * totalBytes;
             bytesAhead += (double) shuffle.remainingBytes;
             Supply supply = Supply.of(shuffle, backlog, disks);
             shuffle.supply = brakes ? supply : supply.withoutBrakes();
@@ -83,7 +89,10 @@ final class Ordering {
         }
         freeSlots(order, backlog);
         for (ShuffleState shuffle : order) {
+            double share = shuffle.isCritical ? CRITICAL_SLACK : 1;
+            shuffle.slackSeconds *= share;
             for (ReducerState reducer : shuffle.reducers.values()) {
+                reducer.slackSeconds *= share;
                 reducer.lifted = reducer.slackSeconds < LIFT_MIN * shuffle.slackSeconds;
             }
         }

@@ -1,6 +1,7 @@
 package io.foreflow.controller.planner;
 
 import io.foreflow.common.settings.Setting;
+import io.foreflow.controller.planner.jobs.JobRule;
 import java.util.List;
 
 /** Which of its tools the planner uses, and whom it favours. */
@@ -27,4 +28,8 @@ public record PlannerSettings(
                 max = 1000)
         List<JobRule> jobs) {
     public static final PlannerSettings DEFAULT = new PlannerSettings(true, true, true, true, List.of());
+
+    public PlannerSettings withJobs(List<JobRule> rules) {
+        return new PlannerSettings(paths, order, rateCaps, brakes, rules);
+    }
 }

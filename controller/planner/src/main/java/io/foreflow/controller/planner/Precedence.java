@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Lines shuffles up in the tiers that the operator's rules make, and smallest first within a tier. {@link Ordering}
+ * Lines shuffles up in the tiers that the operator's rules make, and within a tier by size over {@link Urgency weight}. {@link Ordering}
  * decides within a tier, and never across two. With no rules there is one tier.
  */
 final class Precedence {
@@ -28,14 +28,8 @@ final class Precedence {
 
     private final Tenants tenants = new Tenants();
 
-    /** The backlog is empty, and stays so. */
-    List<ShuffleState> lineUp(List<ShuffleState> shuffles, List<JobRule> rules, Backlog backlog, long nowNanos) {
-        for (ShuffleState shuffle : shuffles) {
-            shuffle.rule = rules.stream()
-                    .filter(rule -> rule.matches(shuffle.job))
-                    .findFirst()
-                    .orElse(JobRule.DEFAULT);
-        }
+    /** The shuffles have been weighed. The backlog is empty, and stays so. */
+    List<ShuffleState> lineUp(List<ShuffleState> shuffles, Backlog backlog, long nowNanos) {
         tenants.charge(shuffles, nowNanos);
         List<Place> places = new ArrayList<>();
         for (ShuffleState shuffle : shuffles) {
@@ -44,7 +38,8 @@ final class Precedence {
             boolean passes = leftSeconds != NOT_PRESSING && tenants.mayBorrow(tenant);
             places.add(new Place(shuffle, passes ? -1 : tenants.turn(tenant), leftSeconds));
         }
-        places.sort(Place.TIERS.thenComparingLong(place -> place.shuffle.remainingBytes));
+        places.sort(
+                Place.TIERS.thenComparingDouble(place -> (double) place.shuffle.remainingBytes / place.shuffle.weight));
         int tier = 0;
         for (int i = 0; i < places.size(); i++) {
             tier += i > 0 && Place.TIERS.compare(places.get(i - 1), places.get(i)) != 0 ? 1 : 0;
@@ -54,11 +49,15 @@ final class Precedence {
     }
 
     private static double pressingSeconds(ShuffleState shuffle, Backlog backlog, long nowNanos) {
-        if (shuffle.rule.deadline().isEmpty()) {
+        double leftSeconds = shuffle.rule
+                .deadline()
+                .filter(deadline -> deadline.timeOfDay().isEmpty())
+                .map(deadline -> (double) (deadline.allowed().toNanos() - (nowNanos - shuffle.jobStartNanos)) / 1e9)
+                .filter(seconds -> seconds < shuffle.dueSeconds)
+                .orElse(shuffle.dueSeconds);
+        if (leftSeconds == NOT_PRESSING) {
             return NOT_PRESSING;
         }
-        double leftSeconds =
-                (double) (shuffle.rule.deadline().get().toNanos() - (nowNanos - shuffle.jobStartNanos)) / 1e9;
         double aloneSeconds = backlog.emptyCopy().add(shuffle);
         return leftSeconds < DEADLINE_MARGIN * aloneSeconds + GATE_WAIT_SECONDS ? leftSeconds : NOT_PRESSING;
     }

@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner;
 
+import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -39,6 +40,17 @@ final class ShuffleState {
     int tier;
     /** What remained when its tenant was last charged. */
     long chargedRemainingBytes;
+
+    /** The longest chain of work that waits for its last fetch, and that with its own time. */
+    double tailSeconds;
+
+    double chainSeconds;
+    /** When its last fetch must be over to meet every time of day, or infinity. */
+    double dueSeconds;
+    /** Within a tier, shuffles go in the order of their remaining bytes over this. */
+    double weight = 1;
+    /** The night will end later if it does. */
+    boolean isCritical;
 
     double slackSeconds;
     /** When it would end if only the shuffles ahead of it went first. */

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.plan.StandingPlans;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,9 +154,9 @@ class OrderTest {
         cluster.demand(1, 2, 100 * MB);
         cluster.demand(2, 3, 2000 * MB);
         cluster.jobRules = List.of(
-                new JobRule("job1", "a", 5, Optional.empty()),
-                new JobRule("job3", "b", 0, Optional.empty()),
-                new JobRule("job*", "a", 0, Optional.empty()));
+                rule("{match: 'job1', tenant: a, priority: 5}"),
+                rule("{match: 'job3', tenant: b, priority: 0}"),
+                rule("{match: 'job*', tenant: a, priority: 0}"));
         cluster.run(2);
         cluster.demand(0, 1, 8900 * MB);
         cluster.run(1);
@@ -170,7 +170,7 @@ class OrderTest {
         for (int shuffle = 20; shuffle < 60; shuffle++) {
             cluster.demand(shuffle % 8, shuffle, 100 * MB);
         }
-        cluster.jobRules = List.of(new JobRule("job1", "b", 0, Optional.empty()));
+        cluster.jobRules = List.of(rule("{match: 'job1', tenant: b, priority: 0}"));
         cluster.run(1);
 
         cluster.demand(4, 20, 50 * MB);
@@ -188,12 +188,16 @@ class OrderTest {
     void aJobMovesUpAsItsDeadlineNears() {
         cluster.demand(0, 1, 3000 * MB);
         cluster.demand(1, 2, 1000 * MB);
-        cluster.jobRules = List.of(new JobRule("job1", "default", 0, Optional.of(Duration.ofSeconds(100))));
+        cluster.jobRules = List.of(rule("{match: job1, deadline: 100s}"));
         cluster.run(10);
         assertThat(rank(1, 0)).isGreaterThan(rank(2, 0));
 
         cluster.run(55);
         assertThat(rank(1, 0)).isLessThan(rank(2, 0));
+    }
+
+    private static JobRule rule(String yaml) {
+        return SettingsFile.parse(yaml, JobRule.class);
     }
 
     private boolean braked(long shuffle) {

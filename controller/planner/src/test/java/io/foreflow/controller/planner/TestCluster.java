@@ -3,6 +3,8 @@ package io.foreflow.controller.planner;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
+import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
@@ -47,7 +49,7 @@ final class TestCluster implements Planner.Output {
 
     TestCluster(int ruleCapacity) {
         Topology topology = Topology.uniform(4, 2, SPINES, new Rate(1250 * MB), new Rate(UPLINK), ruleCapacity);
-        planner = new ClusterPlanner(PlannerSettings.DEFAULT, topology, () -> jobRules);
+        planner = new ClusterPlanner(PlannerSettings.DEFAULT, topology, Foresight.ofRules(() -> jobRules));
         for (int i = 0; i < 8; i++) {
             planner.joined(new NodeId(NodeId.Role.AGENT, i), 0);
             planner.joined(new NodeId(NodeId.Role.LEAF, i / 2), 0);

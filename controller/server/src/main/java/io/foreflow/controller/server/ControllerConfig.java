@@ -3,6 +3,7 @@ package io.foreflow.controller.server;
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
+import io.foreflow.controller.jobs.JobSettings;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.watch.PageSettings;
@@ -28,6 +29,9 @@ public record ControllerConfig(
                 min = 1)
         long transfersMax,
 
+        @Setting(value = "Where jobs' names and times come from.", byDefault = "{}")
+        JobSettings jobs,
+
         @Setting(value = "What the live page shows.", byDefault = "{}")
         PageSettings page,
 
@@ -38,4 +42,7 @@ public record ControllerConfig(
         Optional<Path> history,
 
         @Setting("Where to serve metrics, health and status.")
-        Optional<Address> status) {}
+        Optional<Address> status,
+
+        @Setting("Without TLS, a file for the secret that `jobs --forget` needs. It is made if it is missing.")
+        Optional<Path> adminToken) {}

@@ -6,15 +6,17 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.model.TopologyWatch;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.status.StatusServer;
+import io.foreflow.controller.jobs.JobWatch;
 import io.foreflow.controller.planner.ClusterPlanner;
-import io.foreflow.controller.planner.JobRule;
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.controller.watch.Watch;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,6 +38,8 @@ public final class ControllerNode implements AutoCloseable {
     private final ControllerServer server;
     private final ReplicatedLog log;
     private volatile boolean warmedUp;
+    private final Foresight foresight;
+    private final JobWatch jobWatch;
     private final Watch watch;
     private final TopologyWatch topologyWatch;
 
@@ -51,14 +55,17 @@ public final class ControllerNode implements AutoCloseable {
         id = config.replica().id();
         server = new ControllerServer(
                 topology,
-                () -> new ClusterPlanner(config.planner(), topology, jobRules),
+                () -> newPlanner(config, topology),
                 config.transfersMax(),
                 HistoryFiles.open(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
                 status.metrics());
+        foresight = new Foresight(
+                server.controller().ledger().runs(), config.jobs().nights(), jobRules, System::currentTimeMillis);
         watch = new Watch(
                 status,
                 topology,
                 config.page().orLinkingTo(config.replica().peers(), config.status()),
+                foresight::nameOf,
                 () -> CompletableFuture.supplyAsync(server.controller()::viewPlan, server::onPlanningThread));
         server.controller().onAgentReport(watch::reported);
         // Before the replica starts, so that one whose port is taken never stands for election.
@@ -67,12 +74,13 @@ public final class ControllerNode implements AutoCloseable {
         server.start(log, failure::complete);
         topologyWatch.start(next -> {
             watch.follow(next);
-            server.controller().changeTopology(next, () -> new ClusterPlanner(config.planner(), next, jobRules));
+            server.controller().changeTopology(next, () -> newPlanner(config, next));
         });
+        jobWatch = new JobWatch(config.jobs(), foresight, new RunLogWriter(server.controller(), log), status);
         registerGauges();
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)
-                .listen(config.status(), network, Optional.empty());
+                .listen(config.status(), network, config.adminToken());
         // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
         WarmUp.run(topology, config.planner());
         warmedUp = true;
@@ -93,9 +101,14 @@ public final class ControllerNode implements AutoCloseable {
     public void close() {
         status.close();
         topologyWatch.close();
+        jobWatch.close();
         watch.close();
         log.close();
         server.close();
+    }
+
+    private Planner newPlanner(ControllerConfig config, Topology topology) {
+        return new ClusterPlanner(config.planner(), topology, foresight);
     }
 
     private void registerGauges() {

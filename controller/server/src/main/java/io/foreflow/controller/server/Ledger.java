@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.history.History;
+import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.controller.raft.StateMachine.Snapshot;
 import io.foreflow.protocol.Packing;
 import io.foreflow.protocol.TransferTable;
@@ -11,6 +12,7 @@ import io.foreflow.wire.Change;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.Report;
+import io.foreflow.wire.RunLogChange;
 import io.foreflow.wire.SnapshotHeader;
 import io.foreflow.wire.StoredBook;
 import io.foreflow.wire.Transfers;
@@ -26,7 +28,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The replicated state: every acknowledged transfer that has not ended. It changes only by committed entries.
+ * The replicated state: every acknowledged transfer that has not ended, and the recent runs of jobs. It changes only by committed entries.
  *
  * <p>Decoding a storm takes as long as committing it, and an acknowledgement needs only the commit. So entries are
  * posted at once and entered later, by {@link #catchUp} or by whoever next reads a book.
@@ -53,6 +55,7 @@ public final class Ledger {
     private final Queue<byte[]> posted = new ConcurrentLinkedQueue<>();
     private final AtomicLong postedBytes = new AtomicLong();
     private final AtomicLong live = new AtomicLong();
+    private final RunLog runs = new RunLog();
     private final History history;
 
     Ledger(History history) {
@@ -69,6 +72,11 @@ public final class Ledger {
         catchUp();
         Book book = books.get(host);
         return book == null ? new Book(0, new TransferTable()) : book.copy();
+    }
+
+    /** As of the entries that have been entered. */
+    public RunLog runs() {
+        return runs;
     }
 
     long postedBytes() {
@@ -97,6 +105,9 @@ public final class Ledger {
             for (Change change : entry.getChangesList()) {
                 apply(change);
             }
+            if (!entry.getRuns().isEmpty()) {
+                runs.apply(RunLogChange.parseFrom(entry.getRuns()));
+            }
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("a committed entry cannot be read", e);
         }
@@ -105,7 +116,8 @@ public final class Ledger {
     /** Copies no transfer: the books share their pages with the snapshot. */
     Snapshot snapshot() {
         Map<Integer, Book> frozen = copyBooks();
-        return out -> write(frozen, out);
+        RunLogChange frozenRuns = runs.snapshot();
+        return out -> write(frozen, frozenRuns, out);
     }
 
     synchronized void restore(InputStream in) throws IOException {
@@ -114,6 +126,7 @@ public final class Ledger {
         CodedInputStream messages = CodedInputStream.newInstance(in);
         SnapshotHeader header = SnapshotHeader.parseFrom(messages.readByteArray());
         requireKnown(header.getFormat(), FORMAT);
+        runs.restore(RunLogChange.parseFrom(header.getRuns()));
         books.clear();
         live.set(0);
         for (int i = 0; i < header.getBooks(); i++) {
@@ -191,10 +204,11 @@ public final class Ledger {
         }
     }
 
-    private static void write(Map<Integer, Book> frozen, OutputStream out) throws IOException {
+    private static void write(Map<Integer, Book> frozen, RunLogChange runs, OutputStream out) throws IOException {
         SnapshotHeader.newBuilder()
                 .setFormat(FORMAT)
                 .setBooks(frozen.size())
+                .setRuns(runs.toByteString())
                 .build()
                 .writeDelimitedTo(out);
         for (Map.Entry<Integer, Book> entry : frozen.entrySet()) {

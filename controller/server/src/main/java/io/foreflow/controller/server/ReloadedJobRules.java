@@ -2,7 +2,7 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.SettingsFile;
-import io.foreflow.controller.planner.JobRule;
+import io.foreflow.controller.planner.jobs.JobRule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,8 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The job rules in the controller's settings file as it is now, since a job's id is seldom known before it runs. Only
- * the planning thread asks.
+ * The job rules in the controller's settings file as it is now, since a job's id is seldom known before it runs.
  */
 final class ReloadedJobRules implements Supplier<List<JobRule>> {
     private static final Logger LOG = LoggerFactory.getLogger(ReloadedJobRules.class);
@@ -26,7 +25,7 @@ final class ReloadedJobRules implements Supplier<List<JobRule>> {
     }
 
     @Override
-    public List<JobRule> get() {
+    public synchronized List<JobRule> get() {
         long nowModifiedMillis = file.toFile().lastModified();
         if (nowModifiedMillis != modifiedMillis) {
             modifiedMillis = nowModifiedMillis;

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Collects agents' reports into each shuffle's {@link ShuffleStory}. One thread owns it, and it is not replicated. */
@@ -33,11 +34,11 @@ final class Stories {
     private final Object2ObjectLinkedOpenHashMap<String, ShuffleTally> tallies = new Object2ObjectLinkedOpenHashMap<>();
 
     private Topology topology;
-    private final ApplicationNames names;
+    private final UnaryOperator<String> names;
     private final LinkFaults links;
     private Map<String, Planned> planned = Map.of();
 
-    Stories(Topology topology, ApplicationNames names, LinkFaults links) {
+    Stories(Topology topology, UnaryOperator<String> names, LinkFaults links) {
         this.topology = topology;
         this.names = names;
         this.links = links;
@@ -107,7 +108,7 @@ final class Stories {
     }
 
     private String searchable(String name) {
-        return String.join("\n", name, names.of(applicationOf(name)), planOf(name).tenant)
+        return String.join("\n", name, names.apply(applicationOf(name)), planOf(name).tenant)
                 .toLowerCase(Locale.ROOT);
     }
 
@@ -131,7 +132,7 @@ final class Stories {
         Planned plan = planOf(found.name);
         return new ShuffleStory(
                 found.name,
-                names.of(application),
+                names.apply(application),
                 plan.tenant,
                 plan.place,
                 words.state(),
@@ -165,7 +166,7 @@ final class Stories {
     }
 
     private String titleOf(String name) {
-        String application = names.of(applicationOf(name));
+        String application = names.apply(applicationOf(name));
         return application.isEmpty() ? name : application;
     }
 

@@ -23,16 +23,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * The live page and its JSON routes. It has a thread of its own, samples the plan once a second and answers from the
  * sample, so that no number of readers costs the planner more.
  */
 public final class Watch implements AutoCloseable {
-    private static final int NAMES_PERIOD_SECONDS = 10;
-
     private final ScheduledExecutorService thread = newThread("watch");
-    private final ScheduledExecutorService lookups = newThread("names");
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
     private final LinkFaults links = new LinkFaults();
     private final Stories stories;
@@ -40,15 +38,15 @@ public final class Watch implements AutoCloseable {
     private Topology topology;
     private Optional<PlanView> latest = Optional.empty();
 
-    /** The sampler answers with nothing on a replica that does not lead. */
+    /** The sampler answers with nothing on a replica that does not lead. A name is empty if it is not known. */
     public Watch(
             StatusServer status,
             Topology topology,
             PageSettings settings,
+            UnaryOperator<String> names,
             Supplier<CompletableFuture<Optional<PlanView>>> sampler) {
         this.topology = topology;
         this.sampler = sampler;
-        ApplicationNames names = new ApplicationNames(settings.applications());
         this.stories = new Stories(topology, names, links);
         Map<String, Object> data = Map.of(
                 "controllers",
@@ -64,7 +62,6 @@ public final class Watch implements AutoCloseable {
                 "/api/shuffles",
                 (plan, query) -> stories.matching(nameIn(query), limitIn(query), System.currentTimeMillis()));
         thread.execute(this::sample);
-        lookups.scheduleWithFixedDelay(names::refresh, 0, NAMES_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Safe from any thread. */
@@ -87,7 +84,6 @@ public final class Watch implements AutoCloseable {
     @Override
     public void close() {
         thread.shutdownNow();
-        lookups.shutdownNow();
     }
 
     private void whileLeading(

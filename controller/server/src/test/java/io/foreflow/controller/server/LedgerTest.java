@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foreflow.common.history.History;
 import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.wire.Change;
+import io.foreflow.wire.JobRun;
 import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.Report;
+import io.foreflow.wire.RunLogChange;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,6 +20,26 @@ import org.junit.jupiter.api.Test;
 
 class LedgerTest {
     private final Ledger ledger = new Ledger(History.NONE);
+
+    @Test
+    void runsOfJobsAreInEntriesAndSnapshots() throws IOException {
+        JobRun run = JobRun.newBuilder()
+                .setId("app-1")
+                .setName("été")
+                .setStartMillis(5)
+                .build();
+        ledger.post(LedgerEntry.newBuilder()
+                .setFormat(Ledger.FORMAT)
+                .setRuns(RunLogChange.newBuilder().addRuns(run).build().toByteString())
+                .build()
+                .toByteArray());
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        ledger.snapshot().writeTo(snapshot);
+
+        Ledger restored = new Ledger(History.NONE);
+        restored.restore(new ByteArrayInputStream(snapshot.toByteArray()));
+        assertThat(restored.runs().runs()).containsExactly(run);
+    }
 
     @Test
     void aReplayedAnnouncementRevivesNothing() {

@@ -2,7 +2,7 @@ package io.foreflow.controller.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.controller.planner.JobRule;
+import io.foreflow.controller.planner.jobs.JobRule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -9,16 +9,13 @@ import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.ShuffleReport;
 import io.foreflow.wire.TrafficCounts;
 import io.foreflow.wire.WaitTimes;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StoriesTest {
     private static final long NOW = 1_000_000;
 
     private final Stories stories = new Stories(
-            Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 10),
-            new ApplicationNames(List.of()),
-            new LinkFaults());
+            Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 10), id -> "", new LinkFaults());
 
     @Test
     void blamesNothingAndClaimsNothingForAShuffleWithoutFetches() {

@@ -4,11 +4,13 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.lab.report.Comparison;
 import io.foreflow.lab.report.ReportFiles;
 import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.LearnedNights;
 import io.foreflow.lab.scenario.Observed;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.RunOptions;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.simulator.policy.Tuning;
+import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -47,6 +49,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Mixin
     private TuningOptions tuningOptions;
+
+    @Mixin
+    private LearnedNights learned;
 
     @Option(
             names = "--tolerance",
@@ -159,6 +164,16 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private RunReport complete(Run run, int threadsEach) {
+        Optional<RunLogChange> earlier = run.policy() == Policy.FOREFLOW ? learned.read() : Optional.empty();
+        earlier.ifPresent(run.simulation()::learnFrom);
+        RunReport report = simulate(run, threadsEach);
+        if (earlier.isPresent()) {
+            learned.write(run.simulation().learned());
+        }
+        return report;
+    }
+
+    private RunReport simulate(Run run, int threadsEach) {
         if (timeline == null) {
             return run.simulation().run(threadsEach);
         }

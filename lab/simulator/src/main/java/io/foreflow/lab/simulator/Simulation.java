@@ -1,5 +1,6 @@
 package io.foreflow.lab.simulator;
 
+import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Bound;
 import io.foreflow.lab.scenario.Policy;
@@ -14,6 +15,7 @@ import io.foreflow.lab.simulator.flow.FlowNetwork;
 import io.foreflow.lab.simulator.jobs.JobRunner;
 import io.foreflow.lab.simulator.policy.Deployment;
 import io.foreflow.lab.simulator.policy.Tuning;
+import io.foreflow.wire.RunLogChange;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -42,6 +44,7 @@ public final class Simulation {
     private final JobRunner night;
     private final Mishaps mishaps;
     private final LoadRecorder loads;
+    private final RunLog learned = new RunLog();
     private long lastWorkNanos;
     private long lastDeliveredBytes;
     private volatile Progress progress = new Progress(0, 0);
@@ -59,7 +62,7 @@ public final class Simulation {
         clock = world.hub().clock();
         network = new FlowNetwork(world, scenario.cluster(), precision.tolerance());
         racks = new Racks(world, network, scenario.seed());
-        deployment = new Deployment(policy, tuning, workload, world, racks);
+        deployment = new Deployment(policy, tuning, workload, world, racks, learned);
         servers = deployment.servers(scenario.framework().fetcher());
         night = new JobRunner(clock, workload, servers);
         mishaps = new Mishaps(clock, racks, night, deployment, scenario.events());
@@ -69,6 +72,16 @@ public final class Simulation {
     /** Call before {@link #run}. */
     public void writeTimelineTo(PrintWriter out) {
         new LoadTimeline(clock, racks, out).start();
+    }
+
+    /** Call before {@link #run}. The controller starts from that log of runs, and sees jobs start and end. */
+    public void learnFrom(RunLogChange earlier) {
+        deployment.resourceManager().start(earlier, night::started);
+    }
+
+    /** Call after {@link #run}. */
+    public RunLogChange learned() {
+        return learned.snapshot();
     }
 
     /** Any thread may ask. */
@@ -82,6 +95,7 @@ public final class Simulation {
         clock.every(WATCH_NANOS, this::watch);
         world.runWhile(() -> !night.isOver() && clock.nowNanos() - lastWorkNanos < STUCK_NANOS, threads);
         List<RunReport.JobSpan> jobs = night.close();
+        deployment.resourceManager().close();
         return new RunReport(
                 policy.toString(),
                 Bound.of(workload.scenario()).seconds(),
@@ -121,6 +135,7 @@ public final class Simulation {
         Map<String, Number> counts = new LinkedHashMap<>(deployment.figures());
         counts.put("read_ahead_bytes", racks.sumOverCaches(SimulatedCache::readBytes));
         counts.put("read_ahead_unused_bytes", racks.sumOverCaches(SimulatedCache::unusedBytes));
+        counts.putAll(deployment.resourceManager().figures());
         counts.put("fetch_timeouts", racks.timeouts());
         counts.put("fetch_retries", night.retries());
         mishaps.placementLostMs().ifPresent(millis -> counts.put("placement_lost_ms", millis));

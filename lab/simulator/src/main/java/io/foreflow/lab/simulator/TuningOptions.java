@@ -4,9 +4,8 @@ import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.SettingsFile;
-import io.foreflow.controller.planner.ClusterPlanner;
-import io.foreflow.controller.planner.JobRule;
 import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.lab.scenario.SettingChanges;
 import io.foreflow.lab.simulator.policy.Tuning;
 import java.nio.file.Path;
@@ -50,7 +49,7 @@ final class TuningOptions {
                 : SettingsFile.read(jobRules, JobRules.class).value().jobs();
         return new Tuning(
                 controllerLatency,
-                topology -> new ClusterPlanner(planner, topology, () -> rules),
+                planner.withJobs(rules),
                 memory -> changes.scheduler(SchedulerSettings.class, memory));
     }
 }

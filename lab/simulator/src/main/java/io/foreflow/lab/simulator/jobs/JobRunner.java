@@ -98,6 +98,15 @@ public final class JobRunner {
         return mapsRerun;
     }
 
+    /** What a resource manager shows. A job that is running has an infinite end. */
+    public List<JobSpan> started() {
+        return jobs.stream()
+                .filter(job -> Double.isFinite(startSeconds[job.index()]))
+                .map(job -> new JobSpan(
+                        job.name(), startSeconds[job.index()], endSeconds[job.index()], failed.get(job.index())))
+                .toList();
+    }
+
     /** Gives up every open fetch, and says how each job went. One that has not ended has failed. */
     public List<JobSpan> close() {
         reducers().forEach(Reducer::abortRequests);

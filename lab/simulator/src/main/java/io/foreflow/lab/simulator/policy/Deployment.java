@@ -7,6 +7,8 @@ import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Size;
+import io.foreflow.controller.planner.ClusterPlanner;
+import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.scenario.Effect;
@@ -40,8 +42,10 @@ public final class Deployment {
     private final List<? extends Gate> gates;
     private final boolean hasAgents;
     private @Nullable CentralPolicy controller;
+    private final ResourceManager resourceManager;
 
-    public Deployment(Policy policy, Tuning tuning, Workload workload, World world, Racks racks) {
+    public Deployment(Policy policy, Tuning tuning, Workload workload, World world, Racks racks, RunLog learned) {
+        resourceManager = new ResourceManager(learned, tuning.planner().jobs(), world);
         this.world = world;
         this.racks = racks;
         Clock clock = world.hub().clock();
@@ -68,7 +72,7 @@ public final class Deployment {
                         world,
                         racks,
                         agents,
-                        () -> tuning.planner().apply(topology),
+                        () -> new ClusterPlanner(tuning.planner(), topology, resourceManager.foresight()),
                         tuning.controllerLatency().toNanos(),
                         faults);
                 controller = plane;
@@ -82,6 +86,10 @@ public final class Deployment {
         return IntStream.range(0, cluster.hosts())
                 .mapToObj(host -> new Server(host, racks.ofHost(host), gates.get(host), fetcher))
                 .toList();
+    }
+
+    public ResourceManager resourceManager() {
+        return resourceManager;
     }
 
     public boolean hasAgents() {

@@ -1,10 +1,7 @@
 package io.foreflow.lab.simulator.policy;
 
 import io.foreflow.agent.scheduler.SchedulerSettings;
-import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Size;
-import io.foreflow.controller.planner.ClusterPlanner;
-import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
 import java.time.Duration;
 import java.util.function.Function;
@@ -15,10 +12,7 @@ import java.util.function.Function;
  * @param controllerLatency from an agent's message until the answer is back
  * @param scheduler from the memory that the scenario allows an agent
  */
-public record Tuning(
-        Duration controllerLatency, Function<Topology, Planner> planner, Function<Size, SchedulerSettings> scheduler) {
-    public static final Tuning DEFAULT = new Tuning(
-            Duration.ofMillis(10),
-            topology -> new ClusterPlanner(PlannerSettings.DEFAULT, topology),
-            SchedulerSettings::foreflow);
+public record Tuning(Duration controllerLatency, PlannerSettings planner, Function<Size, SchedulerSettings> scheduler) {
+    public static final Tuning DEFAULT =
+            new Tuning(Duration.ofMillis(10), PlannerSettings.DEFAULT, SchedulerSettings::foreflow);
 }

@@ -1,0 +1,55 @@
+package io.foreflow.cli;
+
+import static io.foreflow.cli.ClockTimes.moment;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.controller.planner.jobs.Forecast;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code foreflow forecast}. */
+@Command(
+        name = "forecast",
+        description = "Say when tonight's jobs will end, what decides it, and which deadlines are at risk.")
+final class ForecastCommand implements Callable<Integer> {
+    @Mixin
+    private LeaderOptions leader;
+
+    @Override
+    public Integer call() throws IOException {
+        System.out.print(tell(leader.get("/api/forecast", new TypeReference<>() {})));
+        return 0;
+    }
+
+    static String tell(Forecast forecast) {
+        if (forecast.nightsLearnt() == 0) {
+            return "There is no forecast until the controllers have watched one night, through jobs.sources in their settings.\n";
+        }
+        StringBuilder text = new StringBuilder(
+                "Tonight is expected to end at %s, between %s and %s, judging by %d earlier night(s).%n"
+                        .formatted(
+                                moment(forecast.expectedEndMillis()),
+                                moment(forecast.earliestEndMillis()),
+                                moment(forecast.latestEndMillis()),
+                                forecast.nightsLearnt()));
+        if (!forecast.resemblesEarlierNights()) {
+            text.append("Most of tonight's jobs are new or out of their usual order, so do not rely on this.\n");
+        }
+        text.append("\nThe critical path, with each job's end:\n");
+        forecast.criticalPath()
+                .forEach(job ->
+                        text.append("  %s  %-7s  %s%n".formatted(moment(job.endMillis()), job.state(), job.job())));
+        forecast.atRisk()
+                .forEach(job -> text.append("AT RISK: %s is due at %s, and is expected at %s, or as late as %s.%n"
+                        .formatted(
+                                job.job(),
+                                moment(job.deadlineMillis()),
+                                moment(job.expectedEndMillis()),
+                                moment(job.latestEndMillis()))));
+        forecast.unmatchedRules()
+                .forEach(match -> text.append("WARNING: the rule for '" + match + "' matches no job.\n"));
+        return text.toString();
+    }
+}

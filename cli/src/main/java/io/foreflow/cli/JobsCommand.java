@@ -1,0 +1,63 @@
+package io.foreflow.cli;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.common.settings.Size;
+import io.foreflow.controller.planner.jobs.LearntJob;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code foreflow jobs}. */
+@Command(
+        name = "jobs",
+        description = "Show what the controllers have learnt of recurring jobs, or make them forget it.")
+final class JobsCommand implements Callable<Integer> {
+    private static final String ROW = "%6s %8s %8s %9s  %s%n";
+
+    @Option(
+            names = "--forget",
+            paramLabel = "JOB",
+            description = "Drop every run so far of this name or id. A final * matches any ending.")
+    private @Nullable String forget;
+
+    @Option(
+            names = "--token",
+            paramLabel = "FILE",
+            description = "Without TLS, --forget needs the leader's admin_token file.")
+    private @Nullable Path token;
+
+    @Mixin
+    private LeaderOptions leader;
+
+    @Override
+    public Integer call() throws IOException {
+        if (forget != null) {
+            System.out.print(leader.post(
+                    "/api/jobs/forget?name=" + URLEncoder.encode(forget, StandardCharsets.UTF_8),
+                    Optional.ofNullable(token)));
+            return 0;
+        }
+        List<LearntJob> jobs = leader.get("/api/jobs", new TypeReference<>() {});
+        System.out.printf(ROW, "nights", "takes", "shuffles", "bytes", "job");
+        for (LearntJob job : jobs) {
+            System.out.printf(
+                    ROW,
+                    job.nights(),
+                    ClockTimes.span(job.seconds()),
+                    job.shuffles(),
+                    new Size(job.shuffleBytes()).rounded(),
+                    job.name() + " (" + (job.user() + " " + job.queue()).strip() + ")"
+                            + (job.after().isEmpty() ? "" : ", after " + String.join(", ", job.after()))
+                            + (job.expected() ? "" : "; not expected tonight"));
+        }
+        return 0;
+    }
+}

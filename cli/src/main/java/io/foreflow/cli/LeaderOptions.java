@@ -1,0 +1,88 @@
+package io.foreflow.cli;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Json;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusClient;
+import io.foreflow.lab.harness.framework.LabDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** How an operator's command finds the leading controller, as a picocli mixin. */
+final class LeaderOptions {
+    private static final int UNAVAILABLE = 503;
+
+    /** Nothing is wrong with the command, so it exits with 1. */
+    private static final class NoLeaderException extends BadInputException {
+        private static final long serialVersionUID = 1L;
+
+        NoLeaderException(List<Address> addresses) {
+            super("no leader answers at " + addresses);
+        }
+
+        @Override
+        public int exitStatus() {
+            return 1;
+        }
+    }
+
+    @Option(
+            names = "--controllers",
+            paramLabel = "ADDRESS",
+            split = ",",
+            description = "The controllers' status ports. Default: those of the cluster that `up` started.")
+    private List<Address> controllers = List.of();
+
+    @Option(
+            names = "--certs",
+            paramLabel = "DIR",
+            description = "Where the operator's certificate is, if the cluster uses TLS.")
+    private @Nullable Path certificates;
+
+    @Mixin
+    private LabDirectory lab;
+
+    <T> T get(String uri, TypeReference<T> type) throws IOException {
+        return Json.MAPPER.readValue(ask((client, address) -> client.get(address, uri)), type);
+    }
+
+    String post(String uri, Optional<Path> adminToken) throws IOException {
+        return ask((client, address) -> client.post(address, uri, adminToken));
+    }
+
+    /** Asks every replica at once, since only the leader answers. */
+    private String ask(BiFunction<StatusClient, Address, CompletableFuture<Reply>> request) throws IOException {
+        List<Address> addresses = controllers.isEmpty() ? lab.controllers() : controllers;
+        if (addresses.isEmpty()) {
+            throw new BadInputException("no lab cluster with controllers is up; name yours with --controllers");
+        }
+        try (StatusClient client = new StatusClient(Network.asOperator(Optional.ofNullable(certificates)))) {
+            List<CompletableFuture<Reply>> replies = addresses.stream()
+                    .map(address -> request.apply(client, address)
+                            .exceptionally(failure -> Reply.text(UNAVAILABLE, "unreachable")))
+                    .toList();
+            Reply refusal = null;
+            for (CompletableFuture<Reply> pending : replies) {
+                Reply reply = pending.join();
+                if (reply.code() == Reply.OK) {
+                    return reply.body();
+                } else if (reply.code() != UNAVAILABLE) {
+                    refusal = reply;
+                }
+            }
+            throw refusal == null
+                    ? new NoLeaderException(addresses)
+                    : new BadInputException(refusal.body().strip());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package io.foreflow.cli;
+
+import static io.foreflow.cli.ClockTimes.moment;
+import static io.foreflow.cli.ClockTimes.span;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import io.foreflow.controller.planner.jobs.NightReport;
+import io.foreflow.controller.planner.jobs.NightReport.Run;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code foreflow night}. */
+@Command(
+        name = "night",
+        description = "Report a real night: its jobs, what set its end, and how it compares with earlier ones.")
+final class NightCommand implements Callable<Integer> {
+    private static final int BAR_COLUMNS = 40;
+
+    @Option(names = "--back", paramLabel = "N", description = "Report the Nth night before the newest.")
+    private int back;
+
+    @Option(names = "--all", description = "List every job, and not only the chain that ended last.")
+    private boolean all;
+
+    @Mixin
+    private LeaderOptions leader;
+
+    @Override
+    public Integer call() throws IOException {
+        System.out.print(tell(leader.get("/api/night?back=" + back, new TypeReference<>() {}), all));
+        return 0;
+    }
+
+    static String tell(NightReport night, boolean all) {
+        long running =
+                night.timeline().stream().filter(run -> run.endMillis() == 0).count();
+        long failed = night.timeline().stream().filter(Run::failed).count();
+        StringBuilder text = new StringBuilder("%s; %d failed, and %d are still running.%n"
+                .formatted(
+                        summary(
+                                night.startMillis(),
+                                night.endMillis(),
+                                night.timeline().size()),
+                        failed,
+                        running));
+        text.append("\nThe chain of jobs that ended last:\n");
+        table(text, night, night.criticalPath());
+        if (all) {
+            text.append("\nEvery job:\n");
+            table(text, night, night.timeline());
+        }
+        if (!night.earlier().isEmpty()) {
+            text.append("\nEarlier nights:\n");
+            night.earlier()
+                    .forEach(before -> text.append(
+                            "  " + summary(before.startMillis(), before.endMillis(), before.jobs()) + "\n"));
+        }
+        return text.toString();
+    }
+
+    private static String summary(long startMillis, long endMillis, int jobs) {
+        return jobs + " jobs from " + moment(startMillis)
+                + (endMillis == 0 ? "" : " to " + moment(endMillis) + ", " + span((endMillis - startMillis) / 1e3));
+    }
+
+    private static void table(StringBuilder text, NightReport night, List<Run> runs) {
+        String row = "  %-12s %8s %8s %8s  %-" + BAR_COLUMNS + "s  %s%n";
+        text.append(row.formatted("start", "took", "usually", "fetching", "", "job"));
+        for (Run run : runs) {
+            int from = column(night, run.startMillis());
+            int to = run.endMillis() == 0 ? BAR_COLUMNS - 1 : Math.max(from, column(night, run.endMillis()));
+            text.append(row.formatted(
+                    moment(run.startMillis()),
+                    run.endMillis() == 0 ? "running" : span((run.endMillis() - run.startMillis()) / 1e3),
+                    run.usualSeconds() == 0 ? "new" : span(run.usualSeconds()),
+                    run.fetchSeconds() == 0 ? "-" : span(run.fetchSeconds()),
+                    ".".repeat(from) + "#".repeat(to - from + 1),
+                    run.name() + (run.failed() ? " (failed)" : "")));
+        }
+    }
+
+    private static int column(NightReport night, long millis) {
+        long spanMillis = Math.max(1, night.endMillis() - night.startMillis());
+        return (int) Math.min(BAR_COLUMNS - 1, BAR_COLUMNS * (millis - night.startMillis()) / spanMillis);
+    }
+}

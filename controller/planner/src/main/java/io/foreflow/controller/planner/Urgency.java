@@ -1,0 +1,83 @@
+package io.foreflow.controller.planner;
+
+import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.controller.planner.jobs.Outlook;
+import io.foreflow.controller.planner.jobs.Outlook.Prospect;
+import io.foreflow.controller.planner.jobs.ShuffleProgress;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Weighs each shuffle by how near it is to ending the night. A shuffle's chain is its own time and all that waits for
+ * it, and the night is the longest chain, or what all the bytes need if that is more. With no usable history every
+ * shuffle weighs the same, which leaves the order smallest first. The constants are from journal/foresight.md.
+ */
+final class Urgency {
+    private static final double SHUFFLE_MARGIN = 1.3;
+    /** A weight grows by e for each such part of the night that the chain gains. */
+    private static final double WEIGHT_SCALE = 0.05;
+    /** Shuffles far from the critical path all weigh about this, so that among them the smallest goes first. */
+    private static final double WEIGHT_MIN = 0.01;
+
+    /** A chain of this part of the night is critical, if this much of it lies after the shuffle. */
+    private static final double CRITICAL_CHAIN = 0.9;
+
+    private static final double CRITICAL_TAIL = 0.1;
+
+    private final Foresight foresight;
+
+    Urgency(Foresight foresight) {
+        this.foresight = foresight;
+        foresight.watchAfresh();
+    }
+
+    /** Also gives each shuffle its rule and its due time. The backlog is empty, and stays so. */
+    void weigh(List<ShuffleState> shuffles, Backlog backlog) {
+        boolean timed = foresight.knowsJobs();
+        List<ShuffleProgress> progress = shuffles.stream()
+                .map(shuffle -> new ShuffleProgress(
+                        shuffle.key,
+                        shuffle.job,
+                        !shuffle.hints.isEmpty() || !shuffle.reducers.isEmpty(),
+                        shuffle.remainingBytes,
+                        timed ? backlog.withHealthyDisks().add(shuffle) : 0))
+                .toList();
+        Outlook outlook = foresight.outlook(progress);
+        for (int i = 0; i < shuffles.size(); i++) {
+            ShuffleState shuffle = shuffles.get(i);
+            Prospect prospect = outlook.byShuffle().get(i);
+            shuffle.rule = prospect.rule();
+            shuffle.dueSeconds = prospect.dueSeconds();
+            shuffle.tailSeconds = prospect.tailSeconds();
+            shuffle.chainSeconds = SHUFFLE_MARGIN * progress.get(i).aloneSeconds() + prospect.tailSeconds();
+            shuffle.weight = 1;
+            shuffle.isCritical = false;
+        }
+        if (!timed) {
+            return;
+        }
+        double nightSeconds = nightSeconds(shuffles, outlook, backlog.withHealthyDisks());
+        if (outlook.isInformed() && nightSeconds > 0) {
+            for (ShuffleState shuffle : shuffles) {
+                shuffle.weight = WEIGHT_MIN + Math.exp((shuffle.chainSeconds / nightSeconds - 1) / WEIGHT_SCALE);
+                shuffle.isCritical = shuffle.chainSeconds > CRITICAL_CHAIN * nightSeconds
+                        && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
+            }
+        }
+    }
+
+    private double nightSeconds(List<ShuffleState> shuffles, Outlook outlook, Backlog backlog) {
+        double seconds = outlook.chainSeconds();
+        double bytes = (double) outlook.comingBytes();
+        // No order does better at one resource than the longest tail first.
+        for (ShuffleState shuffle : shuffles.stream()
+                .sorted(Comparator.comparingDouble(shuffle -> -shuffle.tailSeconds))
+                .toList()) {
+            seconds = Math.max(seconds, Math.max(shuffle.chainSeconds, backlog.add(shuffle) + shuffle.tailSeconds));
+            bytes += (double) shuffle.remainingBytes;
+        }
+        double leastSeconds = Math.max(backlog.longestSeconds(), backlog.secondsIfSpread(bytes));
+        foresight.setLeastSeconds(leastSeconds);
+        return Math.max(seconds, leastSeconds);
+    }
+}

@@ -1,0 +1,136 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.wire.JobRun;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+
+/**
+ * Infers which jobs wait for which from start and end times alone. A job waits for one that had ended before it began on
+ * every night, and had only just ended on some night. A false edge links jobs that run in that order anyway, and does
+ * little harm.
+ */
+final class Dependencies {
+    /** The least and most that a workflow scheduler is taken to need, from one job's end to the next one's start. */
+    private static final double LAG_MIN_SECONDS = 0.5;
+
+    private static final double LAG_MAX_SECONDS = 300;
+    /** Of the typical lag. */
+    private static final double LAG_SPREAD = 2;
+    /** So that a crowd of jobs that end together costs no more than its size. */
+    private static final int CANDIDATES_MAX = 64;
+
+    private record End(long millis, RecurringJob job) {}
+
+    private final Nights nights;
+    private final Map<Long, List<End>> endsByNight = new HashMap<>();
+    private final double lagSeconds;
+
+    Dependencies(List<RecurringJob> jobs, Nights nights) {
+        this.nights = nights;
+        for (RecurringJob job : jobs) {
+            job.runs.forEach((night, run) ->
+                    endsByNight.computeIfAbsent(night, key -> new ArrayList<>()).add(new End(run.getEndMillis(), job)));
+        }
+        endsByNight.values().forEach(ends -> ends.sort(Comparator.comparingLong(End::millis)));
+        // Jobs whose start moves from night to night wait for something, and most of them for one job alone.
+        List<Double> lags = jobs.stream()
+                .filter(job -> job.runs.size() == 1 || !isTimed(job, LAG_MIN_SECONDS))
+                .flatMap(job -> candidates(job, LAG_MAX_SECONDS).stream()
+                        .map(before -> longestGapSeconds(before, job))
+                        .min(Double::compare)
+                        .stream())
+                .sorted()
+                .toList();
+        double typical = lags.isEmpty() ? 0 : lags.get(lags.size() / 4);
+        lagSeconds = Math.min(LAG_MAX_SECONDS, Math.max(LAG_MIN_SECONDS, LAG_SPREAD * typical));
+    }
+
+    /** The longest that a job waits after its last predecessor. */
+    double lagSeconds() {
+        return lagSeconds;
+    }
+
+    /** Takes the jobs that explain most of the nights not yet explained, until none explains any more. */
+    Set<RecurringJob> predecessorsOf(RecurringJob job) {
+        Set<RecurringJob> predecessors = new LinkedHashSet<>();
+        Set<RecurringJob> candidates = candidates(job, lagSeconds);
+        Set<Long> unexplained = new HashSet<>(job.runs.keySet());
+        // Whatever ends near a job's fixed start does so by chance, unless it does every night.
+        int least = job.runs.size() > 1 && isTimed(job, lagSeconds) ? job.runs.size() : 1;
+        while (true) {
+            NavigableMap<Integer, List<RecurringJob>> byNights = candidates.stream()
+                    .collect(Collectors.groupingBy(
+                            before -> justBefore(before, job, unexplained).size(), TreeMap::new, Collectors.toList()));
+            if (byNights.isEmpty() || byNights.lastKey() < least) {
+                return predecessors;
+            }
+            for (RecurringJob before : byNights.lastEntry().getValue()) {
+                predecessors.add(before);
+                unexplained.removeAll(justBefore(before, job, unexplained));
+            }
+        }
+    }
+
+    /** Those that ended within the lag before it on some night, and after its start on none. */
+    private Set<RecurringJob> candidates(RecurringJob job, double withinSeconds) {
+        Set<RecurringJob> candidates = new LinkedHashSet<>();
+        job.runs.forEach((night, run) -> {
+            List<End> ends = endsByNight.getOrDefault(night, List.of());
+            // No end equals the probe, so the search gives the first that is later.
+            int later = -1
+                    - Collections.binarySearch(
+                            ends,
+                            new End(run.getStartMillis(), job),
+                            (end, probe) -> end.millis() <= probe.millis() ? -1 : 1);
+            for (End end : ends.subList(Math.max(0, later - CANDIDATES_MAX), later)) {
+                if ((run.getStartMillis() - end.millis()) / 1e3 <= withinSeconds) {
+                    candidates.add(end.job());
+                }
+            }
+        });
+        candidates.removeIf(before -> before == job || gapsSeconds(before, job).anyMatch(gap -> gap < 0));
+        return candidates;
+    }
+
+    private List<Long> justBefore(RecurringJob before, RecurringJob job, Set<Long> among) {
+        return among.stream()
+                .filter(night -> gapSeconds(before, job, night).orElse(Double.MAX_VALUE) <= lagSeconds)
+                .toList();
+    }
+
+    private boolean isTimed(RecurringJob job, double withinSeconds) {
+        double[] starts = job.runs.values().stream()
+                .mapToDouble(run -> nights.secondsInto(run.getStartMillis()))
+                .sorted()
+                .toArray();
+        return starts[starts.length - 1] - starts[0] <= withinSeconds;
+    }
+
+    private static double longestGapSeconds(RecurringJob before, RecurringJob job) {
+        return gapsSeconds(before, job).max().orElseThrow();
+    }
+
+    private static DoubleStream gapsSeconds(RecurringJob before, RecurringJob job) {
+        return job.runs.keySet().stream().flatMapToDouble(night -> gapSeconds(before, job, night).stream());
+    }
+
+    private static OptionalDouble gapSeconds(RecurringJob before, RecurringJob job, long night) {
+        JobRun first = before.runs.get(night);
+        JobRun second = job.runs.get(night);
+        return first == null || second == null
+                ? OptionalDouble.empty()
+                : OptionalDouble.of((second.getStartMillis() - first.getEndMillis()) / 1e3);
+    }
+}

@@ -1,0 +1,221 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.controller.planner.jobs.JobNames.Identity;
+import io.foreflow.controller.planner.jobs.Outlook.Prospect;
+import io.foreflow.wire.Forgetting;
+import io.foreflow.wire.JobRun;
+import io.foreflow.wire.RunLogChange;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Joins the {@link RunLog} to the shuffles that are running, and so tells the planner what waits for each of them and
+ * operators when the night will end. It outlives each term's planner. Safe from any thread.
+ */
+public final class Foresight {
+    /** How often a leader asks the resource manager for its jobs. */
+    public static final Duration LISTING_PERIOD = Duration.ofSeconds(2);
+
+    /** Long enough to compare tonight with the same night of last week. */
+    private static final int NIGHTS_KEPT = 8;
+    /** Keeps a change far below the largest entry of the replicated log. */
+    private static final int RUNS_PER_CHANGE_MAX = 1000;
+
+    private final RunLog log;
+    private final Nights nights;
+    private final Supplier<List<JobRule>> rules;
+    private final LongSupplier wallMillis;
+
+    private ShuffleTimes times;
+    private List<ShuffleProgress> shuffles = List.of();
+    private double leastSeconds;
+
+    // Derived from the log, the rules and the night's number, and kept while those stay the same.
+    private List<JobRun> runs = List.of();
+    private List<JobRule> rulesInForce = List.of();
+    private long night;
+    private List<JobRun> earlier = List.of();
+    private Routine routine;
+    private Map<Identity, JobRun> tonightsRuns = Map.of();
+    private final Map<String, JobRun> runsById = new HashMap<>();
+    private final IdentityHashMap<JobRun, JobRule> rulesByRun = new IdentityHashMap<>();
+
+    /** The rules are asked for before each plan. */
+    public Foresight(RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis) {
+        this.log = log;
+        this.nights = nights;
+        this.rules = rules;
+        this.wallMillis = wallMillis;
+        times = new ShuffleTimes(wallMillis.getAsLong());
+        routine = new Routine(earlier, rulesInForce, nights);
+    }
+
+    /** With no source of jobs' names and times, so that rules match only ids. */
+    public static Foresight ofRules(Supplier<List<JobRule>> rules) {
+        return new Foresight(new RunLog(), Nights.DAYS, rules, () -> 0);
+    }
+
+    /** A new planner has missed part of every job that is running. */
+    public synchronized void watchAfresh() {
+        times = new ShuffleTimes(wallMillis.getAsLong());
+        shuffles = List.of();
+    }
+
+    /** Takes what the resource manager lists, and gives what the log should be told of it, if anything. */
+    public synchronized Optional<RunLogChange> newsIn(List<JobRun> listed) {
+        long keepFromMillis =
+                wallMillis.getAsLong() - NIGHTS_KEPT * nights.period().toMillis();
+        List<JobRun> news = listed.stream()
+                .filter(run -> run.getStartMillis() >= keepFromMillis && log.isNews(run))
+                .limit(RUNS_PER_CHANGE_MAX)
+                .map(times::completed)
+                .toList();
+        return news.isEmpty()
+                ? Optional.empty()
+                : Optional.of(RunLogChange.newBuilder()
+                        .addAllRuns(news)
+                        .setKeepFromMillis(keepFromMillis)
+                        .build());
+    }
+
+    /** Whether any resource manager has listed a job, without which there is no use in timing shuffles. */
+    public boolean knowsJobs() {
+        return !log.runs().isEmpty();
+    }
+
+    /** For the planner, once a round. */
+    public synchronized Outlook outlook(List<ShuffleProgress> active) {
+        long nowMillis = wallMillis.getAsLong();
+        shuffles = active;
+        active.forEach(shuffle -> times.note(shuffle, nowMillis));
+        Tonight tonight = tonight(nowMillis);
+        return new Outlook(
+                active.stream()
+                        .map(shuffle -> prospectOf(shuffle, tonight, nowMillis))
+                        .toList(),
+                tonight.resemblesRoutine(),
+                tonight.chainSeconds,
+                tonight.comingBytes);
+    }
+
+    /** The planner says how long the bytes that are left, seen and unseen, need at the least. */
+    public synchronized void setLeastSeconds(double seconds) {
+        leastSeconds = seconds;
+    }
+
+    public synchronized Forecast forecast() {
+        long nowMillis = wallMillis.getAsLong();
+        Tonight tonight = tonight(nowMillis);
+        List<String> unmatched = rulesInForce.stream()
+                .filter(rule -> runs.stream().noneMatch(rule::matches)
+                        && shuffles.stream().noneMatch(shuffle -> rule.matches(runOf(shuffle.jobId()))))
+                .map(JobRule::match)
+                .toList();
+        return Forecast.of(
+                tonight,
+                routine.nightCount,
+                leastSeconds,
+                run -> deadlineSeconds(run, nowMillis),
+                unmatched,
+                nowMillis);
+    }
+
+    /** Each after those that it waits for. */
+    public synchronized List<LearntJob> learnt() {
+        refresh(nights.numberAt(wallMillis.getAsLong()));
+        return routine.jobs.stream()
+                .map(job -> LearntJob.of(job, routine.expects(job)))
+                .toList();
+    }
+
+    /** See {@link NightReport#of}. */
+    public Optional<NightReport> night(int back) {
+        return NightReport.of(log.runs(), back, rules.get(), nights);
+    }
+
+    /** The name that its user gave a job, or an empty one if it is not known. */
+    public synchronized String nameOf(String jobId) {
+        return runOf(JobNames.listedId(jobId)).getName();
+    }
+
+    public long countRuns(String pattern) {
+        return log.runs().stream().filter(run -> JobNames.matches(pattern, run)).count();
+    }
+
+    /** The change that drops every run so far of the jobs that match. */
+    public RunLogChange forgetting(String pattern) {
+        return RunLogChange.newBuilder()
+                .addForgettings(Forgetting.newBuilder().setPattern(pattern).setUntilMillis(wallMillis.getAsLong()))
+                .build();
+    }
+
+    private Tonight tonight(long nowMillis) {
+        refresh(nights.numberAt(nowMillis));
+        Tonight tonight = new Tonight(routine, tonightsRuns, shuffles, times, nights, nowMillis);
+        tonight.meetDeadlines(run -> deadlineSeconds(run, nowMillis));
+        return tonight;
+    }
+
+    private Prospect prospectOf(ShuffleProgress shuffle, Tonight tonight, long nowMillis) {
+        JobRun run = runOf(shuffle.jobId());
+        JobRule rule = runsById.containsKey(run.getId()) ? ruleOf(run) : JobRule.of(run, rulesInForce);
+        return tonight.partOf(shuffle.jobId())
+                .map(part -> {
+                    double restSeconds = tonight.restOfJobSeconds(part, shuffle);
+                    return new Prospect(rule, restSeconds + part.chainSeconds, part.dueSeconds - restSeconds);
+                })
+                .orElseGet(() ->
+                        new Prospect(rule, 0, secondsUntil(rule, nowMillis).orElse(Double.POSITIVE_INFINITY)));
+    }
+
+    private JobRun runOf(String jobId) {
+        JobRun listed = runsById.get(jobId);
+        return listed != null ? listed : JobRun.newBuilder().setId(jobId).build();
+    }
+
+    private JobRule ruleOf(JobRun run) {
+        return rulesByRun.computeIfAbsent(run, key -> JobRule.of(run, rulesInForce));
+    }
+
+    private OptionalDouble deadlineSeconds(JobRun run, long nowMillis) {
+        return secondsUntil(ruleOf(run), nowMillis);
+    }
+
+    private OptionalDouble secondsUntil(JobRule rule, long nowMillis) {
+        return rule.deadline().flatMap(Deadline::timeOfDay).stream()
+                .mapToDouble(time -> nights.secondsInto(time) - nights.secondsInto(nowMillis))
+                .findFirst();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The log gives the same list until it changes.
+    private void refresh(long nowNight) {
+        List<JobRun> nowRuns = log.runs();
+        List<JobRule> nowRules = rules.get();
+        boolean rulesChanged = !nowRules.equals(rulesInForce);
+        if (nowRuns == runs && nowNight == night && !rulesChanged) {
+            return;
+        }
+        runs = nowRuns;
+        night = nowNight;
+        rulesInForce = nowRules;
+        int firstTonight = runs.size();
+        while (firstTonight > 0 && nights.numberAt(runs.get(firstTonight - 1).getStartMillis()) >= night) {
+            firstTonight--;
+        }
+        if (rulesChanged || !earlier.equals(runs.subList(0, firstTonight))) {
+            earlier = runs.subList(0, firstTonight);
+            routine = new Routine(earlier, rulesInForce, nights);
+            rulesByRun.clear();
+        }
+        tonightsRuns = routine.names.identify(runs.subList(firstTonight, runs.size()));
+        runsById.clear();
+        runs.forEach(run -> runsById.put(run.getId(), run));
+    }
+}

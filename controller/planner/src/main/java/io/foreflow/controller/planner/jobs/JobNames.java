@@ -1,0 +1,101 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.wire.JobRun;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Gives a run the identity that it shares with the same job on other nights. Dates, times and marked run numbers are
+ * masked. Any other number is masked only if that merges no two jobs of one night, so "load 1042" and "load 1043" are one
+ * job on successive nights, but "shard 1" and "shard 2" are two.
+ */
+final class JobNames {
+    private static final String DATE = "(19|20)\\d\\d([-_/.]?)(0[1-9]|1[0-2])\\2(0[1-9]|[12]\\d|3[01])";
+    private static final String TIME = "([T_ -]?\\d\\d([:_-]?\\d\\d){0,2}(\\.\\d+)?(Z|[+-]\\d\\d:?\\d\\d)?)?";
+    private static final Pattern CHANGING = Pattern.compile(String.join(
+            "|",
+            "(?<!\\d)" + DATE + TIME + "(?!\\d)",
+            "(?<!\\d)\\d\\d?[-/.]\\d\\d?[-/.](19|20)\\d\\d(?!\\d)",
+            "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}",
+            "\\d{10,}",
+            "(?i)(?<=(run|attempt|build)[ _=-]?|#)\\d+"));
+    private static final Pattern NUMBER = Pattern.compile("\\d+");
+    private static final String MASK = "#";
+
+    /** @param occurrence counts the runs of a job that runs several times a night, from 0 */
+    record Identity(String name, String user, String queue, int occurrence) {
+        @Override
+        public String toString() {
+            return occurrence == 0 ? name : name + " (run " + (occurrence + 1) + ")";
+        }
+    }
+
+    /** Names with every number masked, where that would merge two jobs. */
+    private final Set<String> ambiguous = new HashSet<>();
+
+    private final Map<String, String> maskedByName = new HashMap<>();
+
+    JobNames(Collection<List<JobRun>> nights) {
+        for (List<JobRun> night : nights) {
+            Map<String, String> firstByBareName = new HashMap<>();
+            for (JobRun run : night) {
+                String name = undated(run.getName());
+                if (!firstByBareName.computeIfAbsent(bare(name), key -> name).equals(name)) {
+                    ambiguous.add(bare(name));
+                }
+            }
+        }
+    }
+
+    /** What MapReduce calls job_N, YARN lists as application_N. */
+    static String listedId(String id) {
+        return id.startsWith("job_") ? "application_" + id.substring("job_".length()) : id;
+    }
+
+    /** Whether the pattern is the run's name or id, or the start of one and a star. A name may leave its date as #. */
+    static boolean matches(String pattern, JobRun run) {
+        if (pattern.endsWith("*")) {
+            String start = pattern.substring(0, pattern.length() - 1);
+            return run.getName().startsWith(start)
+                    || run.getId().startsWith(start)
+                    || run.getId().startsWith(listedId(start));
+        }
+        return pattern.equals(run.getName())
+                || listedId(pattern).equals(run.getId())
+                || (pattern.contains(MASK)
+                        && (pattern.equals(undated(run.getName())) || pattern.equals(bare(undated(run.getName())))));
+    }
+
+    /** Takes one night's runs in the order of their starts. A run that follows a failed one takes its place. */
+    Map<Identity, JobRun> identify(List<JobRun> night) {
+        Map<Identity, JobRun> runs = new LinkedHashMap<>();
+        Map<Identity, Integer> successes = new HashMap<>();
+        for (JobRun run : night) {
+            Identity first = new Identity(
+                    maskedByName.computeIfAbsent(run.getName(), this::masked), run.getUser(), run.getQueue(), 0);
+            int occurrence = successes.getOrDefault(first, 0);
+            runs.put(new Identity(first.name(), first.user(), first.queue(), occurrence), run);
+            successes.put(first, run.getFailed() ? occurrence : occurrence + 1);
+        }
+        return runs;
+    }
+
+    private String masked(String fullName) {
+        String name = undated(fullName);
+        return ambiguous.contains(bare(name)) ? name : bare(name);
+    }
+
+    private static String undated(String name) {
+        return CHANGING.matcher(name).replaceAll(MASK);
+    }
+
+    private static String bare(String name) {
+        return NUMBER.matcher(name).replaceAll(MASK);
+    }
+}

@@ -1,0 +1,37 @@
+package io.foreflow.controller.planner.jobs;
+
+import java.util.List;
+
+/**
+ * What has been learnt of one recurring job, for people. Times are medians.
+ *
+ * @param name with # for each part that changes from night to night
+ * @param expected whether it is counted in tonight's forecast before it starts
+ * @param after the jobs that it is taken to wait for
+ */
+public record LearntJob(
+        String name,
+        String user,
+        String queue,
+        int nights,
+        boolean expected,
+        double seconds,
+        int shuffles,
+        long shuffleBytes,
+        List<String> after) {
+
+    static LearntJob of(RecurringJob job, boolean expected) {
+        return new LearntJob(
+                job.identity.toString(),
+                job.identity.user(),
+                job.identity.queue(),
+                job.runs.size(),
+                expected,
+                job.tookSeconds,
+                job.shuffles.size(),
+                job.bytesAfter(0),
+                job.predecessors.stream()
+                        .map(before -> before.identity.toString())
+                        .toList());
+    }
+}

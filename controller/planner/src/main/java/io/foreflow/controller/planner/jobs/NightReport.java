@@ -1,0 +1,101 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.controller.planner.jobs.JobNames.Identity;
+import io.foreflow.wire.JobRun;
+import io.foreflow.wire.ShuffleStep;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * What really happened on one night. It is worked out from the {@link RunLog}, and so outlives any controller. Moments are
+ * in milliseconds since 1970.
+ *
+ * @param endMillis of the last job that has ended
+ * @param timeline every job, in the order of their starts
+ * @param criticalPath the job that ended last, after the chain of jobs that it is known to have waited for
+ * @param earlier the nights before, newest first
+ */
+public record NightReport(
+        long startMillis, long endMillis, List<Run> timeline, List<Run> criticalPath, List<Earlier> earlier) {
+    /**
+     * One job of the night.
+     *
+     * @param endMillis 0 if it has not ended
+     * @param fetchSeconds how long its shuffles were being fetched, or 0 if that was not watched
+     * @param usualSeconds its median on the nights before, or 0 if it is new
+     */
+    public record Run(
+            String name,
+            String id,
+            long startMillis,
+            long endMillis,
+            boolean failed,
+            double fetchSeconds,
+            double usualSeconds) {}
+
+    public record Earlier(long startMillis, long endMillis, int jobs) {}
+
+    /** Counts the nights that had a job back from the newest, which is 0. */
+    public static Optional<NightReport> of(List<JobRun> runs, int back, List<JobRule> rules, Nights nights) {
+        List<List<JobRun>> byNight =
+                List.copyOf(nights.split(runs).descendingMap().values());
+        if (back < 0 || back >= byNight.size()) {
+            return Optional.empty();
+        }
+        List<JobRun> night = byNight.get(back);
+        int first = runs.indexOf(night.get(0));
+        Routine usual = new Routine(runs.subList(0, first), rules, nights);
+        Map<JobRun, Double> usualSeconds = new HashMap<>();
+        usual.names.identify(night).forEach((identity, run) -> usual.find(identity)
+                .ifPresent(job -> usualSeconds.put(run, job.tookSeconds)));
+        Function<JobRun, Run> describe = run -> new Run(
+                run.getName(),
+                run.getId(),
+                run.getStartMillis(),
+                run.getEndMillis(),
+                run.getFailed(),
+                run.getShufflesList().stream()
+                        .mapToDouble(ShuffleStep::getFetchSeconds)
+                        .sum(),
+                usualSeconds.getOrDefault(run, 0.0));
+        return Optional.of(new NightReport(
+                night.get(0).getStartMillis(),
+                endOf(night),
+                night.stream().map(describe).toList(),
+                criticalPath(night, new Routine(runs.subList(0, first + night.size()), rules, nights)).stream()
+                        .map(describe)
+                        .toList(),
+                byNight.stream()
+                        .skip(back + 1L)
+                        .map(before -> new Earlier(before.get(0).getStartMillis(), endOf(before), before.size()))
+                        .toList()));
+    }
+
+    private static Collection<JobRun> criticalPath(List<JobRun> night, Routine routine) {
+        Map<Identity, JobRun> runs = routine.names.identify(night);
+        Comparator<Identity> byEnd = Comparator.comparingLong(
+                identity -> Objects.requireNonNull(runs.get(identity)).getEndMillis());
+        Deque<JobRun> path = new ArrayDeque<>();
+        for (Optional<Identity> last = runs.keySet().stream().max(byEnd); last.isPresent(); ) {
+            path.push(Objects.requireNonNull(runs.get(last.get())));
+            last = routine.find(last.get()).stream()
+                    .flatMap(job -> job.predecessors.stream())
+                    .map(before -> before.identity)
+                    .filter(runs::containsKey)
+                    .max(byEnd);
+        }
+        return path;
+    }
+
+    private static long endOf(List<JobRun> night) {
+        return night.stream().mapToLong(JobRun::getEndMillis).max().orElse(0);
+    }
+}

@@ -1,0 +1,108 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.controller.planner.jobs.JobNames.Identity;
+import io.foreflow.wire.JobRun;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The jobs of a usual night and the order among them, as earlier nights and the operator's rules give them. */
+final class Routine {
+    /** Fewer nights give more false edges, and more are slower to follow a change. */
+    private static final int NIGHTS_MAX = 5;
+
+    final JobNames names;
+    /** Each after its predecessors. */
+    final List<RecurringJob> jobs;
+
+    final double lagSeconds;
+    final int nightCount;
+
+    private final Map<Identity, RecurringJob> byIdentity = new LinkedHashMap<>();
+    private final long lastNight;
+
+    /** Takes earlier nights' runs, in the order of their starts. */
+    Routine(List<JobRun> earlier, List<JobRule> rules, Nights nights) {
+        NavigableMap<Long, List<JobRun>> byNight = nights.split(earlier);
+        while (byNight.size() > NIGHTS_MAX) {
+            byNight.pollFirstEntry();
+        }
+        nightCount = byNight.size();
+        lastNight = byNight.isEmpty() ? 0 : byNight.lastKey();
+        names = new JobNames(byNight.values());
+        Map<Identity, NavigableMap<Long, JobRun>> runs = new LinkedHashMap<>();
+        byNight.forEach((night, ofNight) -> names.identify(ofNight).forEach((identity, run) -> {
+            if (run.getEndMillis() != 0 && !run.getFailed()) {
+                runs.computeIfAbsent(identity, key -> new TreeMap<>()).put(night, run);
+            }
+        }));
+        runs.forEach((identity, ofJob) -> byIdentity.put(identity, new RecurringJob(identity, ofJob)));
+
+        List<RecurringJob> all = List.copyOf(byIdentity.values());
+        Dependencies dependencies = new Dependencies(all, nights);
+        lagSeconds = dependencies.lagSeconds();
+        for (RecurringJob job : all) {
+            job.startSeconds = RecurringJob.median(job.runs.values(), run -> nights.secondsInto(run.getStartMillis()));
+            job.predecessors.addAll(dependencies.predecessorsOf(job));
+            for (String pattern : JobRule.of(job.newest(), rules).after()) {
+                all.stream()
+                        .filter(before -> JobNames.matches(pattern, before.newest()))
+                        .forEach(job.predecessors::add);
+            }
+        }
+        jobs = inOrder(all);
+    }
+
+    Optional<RecurringJob> find(Identity identity) {
+        return Optional.ofNullable(byIdentity.get(identity));
+    }
+
+    /** Whether it is likely to run tonight. A weekly job is not, though it is known when it comes. */
+    boolean expects(RecurringJob job) {
+        return 2 * job.runs.size() > nightCount
+                || job.runs.tailMap(lastNight - 1).size() == 2;
+    }
+
+    /** A cycle is broken at the job that starts earliest. */
+    private static List<RecurringJob> inOrder(List<RecurringJob> all) {
+        Map<RecurringJob, Integer> waits = new HashMap<>();
+        Map<RecurringJob, List<RecurringJob>> waiters = new HashMap<>();
+        for (RecurringJob job : all) {
+            waits.put(job, job.predecessors.size());
+            job.predecessors.forEach(before ->
+                    waiters.computeIfAbsent(before, key -> new ArrayList<>()).add(job));
+        }
+        Queue<RecurringJob> ready = new ArrayDeque<>(
+                all.stream().filter(job -> job.predecessors.isEmpty()).toList());
+        Queue<RecurringJob> byStart = new ArrayDeque<>(all.stream()
+                .sorted(Comparator.comparingDouble(job -> job.startSeconds))
+                .toList());
+        Set<RecurringJob> placed = new LinkedHashSet<>();
+        while (placed.size() < all.size()) {
+            RecurringJob job = ready.isEmpty() ? byStart.remove() : ready.remove();
+            if (placed.contains(job)) {
+                continue;
+            }
+            job.predecessors.retainAll(placed);
+            job.predecessors.forEach(before -> before.successors.add(job));
+            job.index = placed.size();
+            placed.add(job);
+            for (RecurringJob waiter : waiters.getOrDefault(job, List.of())) {
+                if (waits.merge(waiter, -1, Integer::sum) == 0) {
+                    ready.add(waiter);
+                }
+            }
+        }
+        return List.copyOf(placed);
+    }
+}

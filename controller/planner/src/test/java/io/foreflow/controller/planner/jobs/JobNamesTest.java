@@ -1,0 +1,73 @@
+package io.foreflow.controller.planner.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.foreflow.wire.JobRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class JobNamesTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            finance-2027-01-05             | finance-2027-01-06
+            load_20270131T220004Z part 3   | load_20270201T220131Z part 3
+            report 05/01/2027 shard 1      | report 06/01/2027 shard 1
+            export run 99 of shard 2       | export run 100 of shard 2
+            été 1799186400123              | été 1799272800456
+            q-0f8fad5b-d9cb-469f-a165-70867728950e | q-7c9e6679-7425-40de-944b-e07fc1f90ae7
+            sessions 1042                  | sessions 1043
+            """)
+    void datesAndRunNumbersDoNotChangeAJobsIdentity(String yesterday, String today) {
+        JobNames names = new JobNames(List.of(runs(yesterday)));
+        assertThat(names.identify(runs(today)).keySet())
+                .isEqualTo(names.identify(runs(yesterday)).keySet());
+    }
+
+    @Test
+    void numbersThatTellOneNightsJobsApartAreKept() {
+        JobNames names = new JobNames(List.of(runs("shard 1 2027-01-05", "shard 2 2027-01-05")));
+        assertThat(names.identify(runs("shard 2 2027-01-06", "shard 1 2027-01-06"))
+                        .keySet())
+                .extracting(Object::toString)
+                .containsExactly("shard 2 #", "shard 1 #");
+    }
+
+    @Test
+    void repeatsAreCountedAndARetryTakesTheFailedRunsPlace() {
+        List<JobRun> night = new ArrayList<>(runs("hourly", "hourly", "hourly"));
+        night.set(0, night.get(0).toBuilder().setFailed(true).build());
+
+        assertThat(new JobNames(List.of()).identify(night).entrySet())
+                .extracting(entry -> entry.getKey().toString(), entry -> entry.getValue()
+                        .getId())
+                .containsExactly(tuple("hourly", "application_1"), tuple("hourly (run 2)", "application_2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "finance*, true",
+        "finance 3 #, true",
+        "finance 4 #, false",
+        "job_0, true",
+        "application_*, true",
+        "finance, false"
+    })
+    void aPatternMatchesANameOrAnId(String pattern, boolean matches) {
+        assertThat(JobNames.matches(pattern, runs("finance 3 2027-01-05").get(0)))
+                .isEqualTo(matches);
+    }
+
+    private static List<JobRun> runs(String... names) {
+        return IntStream.range(0, names.length)
+                .mapToObj(i -> JobRun.newBuilder()
+                        .setId("application_" + i)
+                        .setName(names[i])
+                        .build())
+                .toList();
+    }
+}

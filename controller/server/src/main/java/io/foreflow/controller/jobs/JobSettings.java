@@ -1,0 +1,28 @@
+package io.foreflow.controller.jobs;
+
+import io.foreflow.common.settings.Setting;
+import io.foreflow.controller.planner.jobs.Nights;
+import java.net.URI;
+import java.util.List;
+
+/** Where the leader learns jobs' names and times, and how they recur. */
+public record JobSettings(
+        @Setting(
+                value =
+                        "URLs that list applications: a YARN ResourceManager's /ws/v1/cluster/apps, or a Spark master's /json/."
+                                + " Name each of a standby pair.",
+                byDefault = "[]")
+        List<String> sources,
+
+        @Setting(value = "How time is cut into nights.", byDefault = "{}")
+        Nights nights) {
+
+    public JobSettings {
+        for (String url : sources) {
+            if (!List.of("http", "https", "file")
+                    .contains(String.valueOf(URI.create(url).getScheme()))) {
+                throw new IllegalArgumentException("sources: '" + url + "' is no http, https or file URL");
+            }
+        }
+    }
+}

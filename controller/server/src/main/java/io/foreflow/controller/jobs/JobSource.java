@@ -1,0 +1,98 @@
+package io.foreflow.controller.jobs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.Json;
+import io.foreflow.wire.JobRun;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** One resource manager's list of applications, in YARN's format or that of Spark's standalone master. */
+final class JobSource {
+    private static final int TIMEOUT_MILLIS = 5000;
+    private static final int TEXT_MAX_CHARACTERS = 200;
+    /** Allows for the difference between two machines' clocks. */
+    private static final long OVERLAP_MILLIS = 600_000;
+
+    private static final Set<String> SPARK_LIVE_STATES = Set.of("WAITING", "RUNNING", "UNKNOWN");
+
+    final String url;
+
+    JobSource(String url) {
+        this.url = url;
+    }
+
+    /** Blocks. YARN keeps thousands of old applications, and is asked to leave out those that ended before the given time. */
+    List<JobRun> list(long endedSinceMillis) throws IOException {
+        if (!url.endsWith("/ws/v1/cluster/apps")) {
+            return read(url);
+        }
+        List<JobRun> runs = new ArrayList<>(read(url + "?states=NEW,NEW_SAVING,SUBMITTED,ACCEPTED,RUNNING"));
+        runs.addAll(read(url + "?finishedTimeBegin=" + Math.max(1, endedSinceMillis - OVERLAP_MILLIS)));
+        return runs;
+    }
+
+    private static List<JobRun> read(String url) throws IOException {
+        URLConnection connection = URI.create(url).toURL().openConnection();
+        connection.setConnectTimeout(TIMEOUT_MILLIS);
+        connection.setReadTimeout(TIMEOUT_MILLIS);
+        connection.setRequestProperty("Accept", "application/json");
+        try (InputStream in = connection.getInputStream()) {
+            return parse(Json.MAPPER.readTree(in));
+        }
+    }
+
+    static List<JobRun> parse(JsonNode listing) throws IOException {
+        if (!listing.has("apps") && !listing.has("activeapps")) {
+            throw new IOException("it is neither YARN's list of applications nor a Spark master's");
+        }
+        List<JobRun> runs = new ArrayList<>();
+        listing.at("/apps/app")
+                .forEach(application -> runs.add(named(application)
+                        .setQueue(text(application, "queue"))
+                        .setStartMillis(application.path("startedTime").asLong())
+                        .setEndMillis(application.path("finishedTime").asLong())
+                        .setFailed(Set.of("FAILED", "KILLED").contains(text(application, "finalStatus")))
+                        .build()));
+        for (String list : List.of("activeapps", "completedapps")) {
+            listing.path(list).forEach(application -> {
+                long startMillis = application.path("starttime").asLong();
+                String state = text(application, "state");
+                boolean ended = !SPARK_LIVE_STATES.contains(state);
+                runs.add(named(application)
+                        .setStartMillis(startMillis)
+                        .setEndMillis(
+                                ended
+                                        ? startMillis
+                                                + application.path("duration").asLong()
+                                        : 0)
+                        .setFailed(ended && !state.equals("FINISHED"))
+                        .build());
+            });
+        }
+        return runs;
+    }
+
+    private static JobRun.Builder named(JsonNode application) {
+        return JobRun.newBuilder()
+                .setId(text(application, "id"))
+                .setName(text(application, "name"))
+                .setUser(text(application, "user"));
+    }
+
+    /** Users choose these, so they are bounded, and cannot steer a terminal. */
+    private static String text(JsonNode application, String field) {
+        return application
+                .path(field)
+                .asText()
+                .codePoints()
+                .limit(TEXT_MAX_CHARACTERS)
+                .map(letter -> Character.isISOControl(letter) ? ' ' : letter)
+                .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                .toString();
+    }
+}

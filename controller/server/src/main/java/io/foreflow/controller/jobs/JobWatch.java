@@ -1,0 +1,173 @@
+package io.foreflow.controller.jobs;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusServer;
+import io.foreflow.controller.planner.jobs.Forecast;
+import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.wire.JobRun;
+import io.foreflow.wire.RunLogChange;
+import io.micrometer.core.instrument.Gauge;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * While this replica leads, copies what the resource managers list into the replicated log of runs. It also serves what
+ * follows from that log. It has threads of its own, so no fetch and no plan ever waits for a resource manager.
+ */
+public final class JobWatch implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(JobWatch.class);
+
+    /** The replicated log, as far as this needs it. */
+    public interface Leader {
+        boolean leads();
+
+        /** Blocks until the change is durable and applied. Throws {@link CompletionException} if this replica does not lead. */
+        void commit(RunLogChange change);
+    }
+
+    private final Foresight foresight;
+    private final Leader leader;
+    private final ScheduledExecutorService threads;
+    private volatile Optional<Forecast> forecast = Optional.empty();
+
+    public JobWatch(JobSettings settings, Foresight foresight, Leader leader, StatusServer status) {
+        this.foresight = foresight;
+        this.leader = leader;
+        threads =
+                Executors.newScheduledThreadPool(settings.sources().size() + 1, new DefaultThreadFactory("jobs", true));
+        settings.sources().forEach(url -> repeat(new Follower(new JobSource(url))::poll));
+        repeat(this::updateForecast);
+        status.get("/api/forecast", threads, query -> asLeader(() -> Reply.json(foresight.forecast())))
+                .get("/api/jobs", threads, query -> asLeader(() -> Reply.json(foresight.learnt())))
+                .get("/api/night", threads, query -> asLeader(() -> night(query.getOrDefault("back", "0"))))
+                .action("/api/jobs/forget", threads, query -> asLeader(() -> forget(query.getOrDefault("name", ""))));
+        gauge(
+                status,
+                "end.seconds",
+                "When tonight's jobs are expected to end, since 1970",
+                now -> now.expectedEndMillis() / 1e3);
+        gauge(
+                status,
+                "end.earliest.seconds",
+                "The early end of that forecast's range",
+                now -> now.earliestEndMillis() / 1e3);
+        gauge(
+                status,
+                "end.latest.seconds",
+                "The late end of that forecast's range",
+                now -> now.latestEndMillis() / 1e3);
+        gauge(status, "jobs.at.risk", "Jobs that may end after their deadlines", now -> now.atRisk()
+                .size());
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    private void repeat(Runnable step) {
+        threads.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        step.run();
+                    } catch (RuntimeException e) {
+                        LOG.error("Watching jobs failed, and will be tried again", e);
+                    }
+                },
+                0,
+                Foresight.LISTING_PERIOD.toMillis(),
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** On followers too, so that one that is elected has already worked out the routine. */
+    private void updateForecast() {
+        Optional<Forecast> next =
+                Optional.of(foresight.forecast()).filter(now -> leader.leads() && now.nightsLearnt() > 0);
+        List<String> known = forecast.map(Forecast::unmatchedRules).orElse(List.of());
+        next.stream()
+                .flatMap(now -> now.unmatchedRules().stream())
+                .filter(match -> !known.contains(match))
+                .forEach(match -> LOG.warn("The job rule for '{}' matches no job of the last nights", match));
+        forecast = next;
+    }
+
+    private Reply asLeader(Supplier<Reply> answer) {
+        return leader.leads() ? answer.get() : Reply.text(503, "this replica does not lead");
+    }
+
+    private Reply night(String back) {
+        if (!back.matches("\\d{1,4}")) {
+            throw new BadInputException("back: '" + back + "' is not a number of nights");
+        }
+        return foresight
+                .night(Integer.parseInt(back))
+                .map(Reply::json)
+                .orElseGet(() -> Reply.text(404, "the controllers know of no such night"));
+    }
+
+    private Reply forget(String pattern) {
+        long runs = foresight.countRuns(pattern);
+        if (runs == 0) {
+            return Reply.text(404, "no run matches '" + pattern + "'");
+        }
+        leader.commit(foresight.forgetting(pattern));
+        return Reply.text(Reply.OK, "forgot " + runs + " run(s)");
+    }
+
+    private void gauge(StatusServer status, String name, String description, ToDoubleFunction<Forecast> value) {
+        Gauge.builder("foreflow.forecast." + name, () -> forecast.map(value::applyAsDouble)
+                        .orElse(Double.NaN))
+                .description(description)
+                .register(status.metrics());
+    }
+
+    /** Follows one source. */
+    private final class Follower {
+        private final JobSource source;
+        private long listedMillis;
+        private boolean failing;
+
+        Follower(JobSource source) {
+            this.source = source;
+        }
+
+        void poll() {
+            if (!leader.leads()) {
+                listedMillis = 0;
+                return;
+            }
+            long nowMillis = System.currentTimeMillis();
+            try {
+                List<JobRun> listed = source.list(listedMillis);
+                for (Optional<RunLogChange> news = foresight.newsIn(listed);
+                        news.isPresent();
+                        news = foresight.newsIn(listed)) {
+                    leader.commit(news.get());
+                }
+                listedMillis = nowMillis;
+                failing = false;
+            } catch (IOException e) {
+                if (!failing) {
+                    LOG.warn(
+                            "Cannot list the jobs at {}, so planning goes on without their names: {}",
+                            source.url,
+                            e.toString());
+                }
+                failing = true;
+            } catch (CompletionException deposed) {
+                LOG.debug("The next leader will list these jobs again", deposed);
+            }
+        }
+    }
+}

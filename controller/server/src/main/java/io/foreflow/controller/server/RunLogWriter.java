@@ -1,0 +1,24 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.controller.jobs.JobWatch;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.wire.LedgerEntry;
+import io.foreflow.wire.RunLogChange;
+
+/** Puts changes to the log of runs in entries of their own, since they are rare and nothing waits for them. */
+record RunLogWriter(Controller controller, ReplicatedLog log) implements JobWatch.Leader {
+    @Override
+    public boolean leads() {
+        return controller.leadership().active();
+    }
+
+    @Override
+    public void commit(RunLogChange change) {
+        LedgerEntry entry = LedgerEntry.newBuilder()
+                .setFormat(Ledger.FORMAT)
+                .setRuns(change.toByteString())
+                .build();
+        log.append(controller.leadership().term(), entry.toByteArray()).join();
+        controller.ledger().catchUp();
+    }
+}

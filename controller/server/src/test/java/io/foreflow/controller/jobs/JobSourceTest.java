@@ -1,0 +1,46 @@
+package io.foreflow.controller.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.foreflow.common.Json;
+import io.foreflow.wire.JobRun;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JobSourceTest {
+    @Test
+    void readsYarnsList() throws IOException {
+        assertThat(parse("""
+                {"apps": {"app": [
+                  {"id": "application_1_1", "name": "été\\u001b[0m", "user": "u", "queue": "root.etl",
+                   "finalStatus": "UNDEFINED", "startedTime": 10, "finishedTime": 0},
+                  {"id": "application_1_2", "name": "b", "finalStatus": "KILLED", "startedTime": 10, "finishedTime": 30}]}}
+                """))
+                .extracting(JobRun::getName, JobRun::getQueue, JobRun::getEndMillis, JobRun::getFailed)
+                .containsExactly(tuple("été [0m", "root.etl", 0L, false), tuple("b", "", 30L, true));
+        assertThat(parse("{\"apps\": null}")).isEmpty();
+    }
+
+    @Test
+    void readsASparkMastersList() throws IOException {
+        assertThat(parse("""
+                {"workers": [{"id": "worker-1"}],
+                 "activeapps": [{"id": "app-2", "name": "b", "starttime": 50, "duration": 5, "state": "RUNNING"}],
+                 "completedapps": [{"id": "app-1", "name": "a", "starttime": 10, "duration": 20, "state": "FINISHED"}]}
+                """))
+                .extracting(JobRun::getId, JobRun::getEndMillis, JobRun::getFailed)
+                .containsExactly(tuple("app-2", 0L, false), tuple("app-1", 30L, false));
+    }
+
+    @Test
+    void anyOtherAnswerIsAnError() {
+        assertThatThrownBy(() -> parse("{\"clusterInfo\": {}}")).hasMessageContaining("neither YARN's");
+    }
+
+    private static List<JobRun> parse(String json) throws IOException {
+        return JobSource.parse(Json.MAPPER.readTree(json));
+    }
+}
