@@ -6,11 +6,11 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,19 +94,20 @@ final class Stage {
             return;
         }
         // The nearest first, and of two the later, since a split only ever adds tasks.
-        IntStream.rangeClosed(0, 2 * SHIFT_MAX)
-                .map(step -> shift + (step % 2 == 1 ? (step + 1) / 2 : -step / 2))
-                .filter(candidate -> lastEnded.stream().allMatch(index -> ranges.apply(index - candidate)
-                        .filter(this::isGap)
-                        .isPresent()))
-                .limit(1)
-                .filter(candidate -> contradicted || candidate == shift)
-                .findFirst()
-                .ifPresent(candidate -> {
-                    shift = candidate;
-                    contradicted = false;
-                    ranges.apply(placeOf(task)).ifPresent(range -> checkedPartition = range.end());
-                });
+        for (int step = 0; step <= (contradicted ? 2 * SHIFT_MAX : 0); step++) {
+            int candidate = shift + (step % 2 == 1 ? (step + 1) / 2 : -step / 2);
+            List<Range> gaps = lastEnded.stream()
+                    .flatMap(index -> ranges.apply(index - candidate).stream())
+                    // The gaps before that partition belong to earlier tasks.
+                    .filter(range -> isGap(range) && (candidate == shift || range.first() >= checkedPartition))
+                    .toList();
+            if (gaps.size() == WITNESSES) {
+                shift = candidate;
+                contradicted = false;
+                checkedPartition = gaps.stream().mapToInt(Range::end).min().orElseThrow();
+                return;
+            }
+        }
     }
 
     private boolean isAnothers(Range range) {

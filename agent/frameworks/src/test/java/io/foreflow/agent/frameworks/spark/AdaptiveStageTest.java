@@ -121,6 +121,32 @@ class AdaptiveStageTest implements Reducers.Sink {
 
     @Example
     void saysNothingJustAfterASplitPartitionAndThenFindsItsPlaceAgain() {
+        playSplitJoin();
+        assertThat(predicted)
+                .isSubsetOf(truth)
+                .containsAll(truth.stream()
+                        .filter(read -> read.range.first() < 100 || read.range.first() > 170)
+                        .toList());
+    }
+
+    /** Three tasks can fall into the wrong gaps by chance. */
+    @Example
+    void isSeldomWrongAfterASplitPartition() {
+        long right = 0;
+        long said = 0;
+        long all = 0;
+        for (int seed = 0; seed < 50; seed++) {
+            forget();
+            random = new Random(seed);
+            playSplitJoin();
+            right += predicted.stream().filter(truth::contains).count();
+            said += predicted.size();
+            all += truth.size();
+        }
+        assertThat(right).isGreaterThan(said * 98 / 100).isGreaterThan(all * 85 / 100);
+    }
+
+    private void playSplitJoin() {
         write(0, 0.1, partition -> partition == 100 ? 3_000_000 : 100_000);
         write(1, 0.1, partition -> 20_000);
         List<Range> tasks = new ArrayList<>();
@@ -130,11 +156,6 @@ class AdaptiveStageTest implements Reducers.Sink {
             }
         }
         play(tasks, true, 0, 1);
-        assertThat(predicted)
-                .isSubsetOf(truth)
-                .containsAll(truth.stream()
-                        .filter(read -> read.range.first() < 100 || read.range.first() > 170)
-                        .toList());
     }
 
     /** Four maps on each host, whose blocks stray from their partition's size by up to this part. */
