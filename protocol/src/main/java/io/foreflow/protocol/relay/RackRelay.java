@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RackRelay implements AutoCloseable {
     /** How long renewals wait for each other. It comes out of the stall that a lease can survive. */
-    public static final long ROUTINE_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("routine", 20_000));
+    public static final long ROUTINE_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** How long announcements do. It adds to the time that they take to be placed. */
-    public static final long URGENT_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("urgent", 2000));
+    public static final long URGENT_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** A JVM option that tells a relay's process from its agent's in a list of processes. */
     public static final String PROCESS_MARK = "-Dforeflow.process=relay";

@@ -35,6 +35,12 @@ final class Trunk extends ChannelInboundHandlerAdapter {
     /** Several times a relay's agents, since a closed stream may linger beside the one that replaces it. */
     static final int STREAMS_MAX = 4 * RelayGroups.HOSTS_MAX;
 
+    /** The least time between two packets, which bounds the leader's packets however busy a rack is. */
+    private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
+
+    /** This much fills several packets, so waiting for more would save none. */
+    private static final int FULL_BYTES = 16 << 10;
+
     private static final int KEEPALIVE_STREAM = 0;
     private static final int KEEPALIVE_SECONDS = 1;
 
@@ -48,6 +54,7 @@ final class Trunk extends ChannelInboundHandlerAdapter {
     private int lastNumber = KEEPALIVE_STREAM;
     private @Nullable ByteBuf unsent;
     private long dueNanos;
+    private long flushedNanos = System.nanoTime();
     private @Nullable Future<?> timer;
 
     /** {@code onOpened} is told of each stream that the other end begins, and may {@link #attach} it. */
@@ -77,20 +84,23 @@ final class Trunk extends ChannelInboundHandlerAdapter {
         streams.put(number, stream);
     }
 
-    /** The bytes leave within {@code holdNanos}, with all else that is waiting by then. The caller releases them. */
+    /** The bytes wait for others for {@code holdNanos} at most, or else until a packet may leave. The caller releases them. */
     void send(int number, ByteBuf bytes, long holdNanos) {
         if (!channel.isActive()) {
             return;
         }
         long nowNanos = System.nanoTime();
-        if (unsent == null || nowNanos + holdNanos - dueNanos < 0) {
-            dueNanos = nowNanos + holdNanos;
-            flushAfter(holdNanos);
-        }
+
         if (unsent == null) {
             unsent = channel.alloc().ioBuffer(4096);
         }
         Frame.write(unsent, number, bytes);
+        long waitNanos =
+                unsent.readableBytes() >= FULL_BYTES ? 0 : Math.max(holdNanos, flushedNanos + GAP_NANOS - nowNanos);
+        if (timer == null || nowNanos + waitNanos - dueNanos < 0) {
+            dueNanos = nowNanos + waitNanos;
+            flushAfter(waitNanos);
+        }
     }
 
     void close(int number) {
@@ -152,6 +162,7 @@ final class Trunk extends ChannelInboundHandlerAdapter {
         ByteBuf frames = unsent;
         unsent = null;
         timer = null;
+        flushedNanos = System.nanoTime();
         if (frames != null) {
             MessageWriter.writeOrCutOff(channel, frames);
         }

@@ -29,7 +29,7 @@ final class LeaderLoop {
     /** A larger cluster is asked to renew less often, as far as the protocol allows. */
     private static final int RENEWALS_PER_SECOND = 40_000;
 
-    private static final int RELAYED_RENEWALS_PER_SECOND = Integer.getInteger("renewals", 160_000);
+    private static final int RELAYED_RENEWALS_PER_SECOND = 160_000;
 
     private record Owed(PeerEvent.Reported report, long takenNanos) {}
 

@@ -64,7 +64,7 @@ final class Proposals {
 
     /** Whether reports may hold packed transfers. Once it has said so, every entry of the term is marked as such. */
     boolean allowPacking() {
-        boolean allowed = log.entryFormat() >= Ledger.PACKED_FORMAT && !Boolean.getBoolean("nopack");
+        boolean allowed = log.entryFormat() >= Ledger.PACKED_FORMAT;
         if (allowed) {
             entry.setFormat(Ledger.PACKED_FORMAT);
         }
