@@ -10,7 +10,7 @@ public record JobSettings(
         @Setting(
                 value =
                         "URLs that list applications: a YARN ResourceManager's /ws/v1/cluster/apps, or a Spark master's /json/."
-                                + " Name each of a standby pair.",
+                                + " Name each of a standby pair. A saved /api/runs.txt adds its runs.",
                 byDefault = "[]")
         List<String> sources,
 

@@ -1,17 +1,20 @@
 package io.foreflow.controller.jobs;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.TextFormat;
 import io.foreflow.common.Json;
 import io.foreflow.wire.JobRun;
+import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** One resource manager's list of applications, in YARN's format or that of Spark's standalone master. */
+/** One resource manager's list of applications, in YARN's format or that of Spark's standalone master, or a saved log of runs. */
 final class JobSource {
     private static final int TIMEOUT_MILLIS = 5000;
     private static final int TEXT_MAX_CHARACTERS = 200;
@@ -42,7 +45,10 @@ final class JobSource {
         connection.setReadTimeout(TIMEOUT_MILLIS);
         connection.setRequestProperty("Accept", "application/json");
         try (InputStream in = connection.getInputStream()) {
-            return parse(Json.MAPPER.readTree(in));
+            return url.endsWith("/runs.txt")
+                    ? TextFormat.parse(new String(in.readAllBytes(), StandardCharsets.UTF_8), RunLogChange.class)
+                            .getRunsList()
+                    : parse(Json.MAPPER.readTree(in));
         }
     }
 

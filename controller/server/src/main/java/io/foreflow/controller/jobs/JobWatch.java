@@ -1,5 +1,6 @@
 package io.foreflow.controller.jobs;
 
+import com.google.protobuf.TextFormat;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
@@ -51,6 +52,11 @@ public final class JobWatch implements AutoCloseable {
         status.get("/api/forecast", threads, query -> asLeader(() -> Reply.json(foresight.forecast())))
                 .get("/api/jobs", threads, query -> asLeader(() -> Reply.json(foresight.learnt())))
                 .get("/api/night", threads, query -> asLeader(() -> night(query.getOrDefault("back", "0"))))
+                .get(
+                        "/api/runs.txt",
+                        threads,
+                        query -> asLeader(
+                                () -> Reply.text(Reply.OK, TextFormat.printer().printToString(foresight.runs()))))
                 .action("/api/jobs/forget", threads, query -> asLeader(() -> forget(query.getOrDefault("name", ""))));
         gauge(
                 status,

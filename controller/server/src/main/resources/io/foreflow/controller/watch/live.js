@@ -152,13 +152,31 @@ function fabric({ switches_leased: switches }, { racks }) {
     note(`The fullest switch holds ${count(Math.max(...racks.map(rack => rack.rules)))} of ${count(DATA.rule_capacity)} path rules.`));
 }
 
+const clock = millis => new Date(millis).toLocaleString('en-GB', { weekday: 'short', hour: '2-digit', minute: '2-digit', second: '2-digit' });
+
+function tonight(forecast) {
+  const title = 'When will tonight end?';
+  if (!forecast.nights_learnt) return section(title, 'There is no forecast until the controllers have watched one night, through the setting jobs.sources.');
+  const ahead = forecast.critical_path.filter(job => job.state !== 'ended');
+  return section(title, `Judging by ${count(forecast.nights_learnt)} earlier night(s).`,
+    el('div', 'tiles', tile(clock(forecast.expected_end_millis), `between ${clock(forecast.earliest_end_millis)} and ${clock(forecast.latest_end_millis)}`)),
+    listProblems([
+      ...forecast.at_risk.map(job => ({ serious: job.expected_end_millis > job.deadline_millis,
+        text: `${job.job} is due at ${clock(job.deadline_millis)}, and is expected at ${clock(job.expected_end_millis)}` })),
+      ...forecast.resembles_earlier_nights ? [] : [{ text: 'Most of tonight’s jobs are new or out of their usual order, so do not rely on this.' }],
+      ...forecast.unmatched_rules.map(match => ({ text: `The rule for “${match}” matches no job.` })),
+    ]),
+    ahead.length ? table(['On the critical path', 'State', 'Expected end'], ahead.map(job => [name(job.job), job.state, clock(job.end_millis)])) : '');
+}
+
 // The search boxes outlive each refresh, and so keep their focus.
 const searches = {
   shuffles: searchBox('Find a job by name, id or tenant', () => search('shuffles')),
   agents: searchBox('Find a host, rack, mode or version', () => search('agents')),
 };
-const parts = Object.fromEntries(['age', 'health', 'shuffles', 'agents', 'hardware'].map(part => [part, el('div')]));
+const parts = Object.fromEntries(['age', 'health', 'tonight', 'shuffles', 'agents', 'hardware'].map(part => [part, el('div')]));
 const leaderOnly = el('div', '',
+  parts.tonight,
   section('Why is a job slow?', 'Each shuffle, with the bytes fetched and written. Open one to see what its fetches waited for.', searches.shuffles, parts.shuffles),
   section('How are the agents?', 'Those in trouble come first. Bytes are counted from each agent’s start.', searches.agents, parts.agents),
   parts.hardware);
@@ -180,6 +198,7 @@ function draw() {
   fill('health', health(view));
   leaderOnly.hidden = !view.overview;
   if (view.overview) {
+    fill('tonight', view.forecast ? [tonight(view.forecast)] : []);
     fill('shuffles', shuffleList(view));
     fill('agents', agentList(view));
     fill('hardware', [disks(view.overview), fabric(view.status, view.overview)]);
@@ -203,9 +222,9 @@ async function refresh() {
   let fresh;
   try {
     const status = await ask('status');
-    const [overview, shuffles, agents] = status.role === 'leader' && status.ready
-      ? await Promise.all([ask('overview'), askFor('shuffles'), askFor('agents')]) : [];
-    fresh = { status, overview, shuffles, agents };
+    const [overview, shuffles, agents, forecast] = status.role === 'leader' && status.ready
+      ? await Promise.all([ask('overview'), askFor('shuffles'), askFor('agents'), ask('forecast').catch(() => undefined)]) : [];
+    fresh = { status, overview, shuffles, agents, forecast };
   } catch {
     // The page's age tells of it.
   }

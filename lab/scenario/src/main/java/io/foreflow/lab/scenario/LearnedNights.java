@@ -3,6 +3,7 @@ package io.foreflow.lab.scenario;
 import com.google.protobuf.TextFormat;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
+import io.foreflow.lab.report.RunReport.JobSpan;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
@@ -51,6 +52,17 @@ public final class LearnedNights {
         } catch (IOException e) {
             throw BadInputException.ofFile(file + ": cannot be written", e);
         }
+    }
+
+    /** A job that is still running has an infinite end. */
+    public static JobRun runOf(JobSpan job, long zeroMillis) {
+        return JobRun.newBuilder()
+                .setId(job.name())
+                .setName(job.name())
+                .setStartMillis(zeroMillis + Math.round(1e3 * job.startS()))
+                .setEndMillis(Double.isInfinite(job.endS()) ? 0 : zeroMillis + Math.round(1e3 * job.endS()))
+                .setFailed(job.failed())
+                .build();
     }
 
     /** When the night after those runs begins. */

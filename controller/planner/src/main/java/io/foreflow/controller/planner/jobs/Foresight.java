@@ -145,6 +145,10 @@ public final class Foresight {
         return runOf(JobNames.listedId(jobId)).getName();
     }
 
+    public RunLogChange runs() {
+        return log.snapshot();
+    }
+
     public long countRuns(String pattern) {
         return log.runs().stream().filter(run -> JobNames.matches(pattern, run)).count();
     }

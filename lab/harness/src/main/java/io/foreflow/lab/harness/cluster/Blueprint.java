@@ -47,7 +47,7 @@ public final class Blueprint {
     private static final Size PORT_BUFFER = new Size(1_000_000_000);
 
     /** The directories that all of a cluster's nodes share when they are on one machine, and the list of its jobs' names. */
-    public record Files(Path topology, Path fabric, Path history, Path controllers, Optional<Path> applications) {
+    public record Files(Path topology, Path fabric, Path history, Path controllers, Optional<JobListing> jobs) {
         public Path dataOf(int controller) {
             return controllers.resolve("controller" + controller);
         }
@@ -125,15 +125,8 @@ public final class Blueprint {
         List<Address> pages = IntStream.range(0, controllerCount())
                 .mapToObj(other -> reachable(new NodeId(Role.CONTROLLER, other), "status"))
                 .toList();
-        settings.put(
-                "page",
-                Map.of(
-                        "controllers",
-                        pages,
-                        "applications",
-                        files.applications().stream()
-                                .map(file -> file.toUri().toString())
-                                .toList()));
+        settings.put("page", Map.of("controllers", pages));
+        files.jobs().ifPresent(listing -> settings.put("jobs", listing.settings()));
         add(id, Node.Kind.CONTROLLER, settings);
     }
 

@@ -1,12 +1,9 @@
 package io.foreflow.lab.harness.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.common.Json;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsWriter;
-import io.foreflow.common.settings.Size;
-import io.foreflow.lab.contract.Script;
 import io.foreflow.lab.emulator.admin.FabricAdmin;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Sandbox;
@@ -14,8 +11,6 @@ import io.foreflow.lab.harness.routers.RouterHardware;
 import io.foreflow.lab.harness.routers.Routers;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Policy;
-import io.foreflow.lab.scenario.Scenario;
-import io.foreflow.lab.scenario.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -54,7 +49,7 @@ public final class LabCluster implements AutoCloseable {
                 sandbox.bulkDirectory(name + "/fabric"),
                 sandbox.bulkDirectory(name + "/history"),
                 sandbox.directory(name + "/data"),
-                Optional.of(nameJobs(layout.scenario(), configs.resolve("applications.json"))));
+                Optional.of(new JobListing(configs)));
         fabric = new FabricAdmin(files.fabric());
         routers = layout.routers().isPresent()
                 ? Optional.of(new RouterHardware(
@@ -69,17 +64,8 @@ public final class LabCluster implements AutoCloseable {
         }
     }
 
-    /** Replayed jobs run under ids, and with their sizes scaled down, so the live page is told what they stand for. */
-    private static Path nameJobs(Scenario scenario, Path file) throws IOException {
-        List<Map<String, String>> names = Workload.of(scenario).jobs().stream()
-                .map(job -> Map.of(
-                        "id",
-                        Script.application(job),
-                        "name",
-                        "%s [%s at 1/%d scale]"
-                                .formatted(job.name(), new Size(job.shuffleBytes()).rounded(), scenario.scale())))
-                .toList();
-        return Files.write(file, Json.MAPPER.writeValueAsBytes(names));
+    public JobListing jobListing() {
+        return files.jobs().orElseThrow();
     }
 
     /** Where to watch the cluster, or nothing if the policy has no controllers. */

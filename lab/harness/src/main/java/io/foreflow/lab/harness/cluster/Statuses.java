@@ -46,6 +46,13 @@ public final class Statuses implements AutoCloseable {
                 .handle((reply, failure) -> failure == null ? parse(reply) : MissingNode.getInstance());
     }
 
+    /** Empty if it does not answer with 200. */
+    public String text(Node node, String uri) {
+        return client.get(node.probe(), uri)
+                .handle((reply, failure) -> failure == null && reply.code() == Reply.OK ? reply.body() : "")
+                .join();
+    }
+
     private static JsonNode parse(Reply reply) {
         try {
             return Json.MAPPER.readTree(reply.body());

@@ -177,6 +177,12 @@ final class ReplayDriver {
         double scaledBytes = (double) unscaled.bytes() / script.scenario().scale();
         return new NightOutcome(
                 ended,
+                script.night().stream()
+                        .map(job -> runs.get(job.index()))
+                        .filter(run -> run.state == State.RUNNING)
+                        .map(run -> new JobSpan(
+                                run.job.name(), seconds(run.startNanos - zeroNanos), Double.POSITIVE_INFINITY, false))
+                        .toList(),
                 script.night().size() - ended.size(),
                 Math.min(1, (double) seen.fetchedBytes() / Math.max(1, scaledBytes)),
                 new Delivery(unscaled.bytes(), verifiedBytes, mapsRerun, seconds(seen.waitMaxNanos())),

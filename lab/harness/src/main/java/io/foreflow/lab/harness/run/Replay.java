@@ -14,6 +14,7 @@ import io.foreflow.lab.harness.night.NightOutcome;
 import io.foreflow.lab.harness.night.ReplayHosts;
 import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Bound;
+import io.foreflow.lab.scenario.LearnedNights;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.scenario.SettingChanges;
@@ -32,6 +33,7 @@ record Replay(
         Capacity capacity,
         SettingChanges changes,
         FabricOption fabric,
+        LearnedNights learned,
         Optional<Path> out) {
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -48,9 +50,14 @@ record Replay(
                         sandbox, layout, address, trial.cluster().files().history());
                 trial.cluster().awaitReady();
                 warmUp(driver, hosts);
-                trial.begin(hosts, drawnFaults);
+                ListedNight listing = new ListedNight(
+                        trial.cluster(),
+                        scenario,
+                        trial.begin(hosts, drawnFaults),
+                        policy == Policy.FOREFLOW ? learned.read() : Optional.empty());
                 driver.startNight();
-                NightOutcome outcome = awaitEnd(driver, trial, progress);
+                NightOutcome outcome = awaitEnd(driver, trial, listing, progress);
+                listing.saveTo(learned);
                 return trial.finish(
                         outcome.jobs(), outcome.delivery(), Bound.of(scenario).seconds(), outcome.findings());
             }
@@ -81,11 +88,13 @@ record Replay(
         hosts.get(0).await("finish the warm-up job", driver::isWarm);
     }
 
-    private static NightOutcome awaitEnd(DriverServer driver, Trial trial, Progress progress) {
+    private static NightOutcome awaitEnd(DriverServer driver, Trial trial, ListedNight listing, Progress progress)
+            throws IOException {
         while (true) {
             LockSupport.parkNanos(POLL.toNanos());
             trial.requireSound();
             NightOutcome outcome = driver.outcome();
+            listing.show(outcome);
             if (progress.show(trial.elapsed(), outcome)) {
                 return outcome;
             }

@@ -11,6 +11,7 @@ import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.report.Comparison;
 import io.foreflow.lab.report.ReportFiles;
 import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.LearnedNights;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.RunOptions;
 import io.foreflow.lab.scenario.Scenario;
@@ -39,6 +40,9 @@ public final class RunCommand implements Callable<Integer> {
     private SettingChanges changes;
 
     @Mixin
+    private LearnedNights learned;
+
+    @Mixin
     private FabricOption fabric;
 
     @Option(names = "--faults", paramLabel = "N", description = "Add N random faults, drawn from the seed.")
@@ -51,13 +55,14 @@ public final class RunCommand implements Callable<Integer> {
         policies.forEach(Blueprint::requireRunnable);
         changes.planner(PlannerSettings.class);
         changes.scheduler(SchedulerSettings.class, scenario.cluster().agentMemory());
+        learned.read();
         Capacity capacity = new Capacity(scenario, file.toString());
         capacity.require(Machine.availableMemoryBytes(), Sandbox.bulkSpaceBytes());
         if (fabric.needsOwnNetwork()) {
             return fabric.runInOwnNetwork();
         }
-        Replay replay =
-                new Replay(RandomFaults.addTo(scenario, faults), faults, capacity, changes, fabric, options.out());
+        Replay replay = new Replay(
+                RandomFaults.addTo(scenario, faults), faults, capacity, changes, fabric, learned, options.out());
         options.out().ifPresent(ReportFiles::prepare);
         List<RunReport> runs = new ArrayList<>();
         boolean whole = true;

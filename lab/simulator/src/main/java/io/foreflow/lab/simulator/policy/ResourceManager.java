@@ -97,21 +97,13 @@ public final class ResourceManager {
     }
 
     private void list(List<JobSpan> listed, double nowSeconds) {
-        List<JobRun> runs = listed.stream().map(this::runOf).toList();
+        List<JobRun> runs = listed.stream()
+                .map(job -> LearnedNights.runOf(job, originMillis))
+                .toList();
         for (Optional<RunLogChange> news = foresight.newsIn(runs); news.isPresent(); news = foresight.newsIn(runs)) {
             log.apply(news.get());
         }
         forecasts.put(nowSeconds, foresight.forecast());
-    }
-
-    private JobRun runOf(JobSpan job) {
-        return JobRun.newBuilder()
-                .setId(job.name())
-                .setName(job.name())
-                .setStartMillis(millisAt(job.startS()))
-                .setEndMillis(Double.isInfinite(job.endS()) ? 0 : millisAt(job.endS()))
-                .setFailed(job.failed())
-                .build();
     }
 
     private long millisAt(double seconds) {
