@@ -4,9 +4,9 @@ topology: topology.yaml
 framework_conf: /opt/spark/conf
 gateway:
   services:
-    # Executors fetch from 7337 as before. The shuffle service itself has moved to 7338.
-    - {port: 7337, listen: "0.0.0.0:7337", server: 7338}
-# Change to `active` once `foreflow doctor` passes and the predictions look right.
+    # The shuffle service keeps its port. Only jobs that set spark.shuffle.service.port=7339 come through the agent.
+    - {port: 7339, listen: "0.0.0.0:7339", server: 7337}
+# It measures and changes nothing, until `foreflow mode active`.
 mode: observe
 controllers: [ctl0.example.com:7600, ctl1.example.com:7600, ctl2.example.com:7600]
 state: /var/lib/foreflow-agent

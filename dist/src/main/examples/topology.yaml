@@ -1,4 +1,5 @@
-# The same file on every node. Add hosts at the end, because a host's number is its place in the list.
+# The same file on every node. A host's number is its place in the list, so add hosts at the end, and mark one that leaves
+# `retired: true`. `foreflow topology` writes this file from Hadoop's topology table.
 spines: 4
 nic: 10Gbit/s
 uplink: 33Gbit/s

@@ -1,0 +1,17 @@
+# Host 0 of a YARN cluster that runs Spark and MapReduce. The other hosts differ in `host` and in their certificates.
+host: 0
+topology: topology.yaml
+framework_conf: /etc/hadoop/conf
+gateway:
+  # The NodeManager's two shuffle services keep their ports. Only jobs that opt in come through the agent.
+  services:
+    - {port: 7339, listen: "0.0.0.0:7339", server: 7337}
+    - {port: 13562, listen: "0.0.0.0:13572", server: 13562}
+  # Reducers take `front` for their HTTP proxy.
+  proxy: {front: 13573, listen: 13574, ports: [13562], agent_port: 13572}
+# It measures and changes nothing, until `foreflow mode active`.
+mode: observe
+controllers: [ctl0.example.com:7600, ctl1.example.com:7600, ctl2.example.com:7600]
+state: /var/lib/foreflow-agent
+status: 0.0.0.0:7612
+tls: {authority: authority.pem, certificate: agent0.pem, key: agent0.key}
