@@ -36,6 +36,7 @@ spark_defaults() {
 
 configure_site() {
     mkdir -p "$HADOOP_CONF_DIR" "$SPARK_HOME/conf" "$work"/{local,userlogs}
+    mkdir -p "$HADOOP_CONF_DIR"/webapps/{hdfs,datanode,static}/WEB-INF
     touch "$work/excluded"
     site core-site.xml "fs.defaultFS=hdfs://$master:8020" "hadoop.tmp.dir=$work/tmp" dfs.replication=1 dfs.permissions.enabled=false \
         net.topology.node.switch.mapping.impl=org.apache.hadoop.net.TableMapping "net.topology.table.file.name=$work/racks"

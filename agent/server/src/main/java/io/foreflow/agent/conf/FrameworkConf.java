@@ -85,6 +85,11 @@ public final class FrameworkConf {
         return Optional.ofNullable(defaults.getProperty(key)).map(String::strip);
     }
 
+    /** Whether a standalone worker is given the key as a JVM option, and so does not take it from the defaults. */
+    public boolean isSetForWorker(String key) {
+        return workerOptionsWith(key).findAny().isPresent();
+    }
+
     /** From Hadoop's files. */
     public Optional<String> hadoop(String key) {
         return site.get(key).map(Value::text);
@@ -119,9 +124,7 @@ public final class FrameworkConf {
 
     private Optional<Value> sparkLocalDir() {
         String key = "spark.local.dir";
-        return Stream.of("SPARK_WORKER_OPTS", "SPARK_DAEMON_JAVA_OPTS")
-                .flatMap(name -> environment.get(name).stream())
-                .filter(options -> options.text().contains("-D" + key + "="))
+        return workerOptionsWith(key)
                 .map(options -> new Value("", options.where(), "is set in a JVM option"))
                 .findFirst()
                 .or(() -> spark(key)
@@ -129,6 +132,12 @@ public final class FrameworkConf {
                                 text,
                                 directory.resolve(DEFAULTS).toString(),
                                 text.contains("$") ? "depends on a variable" : "")));
+    }
+
+    private Stream<Value> workerOptionsWith(String key) {
+        return Stream.of("SPARK_WORKER_OPTS", "SPARK_DAEMON_JAVA_OPTS", "SPARK_SHUFFLE_OPTS")
+                .flatMap(name -> environment.get(name).stream())
+                .filter(options -> options.text().contains("-D" + key + "="));
     }
 
     private List<Path> logs() {

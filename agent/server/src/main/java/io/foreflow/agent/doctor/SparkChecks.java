@@ -71,6 +71,12 @@ final class SparkChecks {
             // An executor that finds its own port taken binds the next, and tells its peers that one.
             if (clientPort(service) == port && (external || service.listen().isEmpty())) {
                 findings.ok("Spark's executors fetch from port " + port + ", which the agent serves");
+                if (external && !onYarn && service.listen().isPresent() && !conf.isSetForWorker(PORT)) {
+                    findings.add(
+                            Level.WARN,
+                            "a worker that restarts may take port " + port + " for its own shuffle service",
+                            "add -D" + PORT + "=" + service.server().port() + " to SPARK_WORKER_OPTS");
+                }
                 return true;
             }
         }
@@ -96,7 +102,7 @@ final class SparkChecks {
                         .isEmpty()) {
             findings.add(
                     Level.NOTE,
-                    "canary: only Spark jobs that set " + optIn + " go through the agent",
+                    "canary: a Spark job goes through the agent only if it or its defaults set " + optIn,
                     "to take every job, put that in spark-defaults.conf");
             return false;
         }

@@ -141,6 +141,12 @@ class DoctorTest {
     }
 
     @Test
+    void warnsOfAWorkerThatWouldFollowTheDefaultsToTheAgentsPort() throws IOException {
+        host.write("conf/spark-env.sh", "SPARK_LOCAL_DIRS=" + host.directory.resolve("disk"));
+        assertProblems("", "WARN a worker that restarts may take port");
+    }
+
+    @Test
     void failsWhenExecutorsReallyGoAroundTheAgent() throws IOException {
         try (Socket executor = new Socket(InetAddress.getLoopbackAddress(), host.server.getLocalPort())) {
             assertProblems("", "FAIL 1 connection(s) go around the agent now");

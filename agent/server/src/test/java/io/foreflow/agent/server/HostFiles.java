@@ -30,7 +30,10 @@ public final class HostFiles implements AutoCloseable {
         Files.createDirectories(directory.resolve("work"));
         SettingsWriter.write(
                 directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
-        write("conf/spark-env.sh", "export SPARK_LOCAL_DIRS=" + directory.resolve("disk"));
+        write(
+                "conf/spark-env.sh",
+                "export SPARK_LOCAL_DIRS=" + directory.resolve("disk")
+                        + "\nSPARK_WORKER_OPTS=-Dspark.shuffle.service.port=" + server.getLocalPort());
         write("conf/spark-defaults.conf", "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + port);
     }
 
