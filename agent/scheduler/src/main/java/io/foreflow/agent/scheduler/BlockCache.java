@@ -3,8 +3,10 @@ package io.foreflow.agent.scheduler;
 import io.foreflow.common.model.Block;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
 
 /**
  * The one book of what has been read ahead: which blocks take memory, which loads are in flight, and what is dropped.
@@ -48,8 +50,7 @@ final class BlockCache {
 
     private final HostScheduler.Actions actions;
     private final Inventory inventory;
-    /** Oldest first. */
-    private final ReferenceLinkedOpenHashSet<CacheRead> inFlight = new ReferenceLinkedOpenHashSet<>();
+    private final Set<CacheRead> inFlight = new ReferenceLinkedOpenHashSet<>();
 
     private final ReferenceLinkedOpenHashSet<LocalOutput> withUndropped = new ReferenceLinkedOpenHashSet<>();
     private long droppedNanos;
@@ -199,9 +200,11 @@ final class BlockCache {
         actions.refresh(new Block(output.file, partition, end));
     }
 
-    @Nullable
-    CacheRead oldestLoad() {
-        return inFlight.isEmpty() ? null : inFlight.first();
+    /** The loads that have been in flight for longer than they may. */
+    List<CacheRead> loadsPast(ToLongFunction<CacheRead> limitNanos, long nowNanos) {
+        return inFlight.stream()
+                .filter(load -> nowNanos - load.startedNanos >= limitNanos.applyAsLong(load))
+                .toList();
     }
 
     /** Call it just before a partition is marked as seen. */

@@ -21,10 +21,15 @@ final class Deadlines {
     /** A trickle brings no whole chunk, so a stream stops yielding with half of the time left. */
     static final long YIELD_NANOS = CHUNK_TIMEOUT_NANOS / 2;
 
-    /** A load that has not ended is taken to have failed, and the fetches that waited for it go to the gate. */
-    static final long LOAD_NANOS = CHUNK_TIMEOUT_NANOS / 2;
+    /** What a load may take for each seek's worth of its bytes, on a slow disk that it shares. */
+    private static final long SLOW_SEEK_NANOS = SECOND_NANOS / 16;
 
     private Deadlines() {}
+
+    /** When a load of so many seeks' worth is taken to have failed, and the fetches that wait for it go to the gate. */
+    static long loadNanos(double seeks) {
+        return CHUNK_TIMEOUT_NANOS / 2 + (long) (seeks * SLOW_SEEK_NANOS);
+    }
 
     /** When a fetch is let go, whatever holds it. */
     static long holdNanos(MapOutput output) {

@@ -243,7 +243,7 @@ final class DiskGate {
             Read read = waiting.get(i);
             long ageNanos = nowNanos - read.arrivedNanos;
             boolean braked = mayBrake && read.braked && ageNanos < Deadlines.BRAKE_NANOS;
-            if ((best == null || read.rank < best.rank) && !braked) {
+            if ((best == null || isMoreUrgent(read, best)) && !braked) {
                 best = read;
                 bestOvertakenNanos = i == 0 ? 0 : waitNanos + nanosFor(read.sizeBytes);
             }
@@ -256,6 +256,13 @@ final class DiskGate {
                 && turns % LOWER_TIER_TURNS == 0
                 && (double) (nowNanos - oldest.arrivedNanos) + 2 * queuedNanos() > Deadlines.OVERDUE_NANOS;
         return oldest.overdue || lowerTiersTurn ? oldest : best;
+    }
+
+    /** Of equals, earlier reducers go first. They end sooner, and free their slots and what is held for them. */
+    private static boolean isMoreUrgent(Read read, Read other) {
+        return read.rank != other.rank
+                ? read.rank < other.rank
+                : read.block().firstPartition() < other.block().firstPartition();
     }
 
     /** The time that the waiters need. */

@@ -22,6 +22,9 @@ final class Fetches implements DiskGate.Valve {
     /** A disk is given another load while it has less than this many seeks' worth in flight, so that it never runs dry. */
     private static final int DEPTH_SEEKS = 8;
 
+    /** The next gang waits for the memory that a gang holds, so its blocks go in the first class of large fetches. */
+    private static final int GANG_PRIORITY = 1;
+
     private final HostScheduler.Actions actions;
     private final BlockCache cache;
     private final Guide guide;
@@ -30,6 +33,7 @@ final class Fetches implements DiskGate.Valve {
     final ReadAhead readAhead;
     private final BundleAdmission bundles;
     private final boolean toldLimit;
+    private final long seekBytes;
     private final long depthBytes;
     /** While a connection owes more, a disk would wait for it. */
     private final long owedForMissBytes;
@@ -65,7 +69,7 @@ final class Fetches implements DiskGate.Valve {
         readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
         bundles = new BundleAdmission(settings, cache, gates, bundle -> unrouted.add(bundle.first()));
         toldLimit = settings.streamsPerDisk().isPresent();
-        long seekBytes = settings.largeFetch().bytes();
+        seekBytes = settings.largeFetch().bytes();
         depthBytes = DEPTH_SEEKS * seekBytes;
         owedForMissBytes = seekBytes / 2;
         owedForHitBytes = 4 * seekBytes;
@@ -175,9 +179,8 @@ final class Fetches implements DiskGate.Valve {
             read.effectivePriority = DiskGate.priorityOf(read, nowNanos);
             adjust(read);
         }
-        for (CacheRead load = cache.oldestLoad();
-                load != null && nowNanos - load.startedNanos >= Deadlines.LOAD_NANOS;
-                load = cache.oldestLoad()) {
+        for (CacheRead load :
+                cache.loadsPast(load -> Deadlines.loadNanos((double) load.sizeBytes / seekBytes), nowNanos)) {
             deadlinesExpired++;
             loadEnded(load, Load.Outcome.FAILED, nowNanos);
         }
@@ -238,6 +241,9 @@ final class Fetches implements DiskGate.Valve {
     public void adjust(Read read) {
         Steering told = read.steering;
         int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
+        if (read.stage == Read.Stage.CACHED && readAhead.gangs.isInGang(read)) {
+            priority = Math.min(priority, GANG_PRIORITY);
+        }
         long cap = read.yielding ? read.capBytesPerSecond : 0;
         if (told.basis() == read.basis
                 && told.label() == read.label

@@ -1,16 +1,22 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
+import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads small blocks a gang at a time. A gang is some neighbouring partitions of a shuffle, whose blocks make one run in
- * each file. Every disk in the cluster reads its runs in the same order of gangs, whether they have been asked for or
- * not. So a gang's reducers find their blocks in memory everywhere at about the same time, and soon free it again.
+ * Reads small blocks one of the {@link Gangs} at a time. Every disk in the cluster reads its runs in the same order of
+ * gangs, whether they have been asked for or not. So a gang's reducers find their blocks in memory everywhere at about
+ * the same time, and soon free it again.
+ *
+ * <p>A gang's turn is the moment at which this host heard of its first reducer. The controller tells all hosts at once,
+ * and puts the turn off while the gang's slowest disk has earlier runs to read.
  */
 final class GangReads implements ReadPolicy {
     /** Members that have not been seen may always have this part of the memory, since leaving them out costs seeks. */
@@ -19,17 +25,44 @@ final class GangReads implements ReadPolicy {
     /** A disk that is ahead of the host's others leaves them up to this part of the memory for their earlier runs. */
     private static final double EARLIER_SHARE = 0.3;
 
-    /** One gang's blocks in one file. */
-    private record Run(LocalOutput output, int first, int end, long turn, long serial, long sizeBytes) {}
+    /** This part of the memory is left for blocks that have been asked for, which free it again at once. */
+    private static final double ASKED_SHARE = 0.05;
 
-    private static final Comparator<Run> IN_TURN =
-            Comparator.comparingLong(Run::turn).thenComparingLong(Run::serial);
+    private record GangId(LocalShuffle shuffle, int first) {}
+
+    /** A gang with runs that wait to be read. */
+    private static final class Gang {
+        final GangId id;
+        final int end;
+        final Map<LocalOutput, Run> runs = new Reference2ObjectLinkedOpenHashMap<>(2);
+        final long heardNanos;
+        long turnNanos;
+        boolean assigned;
+
+        Gang(GangId id, int end, long heardNanos) {
+            this.id = id;
+            this.end = end;
+            this.heardNanos = heardNanos;
+            this.turnNanos = heardNanos;
+        }
+    }
+
+    /** One gang's blocks in one file. */
+    private record Run(Gang gang, LocalOutput output, long sizeBytes, long serial) {}
+
+    /** One disk's runs, in turn. */
+    private static final class Queue {
+        final NavigableSet<Run> runs = new TreeSet<>(
+                Comparator.comparingLong((Run run) -> run.gang.turnNanos).thenComparingLong(Run::serial));
+        long bytes;
+    }
 
     private final BlockCache cache;
     private final Runs runs;
     private final Evictions evictions;
     private final Guide guide;
-    private final PerDisk<NavigableSet<Run>> queues = new PerDisk<>(disk -> new TreeSet<>(IN_TURN));
+    private final Map<GangId, Gang> waiting = new HashMap<>();
+    private final PerDisk<Queue> queues = new PerDisk<>(disk -> new Queue());
     private long serials;
     private long queuedBytes;
 
@@ -47,55 +80,89 @@ final class GangReads implements ReadPolicy {
         return shuffle.gangs;
     }
 
-    /** The bytes of runs that wait for their turn. */
+    /** The size of the runs that wait for their turn. */
     long queuedBytes() {
         return queuedBytes;
     }
 
+    /** What one disk could read in the time that its waiting runs will take, with their seeks. */
+    long backlogBytes(int disk) {
+        return queues.of(disk).bytes + queues.of(disk).runs.size() * runs.seekBytes;
+    }
+
     /** A reducer is running, and these files may lack its block. */
     void want(Iterable<LocalOutput> outputs, LocalShuffle shuffle, int partition, long nowNanos) {
-        Gangs gangs = gangsOf(shuffle);
-        if (gangs.areSingle()) {
-            return;
-        }
-        int first = gangs.firstOf(partition);
-        int end = gangs.endOf(partition);
+        Gang gang = null;
         for (LocalOutput output : outputs) {
-            if (end - first > 1
-                    && end <= output.file.partitions()
-                    && cache.lacks(output, partition)
-                    && output.queueGang(first)) {
-                long turn = guide.turnOf(shuffle, nowNanos);
-                Run run = new Run(output, first, end, turn, serials++, output.file.sizeBytes(first, end));
-                queues.of(output.disk).add(run);
-                queuedBytes += run.sizeBytes;
+            if (!cache.lacks(output, partition) || !isInGang(shuffle, partition)) {
+                continue;
+            }
+            gang = gang != null ? gang : open(shuffle, partition, nowNanos);
+            if (!gang.runs.containsKey(output)) {
+                int end = Math.min(gang.end, output.file.partitions());
+                Run run = new Run(gang, output, output.file.sizeBytes(gang.id.first, end), serials++);
+                gang.runs.put(output, run);
+                queues.of(output.disk).runs.add(run);
+                count(run, 1);
             }
         }
+    }
+
+    /** The controller has said when this reducer's gang is to be read. Its word on the first member counts. */
+    void assign(LocalShuffle shuffle, int partition, long turnNanos) {
+        Gang gang = shuffle.gangs == null ? null : waiting.get(new GangId(shuffle, shuffle.gangs.firstOf(partition)));
+        if (gang != null && !gang.assigned) {
+            gang.assigned = true;
+            move(gang, turnNanos);
+        }
+    }
+
+    /** The controller's word has lapsed. */
+    void forgetTurns() {
+        waiting.values().forEach(gang -> move(gang, gang.heardNanos));
+    }
+
+    private void move(Gang gang, long turnNanos) {
+        gang.runs.values().forEach(run -> queues.of(run.output.disk).runs.remove(run));
+        gang.turnNanos = turnNanos;
+        gang.runs.values().forEach(run -> queues.of(run.output.disk).runs.add(run));
     }
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        NavigableSet<Run> queue = queues.of(disk);
-        while (!queue.isEmpty()) {
-            Run run = queue.first();
-            int first = firstLacking(run);
-            if (first < run.end) {
-                return waiter != null && goesBefore(waiter, run) ? null : rangeOf(run, first, nowNanos);
-            }
-            retire(queue.pollFirst());
-        }
-        return null;
+        Run run = next(queues.of(disk));
+        return run == null || (waiter != null && goesBefore(waiter, run)) ? null : rangeOf(run, nowNanos);
     }
 
     /** Forgets the runs that have nothing left to read. A disk that is not read ahead never comes to them. */
     void sweep() {
-        for (NavigableSet<Run> queue : queues.all()) {
-            while (!queue.isEmpty() && firstLacking(queue.first()) == queue.first().end) {
-                retire(queue.pollFirst());
-            }
-        }
+        queues.all().forEach(this::next);
     }
 
+    private Gang open(LocalShuffle shuffle, int partition, long nowNanos) {
+        Gangs gangs = gangsOf(shuffle);
+        return waiting.computeIfAbsent(
+                new GangId(shuffle, gangs.firstOf(partition)), id -> new Gang(id, gangs.endOf(partition), nowNanos));
+    }
+
+    private @Nullable Run next(Queue queue) {
+        while (!queue.runs.isEmpty() && firstLacking(queue.runs.first()) < 0) {
+            Run run = queue.runs.pollFirst();
+            count(run, -1);
+            run.gang.runs.remove(run.output);
+            if (run.gang.runs.isEmpty()) {
+                waiting.remove(run.gang.id);
+            }
+        }
+        return queue.runs.isEmpty() ? null : queue.runs.first();
+    }
+
+    private void count(Run run, int sign) {
+        queues.of(run.output.disk).bytes += sign * run.sizeBytes;
+        queuedBytes += sign * run.sizeBytes;
+    }
+
+    /** A fetch that some gang will bring waits for it, however urgent. Serving it alone would cost a seek. */
     private boolean goesBefore(Read waiter, Run run) {
         LocalShuffle shuffle = run.output.shuffle;
         return waiter.overdue
@@ -103,60 +170,63 @@ final class GangReads implements ReadPolicy {
                 || (waiter.rank < guide.rankOf(shuffle) && !isInGang(waiter));
     }
 
-    private boolean isInGang(Read read) {
-        Gangs gangs = gangsOf(read.output.shuffle);
-        int partition = read.block().firstPartition();
+    boolean isInGang(Read read) {
+        return isInGang(read.output.shuffle, read.block().firstPartition());
+    }
+
+    private boolean isInGang(LocalShuffle shuffle, int partition) {
+        if (!shuffle.live) {
+            return false;
+        }
+        Gangs gangs = gangsOf(shuffle);
         return !gangs.areSingle() && gangs.endOf(partition) - gangs.firstOf(partition) > 1;
     }
 
-    private @Nullable Block rangeOf(Run run, int first, long nowNanos) {
+    private @Nullable Block rangeOf(Run run, long nowNanos) {
         long capacityBytes = cache.capacityBytes();
-        if (!evictions.makeRoom(run.output.sizeBytes(first), EARLY_SHARE, nowNanos)) {
+        long askedBytes = (long) (ASKED_SHARE * capacityBytes);
+        if (!evictions.makeRoom(askedBytes, EARLY_SHARE, nowNanos)) {
             return null;
         }
         long maxBytes = Math.min(2 * runs.usualBytes, capacityBytes / 4);
         BitSet seen = run.output.shuffle.seen;
         boolean whole = cache.earlyBytes() < Math.max(EARLY_SHARE * capacityBytes, WorkAhead.spareBytes(cache, this));
+        int first = firstLacking(run);
         Block range = runs.extend(
                 run.output,
                 first,
                 first + 1,
                 maxBytes,
-                partition -> partition >= run.first && partition < run.end && (whole || seen.get(partition)));
-        // Adding up the earlier runs is slow, and seldom changes the answer.
-        long earlierBytesMax = (long) (EARLIER_SHARE * capacityBytes);
-        long neededBytes = range.sizeBytes();
-        if (neededBytes <= cache.freeBytes() && cache.freeBytes() < neededBytes + earlierBytesMax) {
-            neededBytes += earlierBytes(run, cache.freeBytes() - neededBytes + 1);
+                at -> at >= run.gang.id.first && at < run.gang.end && (whole || seen.get(at)));
+        long neededBytes = range.sizeBytes() + askedBytes;
+        long leftBytes = cache.freeBytes() - neededBytes;
+        if (leftBytes >= 0 && leftBytes < EARLIER_SHARE * capacityBytes) {
+            neededBytes += earlierBytes(run, leftBytes + 1);
         }
         return range.sizeBytes() <= maxBytes && evictions.makeRoom(neededBytes, EARLY_SHARE, nowNanos) ? range : null;
     }
 
-    /** The run's first block that a running reducer lacks, or else its end. */
+    /** The run's first block that a running reducer lacks, or else -1. */
     private int firstLacking(Run run) {
-        BitSet seen = run.output.shuffle.seen;
-        int partition = run.output.removed ? -1 : seen.nextSetBit(run.first);
-        while (partition >= 0 && partition < run.end && !cache.lacks(run.output, partition)) {
-            partition = seen.nextSetBit(partition + 1);
+        LocalShuffle shuffle = run.output.shuffle;
+        int partition = run.output.removed || !shuffle.live ? -1 : shuffle.seen.nextSetBit(run.gang.id.first);
+        while (partition >= 0 && partition < run.gang.end && !cache.lacks(run.output, partition)) {
+            partition = shuffle.seen.nextSetBit(partition + 1);
         }
-        return partition < 0 ? run.end : Math.min(partition, run.end);
+        return partition < run.gang.end ? partition : -1;
     }
 
+    /** The size of the host's runs whose turn comes before this one's, counted only up to a limit. */
     private long earlierBytes(Run run, long maxBytes) {
         long bytes = 0;
-        for (NavigableSet<Run> queue : queues.all()) {
-            for (Run other : queue) {
-                if (other.turn >= run.turn || bytes >= maxBytes) {
+        for (Queue queue : queues.all()) {
+            for (Run other : queue.runs) {
+                if (other.gang.turnNanos >= run.gang.turnNanos || bytes >= maxBytes) {
                     break;
                 }
                 bytes += other.sizeBytes;
             }
         }
         return Math.min(bytes, maxBytes);
-    }
-
-    private void retire(Run run) {
-        run.output.unqueueGang(run.first);
-        queuedBytes -= run.sizeBytes;
     }
 }

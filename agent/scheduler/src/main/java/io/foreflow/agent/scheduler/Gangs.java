@@ -11,8 +11,13 @@ final class Gangs {
     /** Blocks of more than this many seeks' worth lose too little to their seeks to wait for a gang. */
     private static final int BLOCK_SEEKS_MAX = 8;
 
-    /** The most that one gang takes of the memory. */
-    private static final double MEMORY_SHARE = 0.6;
+    /** One gang takes at most this part of the memory, so that the next can be read while it is sent. */
+    private static final double MEMORY_SHARE = 0.45;
+
+    /** Or up to this much, where its runs would otherwise be shorter than so many seeks' worth. */
+    private static final double TIGHT_SHARE = 0.8;
+
+    private static final int SHORT_SEEKS = 3;
 
     private final LocalShuffle shuffle;
     private final long bytesMax;
@@ -22,7 +27,8 @@ final class Gangs {
 
     Gangs(LocalShuffle shuffle, Runs runs, long memoryBytes) {
         this.shuffle = shuffle;
-        bytesMax = Math.max(1, (long) (MEMORY_SHARE * memoryBytes));
+        double shortRunsBytes = (double) SHORT_SEEKS * runs.seekBytes * shuffle.outputs.size();
+        bytesMax = 1 + (long) Math.max(MEMORY_SHARE * memoryBytes, Math.min(TIGHT_SHARE * memoryBytes, shortRunsBytes));
         double blockBytes = Math.max(1, (double) shuffle.sizeBytes / shuffle.partitions() / shuffle.outputs.size());
         width = blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
                 ? 1

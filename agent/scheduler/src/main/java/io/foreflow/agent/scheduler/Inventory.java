@@ -7,6 +7,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Reference2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The map outputs on this host, and how much of each shuffle is still to be fetched from each disk. */
@@ -17,6 +20,9 @@ final class Inventory {
     private final Reference2ObjectOpenHashMap<MapOutput, LocalOutput> outputs = new Reference2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<LocalShuffle> shuffles = new Long2ObjectLinkedOpenHashMap<>();
     private final ReferenceLinkedOpenHashSet<LocalShuffle> unreported = new ReferenceLinkedOpenHashSet<>();
+    /** Deleted files that somebody still refers to, and so may yet be asked for. */
+    private final Set<MapOutput> deleted = Collections.newSetFromMap(new WeakHashMap<>());
+
     private final boolean reporting;
     private long[] remainingBytesByDisk = new long[0];
     private long liveBytes;
@@ -35,10 +41,22 @@ final class Inventory {
         return shuffles.get(key);
     }
 
+    /** A stand-in for a file that has been deleted, which leaves no trace here. Null for any other file. */
+    @Nullable
+    LocalOutput findDeleted(MapOutput file) {
+        if (!deleted.contains(file)) {
+            return null;
+        }
+        LocalOutput output = new LocalOutput(file, new LocalShuffle(file.shuffle()));
+        output.removed = true;
+        return output;
+    }
+
     LocalOutput add(MapOutput file) {
         LocalShuffle shuffle = shuffles.computeIfAbsent(file.shuffle().key(), key -> new LocalShuffle(file.shuffle()));
         LocalOutput output = new LocalOutput(file, shuffle);
         outputs.put(file, output);
+        deleted.remove(file);
         shuffle.add(output);
         liveBytes += shuffle.live ? output.remainingBytes : 0;
         addRemaining(output.disk, output.remainingBytes);
@@ -50,6 +68,7 @@ final class Inventory {
         subtract(output, output.remainingBytes);
         output.removed = true;
         outputs.remove(output.file);
+        deleted.add(output.file);
         LocalShuffle shuffle = output.shuffle;
         shuffle.outputs.remove(output);
         long sizeBytes = output.file.sizeBytes(0, output.file.partitions());
@@ -61,8 +80,10 @@ final class Inventory {
     }
 
     void served(LocalOutput output, long bytes) {
-        // A block may be fetched more than once.
-        subtract(output, Math.min(bytes, output.remainingBytes));
+        if (!output.removed) {
+            // A block may be fetched more than once.
+            subtract(output, Math.min(bytes, output.remainingBytes));
+        }
     }
 
     /** The whole file is to be fetched again. */

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +23,6 @@ final class LocalOutput {
     /** Its fetches that have been requested and have not ended. */
     private final List<Read> asked = new ArrayList<>(0);
 
-    private @Nullable BitSet queuedGangs;
-
     /** Sequence numbers of predictions whose fetch has not come, by first partition. */
     private @Nullable Int2LongOpenHashMap awaited;
 
@@ -39,7 +36,8 @@ final class LocalOutput {
     }
 
     long sizeBytes(int partition) {
-        return file.sizeBytes(partition, partition + 1);
+        // A shuffle's files should all have the same partitions, but they are only what its job has written.
+        return partition < file.partitions() ? file.sizeBytes(partition, partition + 1) : 0;
     }
 
     void asked(Read read) {
@@ -62,20 +60,6 @@ final class LocalOutput {
             }
         }
         return false;
-    }
-
-    /** Returns false if this gang's run is waiting for its turn already. */
-    boolean queueGang(int firstPartition) {
-        if (queuedGangs == null) {
-            queuedGangs = new BitSet();
-        }
-        boolean queued = queuedGangs.get(firstPartition);
-        queuedGangs.set(firstPartition);
-        return !queued;
-    }
-
-    void unqueueGang(int firstPartition) {
-        Objects.requireNonNull(queuedGangs).clear(firstPartition);
     }
 
     void await(int firstPartition, long sequence) {

@@ -24,13 +24,15 @@ final class Observations {
     private final Inventory inventory;
     private final Predictor predictor;
     private final List<DiskGate> gates;
+    private final GangReads gangs;
     private final Object2LongLinkedOpenHashMap<Reducer> seenNanos = new Object2LongLinkedOpenHashMap<>();
     private final List<Reducer> unreported = new ArrayList<>();
     private boolean disksDue;
     private boolean sent;
     private long sentNanos;
 
-    Observations(Reports reports, Inventory inventory, Predictor predictor, List<DiskGate> gates) {
+    Observations(Reports reports, Inventory inventory, Predictor predictor, List<DiskGate> gates, GangReads gangs) {
+        this.gangs = gangs;
         this.predictor = predictor;
         this.reports = reports;
         this.inventory = inventory;
@@ -102,6 +104,7 @@ final class Observations {
                     .setBytesPerSecond((long) gate.profile.bytesPerSecond())
                     .setStreams(gate.streams())
                     .setWaiting(gate.waiting.size())
+                    .setRunBytes(gate.profile.seeks() ? gangs.backlogBytes(disk) : 0)
                     .setQueuedMillis((int) (gate.queuedNanos() / 1e6)));
         }
         reports.observed(observation.build());

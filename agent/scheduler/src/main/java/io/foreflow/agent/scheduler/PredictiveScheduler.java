@@ -57,7 +57,7 @@ public final class PredictiveScheduler implements HostScheduler {
         fetches = new Fetches(settings, (double) topology.nic().bytesPerSecond(), actions, cache, inventory, guide);
         gates = fetches.gates;
         readAhead = fetches.readAhead;
-        observations = new Observations(reports, inventory, predictor, gates.all);
+        observations = new Observations(reports, inventory, predictor, gates.all, readAhead.gangs);
     }
 
     @Override
@@ -115,7 +115,11 @@ public final class PredictiveScheduler implements HostScheduler {
             LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
             if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
                 predictor.reducerKnown(shuffle, reducer, nowNanos);
-                expect(shuffle, reducer.getFirstPartition(), reducer.getEndPartition(), reducer.getHost(), nowNanos);
+                obey(
+                        shuffle,
+                        reducer,
+                        nowNanos + Integer.toUnsignedLong(advice.getDelayMillis()) * 1_000_000,
+                        nowNanos);
             }
         }
         for (int i = 0; i < advice.getGoneCount(); i++) {
@@ -124,7 +128,7 @@ public final class PredictiveScheduler implements HostScheduler {
                 predictor.reducerGone(shuffle, advice.getGone(i).getFirstPartition());
             }
         }
-        for (int i = 0; settings.readAhead() && i < advice.getStageCount(); i++) {
+        for (int i = 0; settings.readAhead() && settings.assignments() && i < advice.getStageCount(); i++) {
             LocalShuffle shuffle = inventory.shuffle(advice.getStage(i).getShuffle());
             if (shuffle != null) {
                 readAhead.critical.want(shuffle, advice.getStage(i).getFirstPartition(), announcements);
@@ -140,6 +144,9 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void assigned(Assignments assignments, long nowNanos) {
+        if (!settings.assignments()) {
+            return;
+        }
         announcements.assign(assignments);
         if (assignments.getFirstSequence() <= predictor.newestArrival()) {
             fetches.revise(
@@ -154,6 +161,7 @@ public final class PredictiveScheduler implements HostScheduler {
         announcements.clearAssignments();
         guide.follow(null);
         readAhead.critical.forgetAll();
+        readAhead.gangs.forgetTurns();
         fetches.revise(guide::apply, Long.MIN_VALUE, Long.MAX_VALUE);
         // At once, because the caller may send a chunk before it next calls advance.
         gates.forEachRead(fetches::adjust);
@@ -161,7 +169,8 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void requested(Fetch fetch, long nowNanos) {
-        LocalOutput output = track(fetch.block().output(), nowNanos);
+        MapOutput file = fetch.block().output();
+        LocalOutput output = Objects.requireNonNullElseGet(inventory.findDeleted(file), () -> track(file, nowNanos));
         Read read = new Read(fetch, output, settings.largeFetch().bytes(), nowNanos);
         fetch.read = read;
         if (predictor.requested(read, nowNanos)) {
@@ -259,6 +268,14 @@ public final class PredictiveScheduler implements HostScheduler {
             readAhead.outputWritten(output, nowNanos);
         }
         return output;
+    }
+
+    private void obey(LocalShuffle shuffle, Reducer reducer, long turnNanos, long nowNanos) {
+        int first = reducer.getFirstPartition();
+        if (settings.assignments() && first >= 0 && first < shuffle.partitions()) {
+            expect(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
+            readAhead.gangs.assign(shuffle, first, turnNanos);
+        }
     }
 
     private void expect(LocalShuffle shuffle, int firstPartition, int endPartition, int destination, long nowNanos) {

@@ -27,7 +27,7 @@ final class ReadAhead {
     private final long memoryMinBytes;
     final Evictions evictions;
     final CriticalReducers critical;
-    private final GangReads gangs;
+    final GangReads gangs;
     final QueuedFetches queued;
     private final WorkAhead workAhead;
     private final LocalReducers localReducers;

@@ -15,6 +15,12 @@ public record SchedulerSettings(
         @Setting(value = "Concurrent reads of one disk. Learnt from measured throughput if absent.", min = 1)
         Optional<Integer> streamsPerDisk,
 
+        @Setting(
+                value = "Whether to follow the controller's word on single transfers, and on which blocks to read when."
+                        + " If not, only its standing plan is followed.",
+                byDefault = "true")
+        boolean assignments,
+
         @Setting(value = "Which large fetches the controller hears of.", byDefault = "predictions")
         Announce announce,
 
@@ -56,6 +62,7 @@ public record SchedulerSettings(
                 Optional.of(memory),
                 LARGE_FETCH,
                 Optional.empty(),
+                true,
                 Announce.PREDICTIONS,
                 Alone.ADAPTIVE,
                 true,
@@ -68,6 +75,7 @@ public record SchedulerSettings(
                 Optional.of(memory),
                 LARGE_FETCH,
                 Optional.of(knee),
+                true,
                 Announce.NOTHING,
                 Alone.PLAIN,
                 false,
@@ -80,6 +88,7 @@ public record SchedulerSettings(
                 Optional.of(memory),
                 LARGE_FETCH,
                 Optional.of(knee),
+                true,
                 Announce.NOTHING,
                 Alone.PLAIN,
                 false,
@@ -92,6 +101,7 @@ public record SchedulerSettings(
                 Optional.of(memory),
                 LARGE_FETCH,
                 Optional.of(knee),
+                true,
                 Announce.NOTHING,
                 Alone.REHASHING,
                 false,
@@ -104,7 +114,8 @@ public record SchedulerSettings(
     }
 
     public SchedulerSettings withReadAhead(boolean other) {
-        return new SchedulerSettings(memory, largeFetch, streamsPerDisk, announce, alone, other, fixedReadAhead);
+        return new SchedulerSettings(
+                memory, largeFetch, streamsPerDisk, assignments, announce, alone, other, fixedReadAhead);
     }
 
     /** With every byte count divided by {@code scale}. */
@@ -113,6 +124,7 @@ public record SchedulerSettings(
                 Optional.of(divide(memoryOrUsual(), scale)),
                 divide(largeFetch, scale),
                 streamsPerDisk,
+                assignments,
                 announce,
                 alone,
                 readAhead,

@@ -262,6 +262,7 @@ public final class ClusterPlanner implements Planner {
             urgency.weigh(active, backlog);
             ordering.rank(precedence.lineUp(active, backlog, nowNanos), backlog);
             Shuffles.stage(active, output);
+            RunOrder.update(active, disks);
             roundIntervalNanos = Math.max(
                     Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts),
                     Math.min(ROUND_MAX_NANOS, (long) (backlog.longestSeconds() * 1e9 / ROUNDS_PER_BACKLOG)));

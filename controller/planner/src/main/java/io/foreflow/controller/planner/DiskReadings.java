@@ -44,6 +44,10 @@ final class DiskReadings {
                 * byHost.stream().mapToInt(List::size).reduce(1, Math::max);
     }
 
+    double runSeconds(int host, int disk) {
+        return (double) state(host, disk).getRunBytes() / rate(host, disk);
+    }
+
     double typicalRate() {
         return typicalRate;
     }

@@ -33,6 +33,8 @@ final class ShuffleState {
     final Int2ObjectLinkedOpenHashMap<Reducer> hints = new Int2ObjectLinkedOpenHashMap<>();
 
     final List<Reducer> unrelayed = new ArrayList<>();
+    /** What {@link RunOrder} has decided for the reducers that start next. */
+    int runDelayMillis;
 
     // What Ordering has decided.
     JobRule rule = JobRule.DEFAULT;

@@ -85,7 +85,10 @@ final class Shuffles {
             ShuffleState shuffle = withNewReducers.get(i);
             tellHolders(
                     shuffle,
-                    Advice.newBuilder().addAllReducers(shuffle.unrelayed).build(),
+                    Advice.newBuilder()
+                            .addAllReducers(shuffle.unrelayed)
+                            .setDelayMillis(shuffle.runDelayMillis)
+                            .build(),
                     output);
             shuffle.unrelayed.clear();
         }

@@ -1,0 +1,185 @@
+package io.foreflow.agent.scheduler;
+
+import static io.foreflow.agent.scheduler.TestHost.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.ListedOutput;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.Reports;
+import io.foreflow.common.settings.Rate;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A host whose loads and fetches end only when a test says so. */
+final class CacheHost implements HostScheduler.Actions, Reports {
+    static final long SECOND = 1_000_000_000;
+
+    final HostScheduler scheduler;
+    /** In flight, oldest first. */
+    final List<Load> loads = new ArrayList<>();
+
+    final List<Block> loaded = new ArrayList<>();
+    final List<Block> dropped = new ArrayList<>();
+    final List<Fetch> released = new ArrayList<>();
+    final List<Observation> observations = new ArrayList<>();
+    final Map<Fetch, Steering> steerings = new HashMap<>();
+    long memoryBytes = 1000 * MB;
+    long nowNanos;
+
+    CacheHost() {
+        this(SchedulerSettings.foreflow(TestHost.MEMORY));
+    }
+
+    CacheHost(SchedulerSettings settings) {
+        Topology topology = Topology.uniform(1, 2, 1, new Rate(1250 * MB), new Rate(1), 1);
+        scheduler = new PredictiveScheduler(settings, topology, 0, this, this);
+    }
+
+    /** Files that the agent finds when it starts, and so does not read until a reducer of theirs is seen. */
+    List<MapOutput> find(int shuffle, int files, int partitions, long blockBytes) {
+        return IntStream.range(0, files)
+                .mapToObj(
+                        map -> write(new ListedOutput(Shuffle.of("job", shuffle), map, 0, partitions, p -> blockBytes) {
+                            @Override
+                            public boolean isOlderThanWatch() {
+                                return true;
+                            }
+                        }))
+                .toList();
+    }
+
+    MapOutput write(MapOutput output) {
+        scheduler.outputWritten(output, nowNanos);
+        scheduler.advance(nowNanos);
+        return output;
+    }
+
+    /** The planner says that the reducers of these partitions have started on the other host. */
+    void launch(MapOutput output, int first, int end) {
+        Advice.Builder advice = Advice.newBuilder();
+        for (int partition = first; partition < end; partition++) {
+            advice.addReducersBuilder()
+                    .setShuffle(output.shuffle().key())
+                    .setFirstPartition(partition)
+                    .setEndPartition(partition + 1)
+                    .setHost(1);
+        }
+        advise(advice);
+    }
+
+    void advise(Advice.Builder advice) {
+        scheduler.advised(advice.build(), nowNanos);
+        scheduler.advance(nowNanos);
+    }
+
+    Fetch request(MapOutput output, int partition) {
+        return request(new Fetch(new Block(output, partition, partition + 1), 1));
+    }
+
+    Fetch request(Fetch fetch) {
+        scheduler.requested(fetch, nowNanos);
+        fetch.followers().forEach(follower -> scheduler.requested(follower, nowNanos));
+        scheduler.advance(nowNanos);
+        return fetch;
+    }
+
+    /** Ends the oldest load, after the time that a spinning disk would take. */
+    void finishLoad(Load.Outcome outcome) {
+        Load load = loads.remove(0);
+        nowNanos += 8_000_000 + load.range().sizeBytes() * SECOND / (150 * MB);
+        scheduler.loadEnded(load, outcome, nowNanos);
+        scheduler.advance(nowNanos);
+    }
+
+    /** Returns how many there were before none was left. */
+    int finishLoads() {
+        int count = 0;
+        for (; !loads.isEmpty(); count++) {
+            finishLoad(Load.Outcome.FROM_DISK);
+        }
+        return count;
+    }
+
+    void send(Fetch fetch) {
+        scheduler.started(fetch, nowNanos);
+        scheduler.progressed(fetch, fetch.block().sizeBytes(), nowNanos);
+        scheduler.ended(fetch, true, nowNanos);
+        scheduler.advance(nowNanos);
+    }
+
+    /** Reducers fetch these partitions one after another. Returns how many of their blocks came from the cache. */
+    int fetchAll(List<MapOutput> outputs, int first, int end) {
+        int hits = 0;
+        for (int partition = first; partition < end; partition++) {
+            for (MapOutput output : outputs) {
+                Fetch fetch = request(output, partition);
+                while (!released.remove(fetch)) {
+                    finishLoad(Load.Outcome.FROM_DISK);
+                }
+                nowNanos += fetch.wasReadAhead() ? 100_000 : 8_000_000;
+                hits += fetch.wasReadAhead() ? 1 : 0;
+                send(fetch);
+            }
+        }
+        return hits;
+    }
+
+    void idle(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            nowNanos += SECOND;
+            scheduler.advance(nowNanos);
+        }
+    }
+
+    @Override
+    public void release(Fetch fetch) {
+        released.add(fetch);
+    }
+
+    @Override
+    public void steer(Fetch fetch, Steering steering) {
+        steerings.put(fetch, steering);
+    }
+
+    @Override
+    public void rehash(Fetch fetch) {}
+
+    @Override
+    public void load(Load load) {
+        assertThat(scheduler.cachedBytes()).isLessThanOrEqualTo(memoryBytes);
+        loads.add(load);
+        loaded.add(load.range());
+    }
+
+    @Override
+    public void drop(Block range) {
+        dropped.add(range);
+    }
+
+    @Override
+    public long memoryBytes() {
+        return memoryBytes;
+    }
+
+    @Override
+    public void announce(Transfers transfers) {}
+
+    @Override
+    public void ended(Endings endings) {}
+
+    @Override
+    public void observed(Observation observation) {
+        observations.add(observation);
+    }
+}

@@ -1,0 +1,163 @@
+package io.foreflow.agent.scheduler;
+
+import static io.foreflow.agent.scheduler.TestHost.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.ListedOutput;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Reducer;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What the policies read, and in what order. */
+class ReadAheadTest {
+    private final CacheHost host = new CacheHost();
+
+    @Test
+    void smallBlocksAreReadOnceInLongRunsThoughMemoryHoldsOnlyAQuarter() {
+        host.memoryBytes = 100 * MB;
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+
+        assertThat(host.fetchAll(outputs, 0, 200)).isGreaterThan(3950);
+
+        CacheCounts counts = host.scheduler.cacheCounts();
+        assertThat(counts.readBytes()).isLessThan(410 * MB);
+        assertThat(counts.usedBytes() + counts.wastedBytes()).isEqualTo(counts.readBytes());
+        assertThat(counts.readBytes() / host.loaded.size()).isGreaterThan(3 * MB / 2);
+        assertThat(counts.heldBytes()).isZero();
+    }
+
+    @Test
+    void aDiskReadsWholeGangsInTheOrderInWhichTheyBegan() {
+        List<MapOutput> first = host.find(0, 3, 8, 4 * MB);
+        List<MapOutput> second = host.find(1, 3, 8, 4 * MB);
+        host.launch(second.get(0), 0, 8);
+        host.nowNanos += 1000;
+        host.launch(first.get(0), 0, 8);
+        host.finishLoads();
+
+        assertThat(host.loaded)
+                .containsExactlyElementsOf(Stream.concat(second.stream(), first.stream())
+                        .map(output -> new Block(output, 0, 8))
+                        .toList());
+    }
+
+    @Test
+    void aPartitionThatWouldFillTheMemoryJoinsNoGang() {
+        List<MapOutput> outputs = IntStream.range(0, 20)
+                .<MapOutput>mapToObj(
+                        map -> new ListedOutput(Shuffle.of("job", 0), map, 0, 100, p -> p == 3 ? 60 * MB : MB))
+                .toList();
+        outputs.forEach(output -> host.scheduler.outputWritten(output, 0));
+        host.launch(outputs.get(0), 0, 8);
+        IntStream.range(0, 40).forEach(load -> host.finishLoad(Load.Outcome.FROM_DISK));
+
+        assertThat(host.loaded.subList(0, 40))
+                .allMatch(range -> range.endPartition() == 3 || range.firstPartition() == 4);
+    }
+
+    @Test
+    void anIdleDiskWorksAheadThroughAllFilesSideBySideAndLeavesSomeMemoryFree() {
+        IntStream.range(0, 4)
+                .forEach(map -> host.scheduler.outputWritten(
+                        new ListedOutput(Shuffle.of("job", 0), map, 0, 10, p -> 100 * MB), 0));
+        host.idle(1);
+        host.finishLoads();
+
+        assertThat(host.loaded).extracting(Block::firstPartition).startsWith(0, 0, 0, 0, 1);
+        assertThat(host.scheduler.cachedBytes()).isBetween(500 * MB, 800 * MB);
+    }
+
+    @Test
+    void memoryIsGivenBackWhenThereIsLessOfIt() {
+        host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 10, p -> 100 * MB));
+        host.finishLoads();
+
+        host.memoryBytes = 250 * MB;
+        host.idle(1);
+
+        assertThat(host.scheduler.cachedBytes()).isEqualTo(200 * MB);
+        assertThat(host.dropped).allMatch(range -> range.firstPartition() >= 2);
+    }
+
+    @Test
+    void aCriticalReducersBlocksAreReadBeforeItAsks() {
+        List<MapOutput> outputs = host.find(0, 2, 10, 450 * MB);
+        host.scheduler.advised(
+                Advice.newBuilder()
+                        .addReducers(reducer(outputs.get(0), 7))
+                        .addStage(reducer(outputs.get(0), 7))
+                        .build(),
+                host.nowNanos);
+        host.idle(1);
+        host.finishLoads();
+
+        assertThat(host.loaded).containsExactly(new Block(outputs.get(0), 7, 8), new Block(outputs.get(1), 7, 8));
+    }
+
+    @Test
+    void waitingNeighboursOfMiddlingSizeAreReadWithOneSeek() {
+        MapOutput large = host.find(0, 1, 2, 900 * MB).get(0);
+        List<Fetch> inTheWay = List.of(host.request(large, 0), host.request(large, 1));
+        MapOutput output = host.find(1, 1, 200, 20 * MB).get(0);
+        List<Fetch> neighbours =
+                IntStream.of(5, 4, 6).mapToObj(at -> host.request(output, at)).toList();
+
+        inTheWay.forEach(host::send);
+        host.finishLoad(Load.Outcome.FROM_DISK);
+
+        assertThat(host.loaded).startsWith(new Block(output, 4, 7));
+        assertThat(neighbours).allMatch(Fetch::wasReadAhead);
+    }
+
+    @Test
+    void aShuffleThatIsReadAgainIsReadAheadAgain() {
+        host.memoryBytes = 100 * MB;
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+        host.fetchAll(outputs, 0, 200);
+        host.loaded.clear();
+
+        assertThat(host.fetchAll(outputs, 0, 200)).isGreaterThan(3900);
+        assertThat(host.loaded).hasSizeLessThan(400);
+    }
+
+    @Test
+    void tinyShufflesWhoseFilesStayDoNotKeepALargeOneFromBeingReadAhead() {
+        for (int query = 1; query <= 1000; query++) {
+            host.fetchAll(host.find(query, 2, 4, 10_000), 0, 4);
+        }
+
+        assertThat(host.fetchAll(host.find(0, 20, 200, 100_000), 0, 200)).isGreaterThan(3950);
+    }
+
+    @Test
+    void theFilesOfAJobThatBypassesTheAgentAreLeftAloneUntilItAsks() {
+        MapOutput output = host.write(new ListedOutput(Shuffle.of("canary", 0), 0, 0, 100, p -> MB) {
+            @Override
+            public boolean isFetchedThroughAgent() {
+                return false;
+            }
+        });
+        host.scheduler.reducerSeen(output.shuffle(), 0, 1, host.nowNanos);
+        host.launch(output, 0, 8);
+        host.idle(100);
+        assertThat(host.loaded).isEmpty();
+        assertThat(host.dropped).isEmpty();
+
+        host.request(output, 0);
+        assertThat(host.loaded).isNotEmpty();
+    }
+
+    private static Reducer.Builder reducer(MapOutput output, int partition) {
+        return Reducer.newBuilder()
+                .setShuffle(output.shuffle().key())
+                .setFirstPartition(partition)
+                .setEndPartition(partition + 1)
+                .setHost(1);
+    }
+}
