@@ -1,3 +1,7 @@
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: foreflow
     scheme: https

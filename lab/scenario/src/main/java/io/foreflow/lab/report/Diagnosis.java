@@ -26,7 +26,7 @@ final class Diagnosis {
     private static final double NEAR_BOUND = 1.2;
 
     /** A link or disk that delivered this much of what it could was what others waited for. */
-    private static final double SATURATED = 0.85;
+    private static final double SATURATED = 0.75;
 
     private static final int LISTED_MAX = 6;
 
@@ -68,7 +68,7 @@ final class Diagnosis {
                 .map(HeatRow::name)
                 .toList();
         if (!weakAndFull.isEmpty()) {
-            remedies.add("Restoring what had lost capacity and was full at the end: " + some(weakAndFull, ", ") + ".");
+            remedies.add("Restoring what had lost capacity and was mostly full at the end: " + some(weakAndFull, ", ") + ".");
         }
         if (!floors.isEmpty()) {
             addBoundRemedies(run.makespanS(), remedies);

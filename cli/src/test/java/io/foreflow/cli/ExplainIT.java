@@ -1,0 +1,93 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.cli.InstalledCluster.Ended;
+import io.foreflow.common.Json;
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
+import io.foreflow.controller.watch.Measured;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What {@code explain} says of real Spark applications, against Spark's own metrics of them. */
+@Tag("long")
+class ExplainIT {
+    private static final long BYTES = 200_000_000;
+    private static final long SLOW_BYTES_PER_SECOND = 4_000_000;
+
+    /** Spark's wait also has the time that a task takes to connect, authenticate and ask. No agent sees that. */
+    private static final double UNSEEN_SECONDS = 3;
+
+    @Test
+    void agreesWithSparksFetchWaitTime() throws IOException {
+        try (InstalledCluster cluster = new InstalledCluster()) {
+            Ended bypassing = cluster.run(1, BYTES, "spark.shuffle.service.enabled=false");
+            assertThat(bypassing.remoteBytes()).isPositive();
+            assertThat(explain(cluster, "bypassing", bypassing))
+                    .contains("not managed: no fetch reached an agent")
+                    .doesNotContain("disk", "held", "scheduled");
+
+            cluster.setMode("observe");
+            Ended observed = cluster.run(1, BYTES);
+            Measured watched = measured(cluster, observed, "0");
+            assertThat(explain(cluster, "observed", observed))
+                    .contains("Not managed: agents only observed", "0.0 s held by Foreflow")
+                    .doesNotContain("scheduled");
+            assertThat(watched.traffic()).isEqualTo(new Traffic(0, observed.remoteBytes(), 0, 0, 0));
+            assertThat(watched.waits().totalS())
+                    .isBetween(observed.fetchWaitS() - UNSEEN_SECONDS, observed.fetchWaitS() + UNSEEN_SECONDS);
+
+            cluster.setMode("active");
+            cluster.slowDisk.setRate(SLOW_BYTES_PER_SECOND);
+            Ended encrypted = cluster.run(1, BYTES, "spark.network.crypto.enabled=true");
+            Measured opaque = measured(cluster, encrypted, "encrypted");
+            assertThat(explain(cluster, "encrypted", encrypted))
+                    .contains("not managed: encrypted", "0.0 s held by Foreflow")
+                    .doesNotContain("scheduled");
+            assertThat(opaque.traffic().encryptedBytes()).isCloseTo(encrypted.remoteBytes(), withinPercentage(1));
+            // An executor's two tasks wait on one connection.
+            assertThat(opaque.waits().totalS())
+                    .isBetween(encrypted.fetchWaitS() / 2 - UNSEEN_SECONDS, encrypted.fetchWaitS() + UNSEEN_SECONDS);
+
+            Ended slow = cluster.run(1, BYTES);
+            Measured managed = measured(cluster, slow, "0");
+            Waits waits = managed.waits();
+            assertThat(explain(cluster, "slow", slow)).contains("the longest: h1/disk0 (", "Foreflow scheduled");
+            assertThat(managed.traffic()).isEqualTo(new Traffic(slow.remoteBytes(), 0, 0, 0, 0));
+            assertThat(slow.fetchWaitS()).isGreaterThan(UNSEEN_SECONDS);
+            assertThat(waits.totalS()).isBetween(slow.fetchWaitS() - UNSEEN_SECONDS, 1.3 * slow.fetchWaitS() + UNSEEN_SECONDS);
+
+            String leader = cluster.awaitLeases(2);
+            cluster.node(leader).kill();
+            cluster.node(leader).restart();
+            Measured again = measured(cluster, slow, "0");
+            assertThat(again.writtenBytes()).as("after a failover").isEqualTo(managed.writtenBytes());
+            assertThat(again.waits()).isEqualTo(waits);
+        }
+    }
+
+    private static String explain(InstalledCluster cluster, String kind, Ended application) throws IOException {
+        String text = cluster.explain(application.id());
+        System.out.println(kind + ": " + application + "\n" + text);
+        return text;
+    }
+
+    /** Waits for the last reports. */
+    private static Measured measured(InstalledCluster cluster, Ended application, String shuffle) throws IOException {
+        String leader = cluster.awaitLeases(2);
+        JsonNode story = await().atMost(InstalledCluster.PATIENCE)
+                .ignoreExceptions()
+                .pollDelay(Duration.ofSeconds(3))
+                .until(
+                        () -> cluster.ask(leader, "/api/shuffles?name=" + application.id() + "/" + shuffle)
+                                .path(0),
+                        found -> found.path("state").asText().matches("IDLE|FINISHED"));
+        return Json.MAPPER.treeToValue(story.path("measured"), Measured.class);
+    }
+}

@@ -1,0 +1,57 @@
+# Prometheus rules for Foreflow. They expect the scrape job of prometheus.yaml, and docs/monitoring.md explains each.
+groups:
+  - name: foreflow
+    rules:
+      - alert: ForeflowNodeDown
+        expr: up{job="foreflow"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: The process is down or cut off, or its certificate is refused. Read its log.
+
+      - alert: ForeflowShuffleServiceDown
+        expr: foreflow_agent_healthy == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The shuffle service behind {{ $labels.instance }} is dead or silent."
+          description: Fetches from this host fail or hang. The agent's /health names the cause.
+
+      - alert: ForeflowLongHold
+        expr: foreflow_agent_hold_max_seconds > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has held a request for {{ $value | humanizeDuration }}."
+          description: That is half of Spark's timeout. A disk is stalled or overloaded, and the live page shows which.
+
+      - alert: ForeflowNoLeader
+        expr: (sum(foreflow_controller_leader) or vector(0)) != 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: No controller is the active leader.
+          description: Jobs go on, but each agent schedules by itself. Start a majority of the controllers.
+
+      - alert: ForeflowControllerNotReady
+        expr: foreflow_controller_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The controller {{ $labels.instance }} neither leads nor follows a leader."
+          description: It is cut off, still catching up, or one of too few.
+
+      - alert: ForeflowNoLease
+        expr: foreflow_lease_held == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not guided by a leader."
+          description: It cannot reach the leader, or is refused. Run 'foreflow doctor' on that host.
+
+      - alert: ForeflowCertificateExpiring
+        expr: foreflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          description: Renew it with 'foreflow certs --renew'. No restart is needed.
