@@ -35,7 +35,7 @@ class ReportPageIT {
                         "Gain over stock",
                         "The last job was " + NAME,
                         "It had to wait for first",
-                        "Restoring what had lost capacity and was mostly full at the end: rack0/spine1 up.",
+                        "Restoring what had lost capacity and was full for long: rack0/spine1 up.",
                         "rack0/spine1 keeps 25% of its rate",
                         "The uplinks of rack0",
                         "15 of 900 jobs",

@@ -25,8 +25,8 @@ final class Diagnosis {
     /** A run this near its bound could gain little from any better schedule. */
     private static final double NEAR_BOUND = 1.2;
 
-    /** A link or disk that delivered this much of what it could was what others waited for. */
-    private static final double SATURATED = 0.75;
+    /** A link or disk that was full for this much of the night is worth naming. */
+    private static final double LONG_SHARE = 0.2;
 
     private static final int LISTED_MAX = 6;
 
@@ -61,14 +61,14 @@ final class Diagnosis {
         run.jobs().stream()
                 .max(Comparator.comparingDouble(JobSpan::endS))
                 .ifPresent(last -> causes.add(describeLast(last, run)));
-        busiest(links).ifPresent(row -> causes.add(describeBusiest("link", row)));
-        busiest(disks).ifPresent(row -> causes.add(describeBusiest("disk or group of disks", row)));
+        causes.addAll(describeBusiest("link", links));
+        causes.addAll(describeBusiest("disk or group of disks", disks));
         List<String> weakAndFull = Stream.concat(links.stream(), disks.stream())
-                .filter(row -> row.lateCapacity() < 1 && row.lateUse() >= SATURATED)
+                .filter(row -> row.capacityWhenFull() < 1 && row.fullShare() >= LONG_SHARE)
                 .map(HeatRow::name)
                 .toList();
         if (!weakAndFull.isEmpty()) {
-            remedies.add("Restoring what had lost capacity and was mostly full at the end: " + some(weakAndFull, ", ") + ".");
+            remedies.add("Restoring what had lost capacity and was full for long: " + some(weakAndFull, ", ") + ".");
         }
         if (!floors.isEmpty()) {
             addBoundRemedies(run.makespanS(), remedies);
@@ -115,16 +115,21 @@ final class Diagnosis {
                         : " It had to wait for " + some(List.copyOf(earlier), ", which followed ") + ".");
     }
 
-    private static Optional<HeatRow> busiest(List<HeatRow> rows) {
-        return rows.stream().max(Comparator.comparingDouble(HeatRow::lateUse));
-    }
-
-    private static String describeBusiest(String kind, HeatRow row) {
-        return "In the night's last quarter the busiest " + kind + " was " + row.name() + ", at "
-                + percent(row.lateUse()) + " of what it could deliver"
-                + (row.lateCapacity() < 1
-                        ? ", which was " + percent(row.lateCapacity()) + " of its nominal rate."
-                        : ".");
+    private static List<String> describeBusiest(String kind, List<HeatRow> rows) {
+        List<String> full = rows.stream()
+                .filter(row -> row.fullShare() >= LONG_SHARE)
+                .sorted(Comparator.comparingDouble(row -> -row.fullShare()))
+                .limit(3)
+                .map(row -> row.name() + " was full for " + percent(row.fullShare()) + " of the night"
+                        + (row.capacityWhenFull() < 1 ? ", with " + percent(row.capacityWhenFull()) + " of its rate left." : "."))
+                .toList();
+        return !full.isEmpty()
+                ? full
+                : rows.stream()
+                        .max(Comparator.comparingDouble(HeatRow::meanUse))
+                        .map(row -> "The busiest " + kind + ", " + row.name() + ", averaged " + percent(row.meanUse()) + " of its rate.")
+                        .stream()
+                        .toList();
     }
 
     private static String describe(Event event) {
@@ -149,7 +154,7 @@ final class Diagnosis {
     }
 
     private static String seconds(double seconds) {
-        return String.format(Locale.ROOT, "%,.1f s", seconds);
+        return String.format(Locale.ROOT, "%,.1f\u00a0s", seconds);
     }
 
     private static String percent(double share) {

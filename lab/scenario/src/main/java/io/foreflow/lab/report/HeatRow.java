@@ -18,17 +18,29 @@ import java.util.stream.IntStream;
  * @param capacity of its nominal rate
  */
 record HeatRow(String name, int[] use, int[] capacity) {
+    private static final int FULL_PERCENT = 90;
+
     static List<HeatRow> of(List<Load> loads, Target.Kind kind, double stepS, Optional<Scenario> scenario) {
         return loads.stream().map(load -> of(load, kind, stepS, scenario)).toList();
     }
 
-    /** The mean share over the last quarter of the steps. */
-    double lateUse() {
-        return lateMean(use);
+    /** The share of the night for which it was full. */
+    double fullShare() {
+        return (double) IntStream.of(use).filter(used -> used >= FULL_PERCENT).count() / Math.max(1, use.length);
     }
 
-    double lateCapacity() {
-        return lateMean(capacity);
+    double meanUse() {
+        return IntStream.of(use).average().orElse(0) / 100;
+    }
+
+    /** The mean share of its nominal rate that it had while it was full. */
+    double capacityWhenFull() {
+        return IntStream.range(0, use.length)
+                        .filter(step -> use[step] >= FULL_PERCENT)
+                        .map(step -> capacity[step])
+                        .average()
+                        .orElse(100)
+                / 100;
     }
 
     private static HeatRow of(Load load, Target.Kind kind, double stepS, Optional<Scenario> scenario) {
@@ -79,9 +91,5 @@ record HeatRow(String name, int[] use, int[] capacity) {
 
     private static double shareTaken(Effect effect) {
         return effect instanceof Effect.Capacity kept ? 1 - kept.share() : ((Effect.Background) effect).share();
-    }
-
-    private static double lateMean(int[] percents) {
-        return IntStream.of(percents).skip(percents.length * 3L / 4).average().orElse(0) / 100;
     }
 }

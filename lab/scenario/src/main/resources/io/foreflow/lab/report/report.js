@@ -37,6 +37,8 @@ const FIGURES = {
   emulation_delivered_share: 'Modelled rate that busy links and disks delivered',
   core_wait_share: 'Time that switches waited for a core',
 };
+// They mean nothing once a job has failed.
+const TIMES = ['makespan_s', 'job_mean_s', 'job_p95_s'];
 const LEADS = { under_1ms: 'Under 1 ms', '1ms_to_10ms': '1 to 10 ms', '10ms_to_100ms': '10 to 100 ms',
   '100ms_to_1s': '0.1 to 1 s', '1s_to_10s': '1 to 10 s', over_10s: 'Over 10 s' };
 const FLOORS = { DISK: 'The disk', HOST_DISKS: 'All the disks of', HOST_LINK: 'The link of', RACK_LINKS: 'The uplinks of', CHAIN: 'The jobs' };
@@ -176,7 +178,7 @@ function figures(runs) {
   const ids = [...new Set(runs.flatMap(Object.keys))]
     .filter(id => !['policy', 'jobs', 'violations'].includes(id) && !Object.keys(LEADS).some(lead => id.endsWith(lead)));
   return section('All figures', 'report.json has the same.',
-    table(['', ...runs.map(run => run.policy)], ids.map(id => [name(label(id)), ...runs.map(run => figure(id, run[id]))])));
+    table(['', ...runs.map(run => run.policy)], ids.map(id => [name(label(id)), ...runs.map(run => figure(id, run.jobs_failed && TIMES.includes(id) ? null : run[id]))])));
 }
 
 function comparison({ runs: plain, details, job_times: jobTimes, all_runs: allRuns }) {
