@@ -58,7 +58,7 @@ class ExplainIT {
             Ended slow = cluster.run(1, BYTES);
             Measured managed = measured(cluster, slow, "0");
             Waits waits = managed.waits();
-            assertThat(explain(cluster, "slow", slow)).contains("the longest: h1/disk0 (", "Foreflow scheduled");
+            assertThat(explain(cluster, "slow", slow)).contains("the longest for blocks on h1/disk0 (", "Foreflow scheduled");
             assertThat(managed.traffic()).isEqualTo(new Traffic(slow.remoteBytes(), 0, 0, 0, 0));
             assertThat(slow.fetchWaitS()).isGreaterThan(UNSEEN_SECONDS);
             assertThat(waits.totalS()).isBetween(slow.fetchWaitS() - UNSEEN_SECONDS, 1.3 * slow.fetchWaitS() + UNSEEN_SECONDS);

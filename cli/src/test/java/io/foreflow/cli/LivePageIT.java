@@ -89,7 +89,7 @@ class LivePageIT {
             browser.type("input", "<IMG SRC=X>été");
             browser.awaitText("1 of 900 shuffles", NAME);
             browser.find("summary").click();
-            browser.awaitText("waited for the longest: h7/disk1 (30.0 s)");
+            browser.awaitText("the longest for blocks on h7/disk1 (30.0 s)");
             browser.type("input", "nightly-59");
             browser.awaitText("11 of 900 shuffles");
             browser.type("input", "app-559/");

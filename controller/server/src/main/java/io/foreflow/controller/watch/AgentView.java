@@ -50,7 +50,11 @@ public record AgentView(
             boolean seeks,
             long reads,
             long readBytes,
-            double idleWithWorkS) {}
+            double idleWithWorkS) {
+        int fetches() {
+            return streams + waiting;
+        }
+    }
 
     static AgentView of(int number, Topology.Host host, boolean connected, AgentReport report) {
         return new AgentView(

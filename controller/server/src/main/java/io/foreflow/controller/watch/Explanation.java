@@ -94,7 +94,7 @@ record Explanation(
         sentences.add(waits(
                 "Reducers had fetches open for ",
                 "They may have computed meanwhile, so their fetch wait time is at most that."));
-        addPlaces(sentences, "The disks that they waited for the longest: ", shuffle.slowestDisks());
+        addPlaces(sentences, "They waited the longest for blocks on ", shuffle.slowestDisks());
         if (!neighbours.isEmpty() && shuffle.slowestDisks().get(0).seconds() >= NOTABLE_SECONDS) {
             sentences.add("The first one's host was also serving " + some(neighbours) + ".");
         }

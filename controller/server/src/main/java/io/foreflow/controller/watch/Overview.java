@@ -53,16 +53,12 @@ public record Overview(
                 plan.racks(),
                 connected.stream()
                         .flatMap(agent -> IntStream.range(0, agent.disks().size())
-                                .filter(disk -> busyness(agent.disks().get(disk)) > 0)
+                                .filter(disk -> agent.disks().get(disk).fetches() > 0)
                                 .mapToObj(disk -> new NamedDisk(
                                         agent.name() + "/disk" + disk,
                                         agent.disks().get(disk))))
-                        .sorted(Comparator.comparingInt(named -> -busyness(named.disk)))
+                        .sorted(Comparator.comparingInt(named -> -named.disk.fetches()))
                         .limit(DISKS_MAX)
                         .toList());
-    }
-
-    private static int busyness(AgentView.Disk disk) {
-        return disk.streams() + disk.waiting();
     }
 }

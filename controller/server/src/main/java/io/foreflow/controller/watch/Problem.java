@@ -65,7 +65,7 @@ public record Problem(boolean serious, String text) {
                         .map(String::valueOf)
                         .sorted()
                         .toList());
-        add(found, false, "Disks measured at under half of the median disk's rate", slowDisks(connected));
+        add(found, false, "Busy disks measured at under half of the median disk's rate", slowDisks(connected));
         add(found, false, "Hosts that striping their disks would help more than Foreflow can", unevenHosts(connected));
         add(
                 found,
@@ -112,7 +112,8 @@ public record Problem(boolean serious, String text) {
         for (AgentView agent : rates.length < DISKS_COMPARED_MIN ? List.<AgentView>of() : agents) {
             for (int disk = 0; disk < agent.disks().size(); disk++) {
                 double share = (double) agent.disks().get(disk).bytesPerSecond() / (double) rates[rates.length / 2];
-                if (share > 0 && share < SLOW_SHARE) {
+                // An idle disk's figure may rest on a few small reads.
+                if (share > 0 && share < SLOW_SHARE && agent.disks().get(disk).fetches() > 0) {
                     slow.add(agent.name() + "/disk" + disk + " at " + Words.percent(share));
                 }
             }
