@@ -43,9 +43,12 @@ class AlertsIT {
         try (InstalledCluster cluster = new InstalledCluster()) {
             Process server = start(program.orElseThrow(), cluster);
             try {
-                await().atMost(PATIENCE).ignoreExceptions().until(() -> ask("query?query=sum(up)")
-                        .at("/result/0/value/1")
-                        .asInt() == InstalledCluster.NODES.size());
+                await().atMost(PATIENCE)
+                        .ignoreExceptions()
+                        .until(() -> ask("query?query=sum(up)")
+                                        .at("/result/0/value/1")
+                                        .asInt()
+                                == InstalledCluster.NODES.size());
                 awaitFiring();
 
                 cluster.slowDisk.setRate(0);

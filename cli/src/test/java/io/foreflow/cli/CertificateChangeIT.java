@@ -50,7 +50,9 @@ class CertificateChangeIT {
             assertThat(application.get().failedTasks()).isZero();
             assertThat(processesOf(cluster)).isEqualTo(processes);
             for (String agent : InstalledCluster.AGENTS) {
-                assertThat(cluster.ask(agent, "/api/status").path("fetches_abandoned").asInt(-1))
+                assertThat(cluster.ask(agent, "/api/status")
+                                .path("fetches_abandoned")
+                                .asInt(-1))
                         .isZero();
             }
         }
@@ -69,7 +71,11 @@ class CertificateChangeIT {
     }
 
     private static long countReloads(InstalledCluster cluster, String node) {
-        return cluster.node(node).readLog().lines().filter(line -> line.contains("Using new certificates")).count();
+        return cluster.node(node)
+                .readLog()
+                .lines()
+                .filter(line -> line.contains("Using new certificates"))
+                .count();
     }
 
     private static long servedBytes(InstalledCluster cluster) throws IOException {

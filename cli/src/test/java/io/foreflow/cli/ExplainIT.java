@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class ExplainIT {
     private static final long BYTES = 200_000_000;
-    private static final long SLOW_BYTES_PER_SECOND = 4_000_000;
+    private static final long SLOW_BYTES_PER_SECOND = 2_000_000;
 
     /** Spark's wait also has the time that a task takes to connect, authenticate and ask. No agent sees that. */
     private static final double UNSEEN_SECONDS = 3;
@@ -29,6 +29,7 @@ class ExplainIT {
         try (InstalledCluster cluster = new InstalledCluster()) {
             Ended bypassing = cluster.run(1, BYTES, "spark.shuffle.service.enabled=false");
             assertThat(bypassing.remoteBytes()).isPositive();
+            measured(cluster, bypassing, "0");
             assertThat(explain(cluster, "bypassing", bypassing))
                     .contains("not managed: no fetch reached an agent")
                     .doesNotContain("disk", "held", "scheduled");
@@ -58,10 +59,12 @@ class ExplainIT {
             Ended slow = cluster.run(1, BYTES);
             Measured managed = measured(cluster, slow, "0");
             Waits waits = managed.waits();
-            assertThat(explain(cluster, "slow", slow)).contains("the longest for blocks on h1/disk0 (", "Foreflow scheduled");
+            assertThat(explain(cluster, "slow", slow))
+                    .contains("the longest for blocks on h1/disk0 (", "Foreflow scheduled");
             assertThat(managed.traffic()).isEqualTo(new Traffic(slow.remoteBytes(), 0, 0, 0, 0));
             assertThat(slow.fetchWaitS()).isGreaterThan(UNSEEN_SECONDS);
-            assertThat(waits.totalS()).isBetween(slow.fetchWaitS() - UNSEEN_SECONDS, 1.3 * slow.fetchWaitS() + UNSEEN_SECONDS);
+            assertThat(waits.totalS())
+                    .isBetween(slow.fetchWaitS() - UNSEEN_SECONDS, 1.3 * slow.fetchWaitS() + UNSEEN_SECONDS);
 
             String leader = cluster.awaitLeases(2);
             cluster.node(leader).kill();
@@ -87,7 +90,7 @@ class ExplainIT {
                 .until(
                         () -> cluster.ask(leader, "/api/shuffles?name=" + application.id() + "/" + shuffle)
                                 .path(0),
-                        found -> found.path("state").asText().matches("IDLE|FINISHED"));
+                        found -> found.path("state").asText().matches("IDLE|FINISHED|NOT_MANAGED"));
         return Json.MAPPER.treeToValue(story.path("measured"), Measured.class);
     }
 }

@@ -112,19 +112,21 @@ final class InstalledCluster implements AutoCloseable {
 
     /** Returns the leader, once it has that many agents and every controller is ready. */
     String awaitLeases(int agents) {
-        return await().atMost(PATIENCE).ignoreExceptions().until(
-                () -> {
-                    String leader = "";
-                    for (String controller : CONTROLLERS) {
-                        JsonNode status = ask(controller, "/api/status");
-                        if (!status.path("ready").asBoolean()) {
-                            return "";
-                        }
-                        leader = status.path("agents_leased").asInt() == agents ? controller : leader;
-                    }
-                    return leader;
-                },
-                leader -> !leader.isEmpty());
+        return await().atMost(PATIENCE)
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            String leader = "";
+                            for (String controller : CONTROLLERS) {
+                                JsonNode status = ask(controller, "/api/status");
+                                if (!status.path("ready").asBoolean()) {
+                                    return "";
+                                }
+                                leader = status.path("agents_leased").asInt() == agents ? controller : leader;
+                            }
+                            return leader;
+                        },
+                        leader -> !leader.isEmpty());
     }
 
     void deliverAuthority(String node) throws IOException {
@@ -159,11 +161,18 @@ final class InstalledCluster implements AutoCloseable {
         Path events = Files.createDirectory(directory.resolve("events"));
         List<Object> jobs = IntStream.range(0, shuffles)
                 .<Object>mapToObj(job -> Map.of(
-                        "name", "plain",
-                        "after", job == 0 ? List.of() : List.of(job - 1),
-                        "bytes", bytes,
-                        "map_hosts", IntStream.range(0, 8).mapToObj(map -> layout.name(map % 2)).toList(),
-                        "shares", Collections.nCopies(8, 0.125)))
+                        "name",
+                        "plain",
+                        "after",
+                        job == 0 ? List.of() : List.of(job - 1),
+                        "bytes",
+                        bytes,
+                        "map_hosts",
+                        IntStream.range(0, 8)
+                                .mapToObj(map -> layout.name(map % 2))
+                                .toList(),
+                        "shares",
+                        Collections.nCopies(8, 0.125)))
                 .toList();
         Path results = directory.resolve("results.json");
         Path batch = Files.write(
@@ -183,7 +192,10 @@ final class InstalledCluster implements AutoCloseable {
                         Stream.of(settings))
                 .forEach(setting -> command.addAll(List.of("--conf", setting)));
         command.addAll(List.of(
-                "--class", "io.foreflow.lab.spark.Driver", Jvm.jarOf("lab/workloads/spark").toString(), directory.toString()));
+                "--class",
+                "io.foreflow.lab.spark.Driver",
+                Jvm.jarOf("lab/workloads/spark").toString(),
+                directory.toString()));
         Path log = directory.resolve("log");
         Process driver = new ProcessBuilder(command)
                 .directory(directory.toFile())
@@ -233,19 +245,24 @@ final class InstalledCluster implements AutoCloseable {
         if (host < 0) {
             settings.put("listen", address(node, "listen"));
             settings.put(
-                    "replica", Map.of("id", CONTROLLERS.indexOf(node), "peers", controllers("peer"), "directory", state));
+                    "replica",
+                    Map.of("id", CONTROLLERS.indexOf(node), "peers", controllers("peer"), "directory", state));
         } else {
             Map<String, Object> service = Map.of(
-                    "port", layout.shufflePort(),
-                    "listen", new Address(layout.address(host), layout.shufflePort()),
-                    "server", host == 1 ? slowDisk.address() : layout.server(host));
+                    "port",
+                    layout.shufflePort(),
+                    "listen",
+                    new Address(layout.address(host), layout.shufflePort()),
+                    "server",
+                    host == 1 ? slowDisk.address() : layout.server(host));
             settings.putAll(Map.of(
                     "host", host,
                     "state", state,
                     "controllers", controllers("listen"),
                     "gateway", Map.of("services", List.of(service)),
                     "scheduler", Map.of("streams_per_disk", 1),
-                    "framework", Map.of("name", "spark", "disks", layout.disks(host), "logs", List.of(layout.logs(host)))));
+                    "framework",
+                            Map.of("name", "spark", "disks", layout.disks(host), "logs", List.of(layout.logs(host)))));
         }
         Node.Kind kind = host < 0 ? Node.Kind.CONTROLLER : Node.Kind.AGENT;
         nodes.put(node, sandbox.start(node, kind.jvm(SettingsWriter.write(configOf(node), settings))));

@@ -4,7 +4,8 @@ import io.foreflow.wire.WaitTimes;
 
 /**
  * For how long reducers had a fetch open at an agent, in seconds, added up over reducers and hosts. A reducer may compute
- * meanwhile, or wait for several hosts at once, so the total is an upper bound on the framework's own fetch wait time.
+ * meanwhile, or wait for several hosts at once, so the total is the most that faster answers could save
+ * it. The framework's own fetch wait time also counts connecting.
  *
  * @param heldS while the agent kept the request from the shuffle service, or slowed its answer
  * @param readingS while the shuffle service had the request, which is mostly the disk's time

@@ -31,13 +31,21 @@ record Explanation(
     /** Longer than the time between two reports of an agent. */
     private static final long QUIET_MILLIS = 2500;
 
+    /** A MapReduce reducer takes seconds from its launch to its first request. */
+    private static final long STARTING_MILLIS = 15_000;
+
     /** A place where reducers waited less than this, in all, is not worth naming. */
     private static final double NOTABLE_SECONDS = 1;
 
     static State stateOf(Measured shuffle, long nowMillis) {
         boolean deleted = shuffle.writtenBytes() > 0 && shuffle.outputs() == 0;
         if (shuffle.firstFetchMillis() == 0) {
-            return shuffle.reducersStarted() > 0 || deleted ? State.NOT_MANAGED : State.NOT_STARTED;
+            if (!deleted && shuffle.reducersStarted() == 0) {
+                return State.NOT_STARTED;
+            }
+            return !deleted && nowMillis - shuffle.firstReducerMillis() < STARTING_MILLIS
+                    ? State.STARTING
+                    : State.NOT_MANAGED;
         } else if (shuffle.open().total() > 0) {
             return State.FETCHING;
         } else if (deleted
@@ -59,6 +67,7 @@ record Explanation(
         return switch (state) {
             case NOT_STARTED ->
                 encryptedBytes > 0 ? "no fetch seen: its application encrypts" : "no reducer has started";
+            case STARTING -> "reducers have started, and no fetch has been seen yet";
             case NOT_MANAGED ->
                 encryptedBytes > 0
                         ? "not managed: encrypted"
@@ -93,7 +102,7 @@ record Explanation(
                         : ""));
         sentences.add(waits(
                 "Reducers had fetches open for ",
-                "They may have computed meanwhile, so their fetch wait time is at most that."));
+                "A task may compute meanwhile, and its time to connect is not counted."));
         addPlaces(sentences, "They waited the longest for blocks on ", shuffle.slowestDisks());
         if (!neighbours.isEmpty() && shuffle.slowestDisks().get(0).seconds() >= NOTABLE_SECONDS) {
             sentences.add("The first one's host was also serving " + some(neighbours) + ".");
@@ -120,6 +129,8 @@ record Explanation(
                     + " this shuffle's.";
         } else if (shuffle.passedThrough()) {
             return "Not managed: agents were in pass-through mode, in which they do not look at fetches.";
+        } else if (state() == State.STARTING) {
+            return "Its reducers have only just started, and no fetch has reached an agent yet.";
         } else if (state() == State.NOT_STARTED) {
             return "No fetch has reached an agent, and no log shows a reducer. Its maps are still running, its reducers"
                     + " wait for task slots, or it bypasses the agents.";

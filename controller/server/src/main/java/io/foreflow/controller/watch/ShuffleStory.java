@@ -28,6 +28,8 @@ public record ShuffleStory(
         FETCHING,
         /** It has map output, and there is no sign of a reducer. */
         NOT_STARTED,
+        /** Reducers have only just started, and may not have asked yet. */
+        STARTING,
         /** It has been read without an agent seeing a fetch of it. */
         NOT_MANAGED,
         /** Part has been fetched, and nothing is open. It may be over, since same-host blocks need no fetch. */

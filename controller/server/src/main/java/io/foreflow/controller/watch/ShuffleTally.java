@@ -46,6 +46,7 @@ final class ShuffleTally {
     private final IntFunction<String> hostNames;
     private boolean passedThrough;
     private long firstSeenMillis = Long.MAX_VALUE;
+    private long firstReducerMillis;
     private long firstFetchMillis;
     private long lastFetchMillis;
     private boolean closed;
@@ -87,6 +88,9 @@ final class ShuffleTally {
                                 : Open.NONE));
         passedThrough |= report.getPassedThrough();
         firstSeenMillis = Math.min(firstSeenMillis, nowMillis - report.getFirstSeenAgeMillis());
+        if (firstReducerMillis == 0 && report.getReducersStarted() > 0) {
+            firstReducerMillis = nowMillis;
+        }
         if (report.hasFirstFetchAgeMillis()) {
             long firstMillis = nowMillis - report.getFirstFetchAgeMillis();
             firstFetchMillis = firstFetchMillis == 0 ? firstMillis : Math.min(firstFetchMillis, firstMillis);
@@ -139,6 +143,7 @@ final class ShuffleTally {
                 all.stream().mapToLong(Part::readAheadBytes).sum(),
                 all.stream().map(Part::waits).reduce(Waits.NONE, Waits::plus),
                 firstSeenMillis,
+                firstReducerMillis,
                 firstFetchMillis,
                 lastFetchMillis,
                 longest(all, Part::slowestDiskS, true),

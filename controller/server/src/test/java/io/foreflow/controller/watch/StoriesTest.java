@@ -12,7 +12,7 @@ import io.foreflow.wire.WaitTimes;
 import org.junit.jupiter.api.Test;
 
 class StoriesTest {
-    private static final long NOW = 1_000_000;
+    private long nowMillis = 1_000_000;
 
     private final Stories stories = new Stories(
             Topology.uniform(2, 1, 1, Rate.parse("1Gbit/s"), Rate.parse("1Gbit/s"), 10), id -> "", new LinkFaults());
@@ -23,6 +23,8 @@ class StoriesTest {
         assertThat(story().summary()).isEqualTo("no reducer has started");
 
         report(0, 1, written().setReducersStarted(4));
+        assertThat(story().state()).isEqualTo(State.STARTING);
+        nowMillis += 20_000;
         assertThat(story().state()).isEqualTo(State.NOT_MANAGED);
         assertThat(text()).contains("4 reducers started", "bypasses the agents").doesNotContain("disk", "scheduled");
 
@@ -62,7 +64,8 @@ class StoriesTest {
                         .setReading(1));
 
         assertThat(story().summary()).isEqualTo("fetching: 3 of 4 held by Foreflow, most at h0");
-        assertThat(stories.matching("APP/0", 1, NOW + 10_000).get(0).state()).isEqualTo(State.IDLE);
+        assertThat(stories.matching("APP/0", 1, nowMillis + 10_000).get(0).state())
+                .isEqualTo(State.IDLE);
     }
 
     private static ShuffleReport.Builder written() {
@@ -89,11 +92,11 @@ class StoriesTest {
                         .setIncarnation(incarnation)
                         .addShuffles(shuffle)
                         .build(),
-                NOW);
+                nowMillis);
     }
 
     private ShuffleStory story() {
-        return stories.matching("app/0", 1, NOW).get(0);
+        return stories.matching("app/0", 1, nowMillis).get(0);
     }
 
     private String text() {

@@ -121,13 +121,16 @@ final class Diagnosis {
                 .sorted(Comparator.comparingDouble(row -> -row.fullShare()))
                 .limit(3)
                 .map(row -> row.name() + " was full for " + percent(row.fullShare()) + " of the night"
-                        + (row.capacityWhenFull() < 1 ? ", with " + percent(row.capacityWhenFull()) + " of its rate left." : "."))
+                        + (row.capacityWhenFull() < 1
+                                ? ", with " + percent(row.capacityWhenFull()) + " of its rate left."
+                                : "."))
                 .toList();
         return !full.isEmpty()
                 ? full
                 : rows.stream()
                         .max(Comparator.comparingDouble(HeatRow::meanUse))
-                        .map(row -> "The busiest " + kind + ", " + row.name() + ", averaged " + percent(row.meanUse()) + " of its rate.")
+                        .map(row -> "The busiest " + kind + ", " + row.name() + ", averaged " + percent(row.meanUse())
+                                + " of its rate.")
                         .stream()
                         .toList();
     }
