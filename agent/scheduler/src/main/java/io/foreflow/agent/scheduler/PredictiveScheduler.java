@@ -279,7 +279,9 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     private void expect(LocalShuffle shuffle, int firstPartition, int endPartition, int destination, long nowNanos) {
-        boolean readsFilesItself = destination == host && !predictor.servesOwnHost();
+        // No request will show when such a reducer has had its blocks.
+        boolean readsFilesItself = (destination == host && !predictor.servesOwnHost())
+                || shuffle.outputs.first().file.isFetchedUnseen();
         readAhead.reducerSeen(shuffle, firstPartition, endPartition, readsFilesItself, nowNanos);
     }
 

@@ -12,6 +12,9 @@ interface Maps {
     /** Whether it has been seen to reach the shuffle service through the agent. */
     boolean usesAgent();
 
+    /** Whether it has logged in through the agent, and said nothing since that could be read. */
+    boolean isEncrypted();
+
     /** A task's place in its stage, or {@link MapOutput#NO_PLACE}. An output bears its task's id. */
     int placeOf(long task);
 }

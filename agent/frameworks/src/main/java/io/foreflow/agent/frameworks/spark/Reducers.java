@@ -53,7 +53,8 @@ final class Reducers implements Maps {
     /** Whether it runs SQL, or a task has read several partitions. If not, a task's index is its partition. */
     private boolean coalesces;
 
-    private boolean usesAgent;
+    private boolean loggedIn;
+    private boolean callsRead;
 
     Reducers(Sink sink) {
         this.sink = sink;
@@ -104,7 +105,7 @@ final class Reducers implements Maps {
 
     /** A task elsewhere has asked this host for its range, or perhaps for only a piece if it is not known to be {@code whole}. */
     void served(int shuffle, Range range, boolean whole, long nowNanos) {
-        usesAgent = true;
+        callsRead = true;
         coalesces |= range.end() - range.first() > 1;
         ShuffleProfile profile = profiles.get(shuffle);
         if (profile != null && reading(shuffle) == null) {
@@ -128,9 +129,13 @@ final class Reducers implements Maps {
         learn(shuffle, range, whole, nowNanos);
     }
 
-    /** One of its executors has reached its own host's shuffle service through the agent. */
-    void connected() {
-        usesAgent = true;
+    void loggedIn() {
+        loggedIn = true;
+    }
+
+    /** One of its executors has registered with the shuffle service through the agent. */
+    void registered() {
+        callsRead = true;
     }
 
     @Override
@@ -148,7 +153,12 @@ final class Reducers implements Maps {
 
     @Override
     public boolean usesAgent() {
-        return usesAgent;
+        return loggedIn || callsRead;
+    }
+
+    @Override
+    public boolean isEncrypted() {
+        return loggedIn && !callsRead;
     }
 
     @Override

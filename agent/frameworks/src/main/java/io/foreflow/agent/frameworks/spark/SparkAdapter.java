@@ -88,10 +88,10 @@ public final class SparkAdapter implements Adapter {
             reducersOf(open.writer().application())
                     .served(open.shuffle(), open.range(), open.spansMaps(), System.nanoTime());
         } else if (call instanceof Call.Register register) {
-            reducersOf(register.executor().application()).connected();
+            reducersOf(register.executor().application()).registered();
         } else if (call instanceof Call.Login login) {
             // Anyone can begin to log in, so this makes no room for a new application.
-            Optional.ofNullable(applications.get(login.application())).ifPresent(Reducers::connected);
+            Optional.ofNullable(applications.get(login.application())).ifPresent(Reducers::loggedIn);
         }
     }
 

@@ -27,7 +27,13 @@ final class SparkOutput extends IndexedOutput {
 
     @Override
     public boolean isFetchedThroughAgent() {
-        return store.maps.usesAgent();
+        // Without requests, nothing shows how adaptive execution has cut the partitions.
+        return store.maps.usesAgent() && !(isFetchedUnseen() && isAdaptive());
+    }
+
+    @Override
+    public boolean isFetchedUnseen() {
+        return store.maps.isEncrypted();
     }
 
     @Override

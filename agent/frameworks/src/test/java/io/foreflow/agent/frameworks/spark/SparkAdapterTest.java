@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -269,6 +270,21 @@ class SparkAdapterTest implements Observer {
             loop.submit(adapter::watch).get();
         }
         await().until(() -> fetch(5).equals(List.of("asked 1-2 of 10")));
+    }
+
+    @Test
+    void anApplicationCountsAsUsingTheAgentOnlyOnceItsCallsComeThrough() throws Exception {
+        logStart();
+        write(directories, 5, 10);
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 1);
+        MapOutput output = outputs.get(5L);
+        Callable<List<Boolean>> state = () -> List.of(output.isFetchedThroughAgent(), output.isFetchedUnseen());
+        assertThat(loop.submit(state).get()).containsExactly(false, false);
+        converse(Wire.call(1, Wire.login("app-1")), Wire.reply(1, new byte[0]));
+        assertThat(loop.submit(state).get()).containsExactly(true, true);
+        fetch(5);
+        assertThat(loop.submit(state).get()).containsExactly(true, false);
     }
 
     @Test

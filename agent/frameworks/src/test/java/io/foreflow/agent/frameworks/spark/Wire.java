@@ -31,6 +31,11 @@ final class Wire {
         return ByteBufUtil.getBytes(string(body.writeInt(64), "sort"));
     }
 
+    /** The first step of a key exchange. */
+    static byte[] login(String application) {
+        return ByteBufUtil.getBytes(string(Unpooled.buffer().writeByte(0xFB), application));
+    }
+
     static byte[] call(long id, byte[] body) {
         return numbered(3, id, body.length, body);
     }
