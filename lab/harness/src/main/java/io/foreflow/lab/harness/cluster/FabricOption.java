@@ -50,6 +50,8 @@ public final class FabricOption {
         List<String> command = new ArrayList<>(List.of(UNSHARE.split(" ")));
         command.addAll(List.of("sh", "-ec", setUp, "lab"));
         command.addAll(List.of(Files.readString(Path.of("/proc/self/cmdline")).split("\0")));
+        // Netty would look for a real network card to name its channels by, and warn that there is none.
+        command.add(command.indexOf("lab") + 2, "-Dio.netty.machineId=00:00:00:00:00:01");
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
         builder.environment().put(INSIDE_VARIABLE, "1");
         builder.environment().put("PATH", Shell.PATH);

@@ -1,0 +1,7 @@
+cluster: {racks: 6, hosts_per_rack: 6, nic: 25Gbit/s, reduce_slots: 2, disks_per_host: 2, disk: {rate: 3GB/s, collapsed: 3GB/s, seek: 0.05ms}}
+framework: {parallel_fetches: 2}
+jobs: [{name: a, count: 4, every: 3s, maps: 36, reducers: 18, shuffle: 200GB, map_time: 1s, reduce_time: 200ms, partition_skew: 0.2}]
+events:
+  - {at: 0s, link: rack0/spine0, capacity: 25%}
+  - {at: 0s, link: rack1/spine1, capacity: 25%}
+  - {at: 0s, link: rack2/spine2, capacity: 25%}
