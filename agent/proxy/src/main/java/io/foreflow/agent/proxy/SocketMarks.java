@@ -26,13 +26,13 @@ public final class SocketMarks implements MeterBinder {
      * A move reorders the packets in flight, which TCP takes for loss. An executor's many small fetches share one
      * connection, so without this it would move with each. See journal/steering-real-tcp.md.
      */
-    private static final long DWELL_NANOS = 500_000_000;
+    private static final long DWELL_NANOS = 2_000_000_000;
 
     /** So that the kernel's first retransmission already takes another path. */
     private static final long BEFORE_TIMEOUT_NANOS = 75_000_000;
 
-    /** Long enough for the counters to tell the leader of a dead link. */
-    private static final long UNMARKED_AFTER_STALL_NANOS = 1_000_000_000;
+    /** Short, because most stalls are a low class waiting its turn, and an unmarked connection is in the top one. */
+    private static final long UNMARKED_AFTER_STALL_NANOS = 250_000_000;
 
     /** After this an open connection is no longer looked at, until its next fetch. */
     private static final long IDLE_NANOS = 1_000_000_000;
@@ -140,10 +140,8 @@ public final class SocketMarks implements MeterBinder {
                 }
             }
             long silentNanos = Math.min(flight.sinceAcknowledgedNanos, nowNanos - emptyNanos);
-            if (present != CodePoints.UNMARKED
-                    && flight.packets > 0
-                    && silentNanos >= flight.timeoutNanos - BEFORE_TIMEOUT_NANOS) {
-                stalls++;
+            if (flight.packets > 0 && silentNanos >= flight.timeoutNanos - BEFORE_TIMEOUT_NANOS) {
+                stalls += present == CodePoints.UNMARKED ? 0 : 1;
                 keptUntilNanos = nowNanos + UNMARKED_AFTER_STALL_NANOS;
                 set(CodePoints.UNMARKED);
             }

@@ -45,7 +45,7 @@ class SocketMarksTest implements SocketMarks.Socket {
         steer(1, 0);
         steer(2, 0);
         assertThat(dscp).isEqualTo(1);
-        pass(1000);
+        pass(2000);
         assertThat(dscp).isEqualTo(3);
 
         flight = new Flight(0, MILLI, MILLI, 210 * MILLI);
@@ -80,6 +80,9 @@ class SocketMarksTest implements SocketMarks.Socket {
         flight = new Flight(10, 150 * MILLI, 150 * MILLI, 210 * MILLI);
         pass(25);
         assertThat(dscp).isZero();
+        steered.clear();
+        pass(3000);
+        assertThat(steered).isEmpty();
 
         flight = FLOWING;
         steer(1, 0);
