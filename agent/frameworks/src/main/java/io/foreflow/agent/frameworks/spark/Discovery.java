@@ -93,13 +93,12 @@ final class Discovery {
         while (!waiting.isEmpty()) {
             Path directory = waiting.remove();
             String name = String.valueOf(directory.getFileName());
-            boolean anothers = directory.resolveSibling("").endsWith("appcache") && !name.equals(application);
             if (name.startsWith("blockmgr-")) {
                 found.add(directory);
             } else if (directory.equals(root)
                     || (directory.getNameCount() - root.getNameCount() < DEPTH_MAX
                             && visits < VISITS_MAX
-                            && !anothers
+                            && !Listing.isAnothers(root.relativize(directory), application)
                             && !BARREN.matcher(name).matches())) {
                 List<Path> children = Directories.in(directory);
                 visits += children.size();

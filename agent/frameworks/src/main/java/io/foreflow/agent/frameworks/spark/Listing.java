@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * An executor's own list of its directories, in order. Each attempt at an application numbers its executors anew, so
@@ -30,11 +31,20 @@ record Listing(ExecutorId executor, List<Path> directories, int subdirectories, 
             return Optional.empty();
         }
         try {
-            return Optional.of(
-                    new Listing(executor, paths.stream().map(Path::of).toList(), subdirectories, oldContainer));
+            List<Path> directories = paths.stream().map(Path::of).toList();
+            return directories.stream().anyMatch(path -> isAnothers(path.normalize(), executor.application()))
+                    ? Optional.empty()
+                    : Optional.of(new Listing(executor, directories, subdirectories, oldContainer));
         } catch (InvalidPathException e) {
             return Optional.empty();
         }
+    }
+
+    /** Whether the path leads into the directory that YARN keeps for some other application. */
+    static boolean isAnothers(Path path, String application) {
+        return IntStream.range(1, path.getNameCount())
+                .anyMatch(at -> path.getName(at - 1).endsWith("appcache")
+                        && !path.getName(at).toString().equals(application));
     }
 
     boolean supersedes(Listing known) {

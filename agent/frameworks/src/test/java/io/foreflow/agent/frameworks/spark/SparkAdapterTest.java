@@ -288,6 +288,16 @@ class SparkAdapterTest implements Observer {
     }
 
     @Test
+    void onYarnAnApplicationGetsOnlyItsOwnFilesWhateverItsLogSays() throws Exception {
+        Path cache = root.resolve("d0/usercache/ann/appcache");
+        List<Path> others = List.of(Files.createDirectories(cache.resolve("app-2/blockmgr-1")));
+        write(others, 5, 99);
+        logStart(root.resolve("work/app-1/0/stderr"), others);
+        write(List.of(Files.createDirectories(cache.resolve("app-1/blockmgr-1"))), 5, 10);
+        assertThat(fetch(5)).containsExactly("asked 1-2 of 10");
+    }
+
+    @Test
     void findsDisksBehindSymbolicLinks() throws Exception {
         Files.createSymbolicLink(root.resolve("d2"), Files.createDirectory(root.resolve("real")));
         directories = List.of(Files.createDirectory(root.resolve("real/blockmgr-1")));
