@@ -1,5 +1,10 @@
 package io.foreflow.protocol;
 
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Demand;
+import java.util.ArrayList;
+import java.util.stream.LongStream;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +33,8 @@ class RefusalTest implements ControllerLinks, Guidance {
                     1, this, new Random(1), History.NONE, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
             0);
     private ToController lastNonce = ToController.getDefaultInstance();
-    private long nowNanos;
+    private final List<Observation> observations = new ArrayList<>();
+private long nowNanos;
     private long index;
     private int reports;
     private int lapses;
@@ -92,7 +98,20 @@ class RefusalTest implements ControllerLinks, Guidance {
         }
     }
 
-    private void pass(int millis) {
+    @Test
+void anObservationTooLargeForAFrameGoesInSeveral() {
+agent.received(0, FromController.newBuilder().setStanding(Standing.newBuilder().setLeadingTerm(1)).build(), nowNanos);
+tell(FromController.newBuilder());
+tell(FromController.newBuilder().setResume(Resume.newBuilder()));
+List<Demand> demands = LongStream.range(0, 30_000).mapToObj(key -> Demand.newBuilder().setShuffle(key).setName("x".repeat(200)).build()).toList();
+
+agent.observed(Observation.newBuilder().addAllDemands(demands).build());
+
+assertThat(observations).allMatch(sent -> sent.getSerializedSize() < Protocol.TO_CONTROLLER_MAX_BYTES);
+assertThat(observations.stream().flatMap(sent -> sent.getDemandsList().stream()).toList()).isEqualTo(demands);
+}
+
+private void pass(int millis) {
         for (int i = 0; i < millis && lapses == 0; i++) {
             nowNanos += MILLISECONDS.toNanos(1);
             agent.tick(nowNanos);
@@ -110,6 +129,7 @@ class RefusalTest implements ControllerLinks, Guidance {
     public void send(int controller, ToController message) {
         lastNonce = message.hasNonce() ? message : lastNonce;
         reports += message.hasReport() ? 1 : 0;
+if (message.hasObservation()) { observations.add(message.getObservation()); }
     }
 
     @Override

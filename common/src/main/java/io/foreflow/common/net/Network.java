@@ -1,5 +1,7 @@
 package io.foreflow.common.net;
 
+import io.netty.util.concurrent.ImmediateExecutor;
+
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
@@ -45,10 +47,6 @@ public final class Network {
     public static final Network PLAIN = new Network(Optional.empty());
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-
-    /** A handshake takes milliseconds, and a rack's worth at once would cost the leases that an event loop also serves. */
-    private static final Executor HANDSHAKES = Executors.newFixedThreadPool(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 2), new DefaultThreadFactory("handshakes", true));
 
     private final Optional<Tls> tls;
     /** So that reconnecting from an event loop looks nothing up. */
@@ -193,9 +191,10 @@ public final class Network {
     }
 
     /** Adds TLS to the end of a pipeline, if there are certificates. */
-    public void secure(Channel channel, boolean asServer) {
-        tls.ifPresent(present -> present.secure(channel, asServer, HANDSHAKES));
-    }
+    public void secure(Channel channel, boolean asServer) { secure(channel, asServer, ImmediateExecutor.INSTANCE); }
+
+/** The same, with the handshake's computing done by {@code handshakes}. */
+public void secure(Channel channel, boolean asServer, Executor handshakes) { tls.ifPresent(present -> present.secure(channel, asServer, handshakes)); }
 
     /** Whether Foreflow's own connections may use an address: any with certificates, and otherwise only loopback. */
     public boolean allows(Address address) {

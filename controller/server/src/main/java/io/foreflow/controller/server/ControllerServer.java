@@ -30,6 +30,7 @@ public final class ControllerServer implements AutoCloseable {
     private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
     private final EventLoopGroup loops;
     private final Controller controller;
+private final Handshakes handshakes;
     private final MeterRegistry registry;
     private final StepThread leaderLoop = new StepThread();
     private final StepThread ledger = new StepThread();
@@ -41,6 +42,7 @@ public final class ControllerServer implements AutoCloseable {
         int shards = Math.min(topology.hosts().size() / HOSTS_PER_SHARD, Math.min(cores / 2, SHARDS_MAX));
         this.loops = shards > 1 ? Network.crowdedLoops("shard", shards) : Network.eventLoops("shard", 1);
         loops.forEach(threads::add);
+this.handshakes = new Handshakes(Math.max(1, cores / 2));
         this.registry = registry;
         this.controller = new Controller(new Controller.Parts(
                 topology,
@@ -75,7 +77,7 @@ public final class ControllerServer implements AutoCloseable {
     public Channel listen(Network network, Address address) {
         network.requireAllowed(address);
         TrunkAcceptor acceptor = new TrunkAcceptor(channel -> {
-            network.secure(channel, true);
+            network.secure(channel, true, handshakes.of(channel));
             PeerHandler.attach(channel, controller.shards().get(threads.indexOf(channel.eventLoop())));
         });
         Gauge.builder("foreflow.controller.relays.connected", acceptor::trunks)
@@ -90,6 +92,7 @@ public final class ControllerServer implements AutoCloseable {
         ledger.close();
         planning.close();
         Network.stop(loops);
+handshakes.close();
     }
 
     private static BooleanSupplier thenRest(Runnable step) {
