@@ -1,10 +1,5 @@
 package io.foreflow.protocol;
 
-import io.foreflow.wire.Observation;
-import io.foreflow.wire.Demand;
-import java.util.ArrayList;
-import java.util.stream.LongStream;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,15 +8,19 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Answer;
 import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Demand;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.Observation;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
 import io.foreflow.wire.Transfers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** An agent under a leader that renews every lease at once, and is slow to answer. */
@@ -34,7 +33,7 @@ class RefusalTest implements ControllerLinks, Guidance {
             0);
     private ToController lastNonce = ToController.getDefaultInstance();
     private final List<Observation> observations = new ArrayList<>();
-private long nowNanos;
+    private long nowNanos;
     private long index;
     private int reports;
     private int lapses;
@@ -99,19 +98,32 @@ private long nowNanos;
     }
 
     @Test
-void anObservationTooLargeForAFrameGoesInSeveral() {
-agent.received(0, FromController.newBuilder().setStanding(Standing.newBuilder().setLeadingTerm(1)).build(), nowNanos);
-tell(FromController.newBuilder());
-tell(FromController.newBuilder().setResume(Resume.newBuilder()));
-List<Demand> demands = LongStream.range(0, 30_000).mapToObj(key -> Demand.newBuilder().setShuffle(key).setName("x".repeat(200)).build()).toList();
+    void anObservationTooLargeForAFrameGoesInSeveral() {
+        agent.received(
+                0,
+                FromController.newBuilder()
+                        .setStanding(Standing.newBuilder().setLeadingTerm(1))
+                        .build(),
+                nowNanos);
+        tell(FromController.newBuilder());
+        tell(FromController.newBuilder().setResume(Resume.newBuilder()));
+        List<Demand> demands = LongStream.range(0, 30_000)
+                .mapToObj(key -> Demand.newBuilder()
+                        .setShuffle(key)
+                        .setName("x".repeat(200))
+                        .build())
+                .toList();
 
-agent.observed(Observation.newBuilder().addAllDemands(demands).build());
+        agent.observed(Observation.newBuilder().addAllDemands(demands).build());
 
-assertThat(observations).allMatch(sent -> sent.getSerializedSize() < Protocol.TO_CONTROLLER_MAX_BYTES);
-assertThat(observations.stream().flatMap(sent -> sent.getDemandsList().stream()).toList()).isEqualTo(demands);
-}
+        assertThat(observations).allMatch(sent -> sent.getSerializedSize() < Protocol.TO_CONTROLLER_MAX_BYTES);
+        assertThat(observations.stream()
+                        .flatMap(sent -> sent.getDemandsList().stream())
+                        .toList())
+                .isEqualTo(demands);
+    }
 
-private void pass(int millis) {
+    private void pass(int millis) {
         for (int i = 0; i < millis && lapses == 0; i++) {
             nowNanos += MILLISECONDS.toNanos(1);
             agent.tick(nowNanos);
@@ -129,7 +141,9 @@ private void pass(int millis) {
     public void send(int controller, ToController message) {
         lastNonce = message.hasNonce() ? message : lastNonce;
         reports += message.hasReport() ? 1 : 0;
-if (message.hasObservation()) { observations.add(message.getObservation()); }
+        if (message.hasObservation()) {
+            observations.add(message.getObservation());
+        }
     }
 
     @Override

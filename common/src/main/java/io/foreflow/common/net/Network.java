@@ -1,7 +1,5 @@
 package io.foreflow.common.net;
 
-import io.netty.util.concurrent.ImmediateExecutor;
-
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
@@ -26,6 +24,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.ImmediateExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -191,10 +189,14 @@ public final class Network {
     }
 
     /** Adds TLS to the end of a pipeline, if there are certificates. */
-    public void secure(Channel channel, boolean asServer) { secure(channel, asServer, ImmediateExecutor.INSTANCE); }
+    public void secure(Channel channel, boolean asServer) {
+        secure(channel, asServer, ImmediateExecutor.INSTANCE);
+    }
 
-/** The same, with the handshake's computing done by {@code handshakes}. */
-public void secure(Channel channel, boolean asServer, Executor handshakes) { tls.ifPresent(present -> present.secure(channel, asServer, handshakes)); }
+    /** The same, with the handshake's computing done by {@code handshakes}. */
+    public void secure(Channel channel, boolean asServer, Executor handshakes) {
+        tls.ifPresent(present -> present.secure(channel, asServer, handshakes));
+    }
 
     /** Whether Foreflow's own connections may use an address: any with certificates, and otherwise only loopback. */
     public boolean allows(Address address) {

@@ -50,15 +50,20 @@ public final class AdvicePacer {
 
     /** Call it every 10 ms or so, or some of the rate goes unused. */
     public void release(long nowNanos, Sink sink) {
+        release(nowNanos, true, sink);
+    }
+
+    /** Without {@code withPlans}, only news leaves, and plans go on waiting. */
+    public void release(long nowNanos, boolean withPlans, Sink sink) {
         creditBytes = Math.min(BURST_BYTES, creditBytes + (double) (nowNanos - creditedNanos) * BYTES_PER_NANO);
         creditedNanos = nowNanos;
         // Plans keep a quarter, so that steady news cannot starve them.
-        double reservedBytes = plans.isEmpty() ? 0 : Math.max(0, creditBytes / 4);
+        double reservedBytes = plans.isEmpty() || !withPlans ? 0 : Math.max(0, creditBytes / 4);
         while (creditBytes > reservedBytes && !notices.isEmpty()) {
             Notice notice = notices.remove();
             send(notice.host(), notice.advice(), sink);
         }
-        while (creditBytes > 0 && !plans.isEmpty()) {
+        while (withPlans && creditBytes > 0 && !plans.isEmpty()) {
             send(plans.firstIntKey(), plans.removeFirst(), sink);
         }
     }

@@ -30,7 +30,7 @@ public final class ControllerServer implements AutoCloseable {
     private final Queue<Runnable> errands = new ArrayBlockingQueue<>(ERRANDS_MAX);
     private final EventLoopGroup loops;
     private final Controller controller;
-private final Handshakes handshakes;
+    private final Handshakes handshakes;
     private final MeterRegistry registry;
     private final StepThread leaderLoop = new StepThread();
     private final StepThread ledger = new StepThread();
@@ -42,7 +42,7 @@ private final Handshakes handshakes;
         int shards = Math.min(topology.hosts().size() / HOSTS_PER_SHARD, Math.min(cores / 2, SHARDS_MAX));
         this.loops = shards > 1 ? Network.crowdedLoops("shard", shards) : Network.eventLoops("shard", 1);
         loops.forEach(threads::add);
-this.handshakes = new Handshakes(Math.max(1, cores / 2));
+        this.handshakes = new Handshakes(Math.max(1, cores / 2));
         this.registry = registry;
         this.controller = new Controller(new Controller.Parts(
                 topology,
@@ -92,7 +92,7 @@ this.handshakes = new Handshakes(Math.max(1, cores / 2));
         ledger.close();
         planning.close();
         Network.stop(loops);
-handshakes.close();
+        handshakes.close();
     }
 
     private static BooleanSupplier thenRest(Runnable step) {

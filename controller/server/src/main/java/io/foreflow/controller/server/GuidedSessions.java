@@ -59,9 +59,10 @@ final class GuidedSessions implements Planner.Output {
         return pacer.backlog();
     }
 
-    void releaseAdvice(long nowNanos) {
+    void releaseAdvice(long nowNanos, boolean withPlans) {
         pacer.release(
                 nowNanos,
+                withPlans,
                 (host, advice) -> guide(host, FromController.newBuilder().setAdvice(advice)));
     }
 

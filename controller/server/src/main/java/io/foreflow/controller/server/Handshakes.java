@@ -1,12 +1,11 @@
 package io.foreflow.controller.server;
 
 import io.netty.channel.Channel;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executor;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.Executors;
-
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
 
 /**
@@ -17,18 +16,26 @@ import java.util.concurrent.LinkedBlockingDeque;
  * receiver had given up.
  */
 final class Handshakes implements AutoCloseable {
-private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
-private final ExecutorService threads;
+    private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
+    private final ExecutorService threads;
 
-Handshakes(int threadCount) { threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true)); }
+    Handshakes(int threadCount) {
+        threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true));
+    }
 
-Executor of(Channel channel) {
-return step -> {
-waiting.push(() -> { if (channel.isActive()) { step.run(); } });
-threads.execute(() -> waiting.pop().run());
-};
-}
+    Executor of(Channel channel) {
+        return step -> {
+            waiting.push(() -> {
+                if (channel.isActive()) {
+                    step.run();
+                }
+            });
+            threads.execute(() -> waiting.pop().run());
+        };
+    }
 
-@Override
-public void close() { threads.shutdownNow(); }
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
 }

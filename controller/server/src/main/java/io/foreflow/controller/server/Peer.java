@@ -1,17 +1,16 @@
 package io.foreflow.controller.server;
 
-import io.foreflow.wire.Demand;
-import io.foreflow.wire.Observation;
 import io.foreflow.common.model.Names;
-
 import io.foreflow.common.model.NodeId;
 import io.foreflow.protocol.Packing;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.Answer;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Close;
+import io.foreflow.wire.Demand;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Hello;
+import io.foreflow.wire.Observation;
 import io.foreflow.wire.Report;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
     private static final int UNCONFIRMED_NONCES_MAX = 4;
-private static final int NAME_LENGTH_MAX = 1024;
+    private static final int NAME_LENGTH_MAX = 1024;
     private static final long SESSION_SILENCE_NANOS = 2 * Protocol.LEASE_NANOS;
     private static final long CONNECTION_SILENCE_NANOS = 10 * Protocol.PROBE_NANOS;
 
@@ -250,18 +249,20 @@ private static final int NAME_LENGTH_MAX = 1024;
     }
 
     /** The planner keeps and shows these names, and cannot count on every agent to have bounded them. */
-private static Observation withShortNames(Observation observation) {
-Observation checked = observation;
-for (int i = 0; i < observation.getDemandsCount(); i++) {
-Demand demand = observation.getDemands(i);
-if (demand.getName().length() > NAME_LENGTH_MAX) {
-checked = checked.toBuilder().setDemands(i, demand.toBuilder().setName(Names.printable(demand.getName()))).build();
-}
-}
-return checked;
-}
+    private static Observation withShortNames(Observation observation) {
+        Observation checked = observation;
+        for (int i = 0; i < observation.getDemandsCount(); i++) {
+            Demand demand = observation.getDemands(i);
+            if (demand.getName().length() > NAME_LENGTH_MAX) {
+                checked = checked.toBuilder()
+                        .setDemands(i, demand.toBuilder().setName(Names.printable(demand.getName())))
+                        .build();
+            }
+        }
+        return checked;
+    }
 
-private void submitSoftState(PeerEvent.Admitted request) {
+    private void submitSoftState(PeerEvent.Admitted request) {
         if (request.session().term.admission.admitSoftState(request.bytes())) {
             shard.submit(request);
         } else {

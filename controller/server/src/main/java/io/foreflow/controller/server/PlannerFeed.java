@@ -37,6 +37,7 @@ final class PlannerFeed {
     private final Meters meters;
     private final ObjIntConsumer<AgentReport> agentReports;
     private final BurstBackoff burstBackoff;
+    private final PlanHold planHold;
     private final Queue<PeerEvent> inbox = new ConcurrentLinkedQueue<>();
     private volatile long ranNanos;
     private long advancedNanos;
@@ -56,6 +57,7 @@ final class PlannerFeed {
         this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
         this.burstBackoff = new BurstBackoff(nowNanos);
+        this.planHold = new PlanHold(nowNanos);
     }
 
     /** From the leader loop. */
@@ -118,6 +120,7 @@ final class PlannerFeed {
                     planner.ended(session.slot, endings, nowNanos);
                 }
                 for (int i = 0; i < report.batches().size(); i++) {
+                    planHold.announced(report.batches().get(i).getSizeBytesCount(), nowNanos);
                     planner.placed(
                             session.slot,
                             report.batches().get(i),
@@ -168,6 +171,6 @@ final class PlannerFeed {
             term.planner.advance(nowNanos, guidedSessions);
             advancedNanos = nowNanos;
         }
-        guidedSessions.releaseAdvice(nowNanos);
+        guidedSessions.releaseAdvice(nowNanos, !planHold.holds(nowNanos));
     }
 }
