@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner;
 
+import io.foreflow.controller.planner.jobs.Work;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Outlook;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
@@ -13,7 +14,6 @@ import java.util.List;
  * shuffle weighs the same, which leaves the order smallest first. The constants are from journal/foresight.md.
  */
 final class Urgency {
-    private static final double SHUFFLE_MARGIN = 1.3;
     /** A weight grows by e for each such part of the night that the chain gains. */
     private static final double WEIGHT_SCALE = 0.05;
     /** Shuffles far from the critical path all weigh about this, so that among them the smallest goes first. */
@@ -49,7 +49,7 @@ final class Urgency {
             shuffle.rule = prospect.rule();
             shuffle.dueSeconds = prospect.dueSeconds();
             shuffle.tailSeconds = prospect.tailSeconds();
-            shuffle.chainSeconds = SHUFFLE_MARGIN * progress.get(i).aloneSeconds() + prospect.tailSeconds();
+            shuffle.chainSeconds = new Work(prospect.tailSeconds(), progress.get(i).aloneSeconds()).seconds();
             shuffle.weight = 1;
             shuffle.isCritical = false;
         }

@@ -47,40 +47,33 @@ public record Forecast(
         List<Part> present = tonight.parts.stream()
                 .filter(part -> part.state != State.ABSENT)
                 .toList();
-        Optional<Part> last = present.stream().max(Comparator.comparingDouble(part -> part.endSeconds));
-        double expected = last.map(part -> part.endSeconds).orElse(0.0);
-        double late =
-                present.stream().mapToDouble(part -> part.lateEndSeconds).max().orElse(0);
-        double early = expected;
-        if (expected > 0 || leastSeconds > 0) {
-            expected = Math.max(expected, leastSeconds);
-            early = Math.min(expected, Math.max(leastSeconds, tonight.chainSeconds / RecurringJob.SHUFFLE_MARGIN));
-            late = Math.max(late, expected + (expected - early) / 2);
-        }
+        Optional<Part> last = present.stream().max(Comparator.comparingDouble(part -> part.end.expected()));
+        Estimate end = present.stream().map(part -> part.end).reduce(Estimate::max).orElse(Estimate.exactly(0));
+        double floorSeconds = leastSeconds > 0 ? leastSeconds : Double.NEGATIVE_INFINITY;
         List<Expected> path = new ArrayList<>();
         for (Part part = last.orElse(null); part != null; part = part.gate) {
             if (part.state != State.ABSENT) {
                 path.add(new Expected(
-                        part.job.identity.toString(), Scalars.format(part.state), at(nowMillis, part.endSeconds)));
+                        part.job.identity.toString(), Scalars.format(part.state), at(nowMillis, part.end.expected())));
             }
         }
         Collections.reverse(path);
         List<AtRisk> atRisk = new ArrayList<>();
         for (Part part : present) {
             deadlineSeconds.apply(part.sample()).stream()
-                    .filter(deadline -> part.lateEndSeconds > deadline)
+                    .filter(deadline -> part.end.latest() > deadline)
                     .forEach(deadline -> atRisk.add(new AtRisk(
                             part.job.identity.toString(),
                             at(nowMillis, deadline),
-                            at(nowMillis, part.endSeconds),
-                            at(nowMillis, part.lateEndSeconds))));
+                            at(nowMillis, part.end.expected()),
+                            at(nowMillis, part.end.latest()))));
         }
         return new Forecast(
                 nightsLearnt,
                 tonight.resemblesRoutine(),
-                at(nowMillis, early),
-                at(nowMillis, expected),
-                at(nowMillis, late),
+                at(nowMillis, Math.max(floorSeconds, end.earliest())),
+                at(nowMillis, Math.max(floorSeconds, end.expected())),
+                at(nowMillis, end.max(Estimate.exactly(floorSeconds)).latest()),
                 path,
                 atRisk,
                 unmatchedRules);

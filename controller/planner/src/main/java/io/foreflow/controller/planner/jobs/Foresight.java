@@ -172,7 +172,7 @@ public final class Foresight {
         JobRule rule = runsById.containsKey(run.getId()) ? ruleOf(run) : JobRule.of(run, rulesInForce);
         return tonight.partOf(shuffle.jobId())
                 .map(part -> {
-                    double restSeconds = tonight.restOfJobSeconds(part, shuffle);
+                    double restSeconds = tonight.restOfJob(part, shuffle).seconds();
                     return new Prospect(rule, restSeconds + part.chainSeconds, part.dueSeconds - restSeconds);
                 })
                 .orElseGet(() ->

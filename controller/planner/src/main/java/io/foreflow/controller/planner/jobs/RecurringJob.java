@@ -14,9 +14,6 @@ import java.util.stream.IntStream;
 
 /** What earlier nights say of one job. Times are medians, in seconds. {@link Routine} links it to others. */
 final class RecurringJob {
-    /** A shuffle among others seldom gets its best rate, even when it goes first. */
-    static final double SHUFFLE_MARGIN = 1.3;
-
     final Identity identity;
     /** By night. */
     final NavigableMap<Long, JobRun> runs;
@@ -24,7 +21,7 @@ final class RecurringJob {
     /** From its start to its end, as it really went. */
     final double tookSeconds;
 
-    final double longestSeconds;
+    private final double longestSeconds;
     final List<ShuffleStep> shuffles;
     final Set<RecurringJob> predecessors = new LinkedHashSet<>();
     final List<RecurringJob> successors = new ArrayList<>();
@@ -34,8 +31,10 @@ final class RecurringJob {
     /** Its place in the routine, after all its predecessors. */
     int index;
 
-    /** From each shuffle's turn to the job's end, and last from the last fetch. */
-    private final double[] restSeconds;
+    /** From each shuffle's turn to the job's end, and last from the last fetch: the compute, and the shuffles alone. */
+    private final double[] computeSeconds;
+
+    private final double[] aloneSeconds;
 
     RecurringJob(Identity identity, NavigableMap<Long, JobRun> runs) {
         this.identity = identity;
@@ -62,18 +61,25 @@ final class RecurringJob {
                                 alike, run -> (double) run.getShuffles(step).getBytes()))
                         .build())
                 .toList();
-        restSeconds = new double[count + 1];
-        restSeconds[count] = median(alike, RecurringJob::trailSeconds);
+        computeSeconds = new double[count + 1];
+        aloneSeconds = new double[count + 1];
+        computeSeconds[count] = median(alike, RecurringJob::trailSeconds);
         for (int step = count - 1; step >= 0; step--) {
-            restSeconds[step] = restSeconds[step + 1]
-                    + shuffles.get(step).getLeadSeconds()
-                    + SHUFFLE_MARGIN * shuffles.get(step).getAloneSeconds();
+            computeSeconds[step] = computeSeconds[step + 1] + shuffles.get(step).getLeadSeconds();
+            aloneSeconds[step] = aloneSeconds[step + 1] + shuffles.get(step).getAloneSeconds();
         }
     }
 
-    /** How long it takes if its shuffles go first, once so many of them are over. */
-    double secondsAfter(int shufflesDone) {
-        return restSeconds[Math.min(shufflesDone, shuffles.size())];
+    /** What is left of it once so many of its shuffles are over. */
+    Work workAfter(int shufflesDone) {
+        int done = Math.min(shufflesDone, shuffles.size());
+        return new Work(computeSeconds[done], aloneSeconds[done]);
+    }
+
+    /** How long that much of it takes, in proportion to the whole. */
+    Estimate timeFor(Work left) {
+        double share = left.seconds() / Math.max(1e-3, workAfter(0).seconds());
+        return new Estimate(Math.min(left.bestSeconds(), share * tookSeconds), share * tookSeconds, share * longestSeconds);
     }
 
     long bytesAfter(int shufflesDone) {

@@ -53,6 +53,11 @@ final class ShuffleTimes {
         return byJob.getOrDefault(jobId, Map.of()).size();
     }
 
+    /** The run's start, if it has fetched nothing. */
+    long lastFetchMillis(JobRun run) {
+        return byJob.getOrDefault(run.getId(), Map.of()).values().stream().mapToLong(timed -> timed.lastFetchMillis).reduce(run.getStartMillis(), Math::max);
+    }
+
     /** How many of its job's shuffles came before it. */
     int positionOf(ShuffleProgress shuffle) {
         return (int) byJob.getOrDefault(shuffle.jobId(), Map.of()).keySet().stream()

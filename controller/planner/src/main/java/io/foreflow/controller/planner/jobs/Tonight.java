@@ -34,10 +34,8 @@ final class Tonight {
         double chainSeconds;
         /** When it must end, for its own deadline and those of the jobs after it. */
         double dueSeconds = Double.POSITIVE_INFINITY;
-        /** When it ends if all goes as usual, and if each job takes its longest. */
-        double endSeconds;
 
-        double lateEndSeconds;
+        Estimate end = Estimate.exactly(0);
         /** The predecessor that it waits for longest. */
         @Nullable
         Part gate;
@@ -105,10 +103,10 @@ final class Tonight {
     }
 
     /** What its job still needs after the shuffle's last fetch. */
-    double restOfJobSeconds(Part part, ShuffleProgress shuffle) {
+    Work restOfJob(Part part, ShuffleProgress shuffle) {
         return part.job.shuffles.isEmpty()
-                ? Math.max(0, part.job.tookSeconds - elapsedSeconds(part) - shuffle.aloneSeconds())
-                : part.job.secondsAfter(times.positionOf(shuffle) + 1);
+                ? part.job.workAfter(0).plus(-elapsedSeconds(part) - shuffle.aloneSeconds(), 0)
+                : part.job.workAfter(times.positionOf(shuffle) + 1);
     }
 
     /** Gives each job the earliest of its own time of day and those that its successors need. */
@@ -125,56 +123,48 @@ final class Tonight {
 
     private void project(Part part) {
         RecurringJob job = part.job;
-        double startSeconds =
-                job.predecessors.isEmpty() ? job.startSeconds - intoNightSeconds : Double.NEGATIVE_INFINITY;
-        double lateStartSeconds = startSeconds;
+        Estimate start = Estimate.exactly(
+                job.predecessors.isEmpty() ? job.startSeconds - intoNightSeconds : Double.NEGATIVE_INFINITY);
         for (RecurringJob predecessor : job.predecessors) {
             Part before = parts.get(predecessor.index);
-            if (before.endSeconds > startSeconds) {
-                startSeconds = before.endSeconds;
+            if (part.gate == null || before.end.expected() > part.gate.end.expected()) {
                 part.gate = before;
             }
-            lateStartSeconds = Math.max(lateStartSeconds, before.lateEndSeconds);
+            start = start.max(before.end);
         }
         if (part.run.isPresent() && part.run.get().getEndMillis() != 0) {
             part.state = State.ENDED;
-            part.endSeconds = part.lateEndSeconds = (part.run.get().getEndMillis() - nowMillis) / 1e3;
+            part.end = Estimate.exactly((part.run.get().getEndMillis() - nowMillis) / 1e3);
         } else if (part.run.isPresent()) {
             part.state = State.RUNNING;
-            part.needSeconds = needSeconds(part);
-            double shareLeft = part.needSeconds / Math.max(part.needSeconds, Math.max(1, job.secondsAfter(0)));
-            part.endSeconds = Math.max(part.needSeconds, shareLeft * job.tookSeconds);
-            part.lateEndSeconds = Math.max(part.needSeconds, shareLeft * job.longestSeconds);
+            Work left = workLeft(part);
+ part.needSeconds = left.seconds();
+            part.end = job.timeFor(left);
             comingBytes += job.bytesAfter(times.count(part.sample().getId()));
         } else if (!routine.expects(job)
-                || startSeconds < -GRACE_SECONDS - routine.lagSeconds
-                || job.successors.stream()
-                        .anyMatch(next -> parts.get(next.index).run.isPresent())) {
+                || start.usual() < -GRACE_SECONDS - routine.lagSeconds
+                || job.successors.stream().anyMatch(next -> parts.get(next.index).run.isPresent())) {
             part.state = State.ABSENT;
-            part.endSeconds = startSeconds;
-            part.lateEndSeconds = lateStartSeconds;
+            part.end = start;
         } else {
             double lagSeconds = job.predecessors.isEmpty() ? 0 : routine.lagSeconds / 2;
-            part.needSeconds = lagSeconds + job.secondsAfter(0);
-            part.endSeconds = Math.max(0, startSeconds + lagSeconds) + job.tookSeconds;
-            part.lateEndSeconds = Math.max(0, lateStartSeconds + 2 * lagSeconds) + job.longestSeconds;
+            part.needSeconds = lagSeconds + job.workAfter(0).seconds();
+            part.end = start.plus(Estimate.exactly(lagSeconds)).max(Estimate.exactly(0)).plus(job.timeFor(job.workAfter(0)));
             comingBytes += job.bytesAfter(0);
         }
     }
 
-    private double needSeconds(Part part) {
+    private Work workLeft(Part part) {
         RecurringJob job = part.job;
         String id = part.sample().getId();
         ShuffleProgress shuffle = newestByJobId.get(id);
         if (shuffle != null && shuffle.isFetching()) {
-            return RecurringJob.SHUFFLE_MARGIN * shuffle.aloneSeconds() + restOfJobSeconds(part, shuffle);
+            return restOfJob(part, shuffle).plus(0, shuffle.aloneSeconds());
         }
         int done = shuffle == null ? times.count(id) : times.positionOf(shuffle);
-        return Math.max(
-                job.secondsAfter(0) - elapsedSeconds(part),
-                done < job.shuffles.size()
-                        ? job.secondsAfter(done) - job.shuffles.get(done).getLeadSeconds()
-                        : 0);
+        Work left = job.workAfter(done);
+        double computedSeconds = (nowMillis - times.lastFetchMillis(part.sample())) / 1e3;
+        return left.plus(-Math.min(computedSeconds, done < job.shuffles.size() ? job.shuffles.get(done).getLeadSeconds() : left.computeSeconds()), 0);
     }
 
     private void addUpChain(Part part) {
