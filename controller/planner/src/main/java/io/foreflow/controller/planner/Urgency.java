@@ -1,10 +1,10 @@
 package io.foreflow.controller.planner;
 
-import io.foreflow.controller.planner.jobs.Work;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Outlook;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.controller.planner.jobs.ShuffleProgress;
+import io.foreflow.controller.planner.jobs.Work;
 import java.util.Comparator;
 import java.util.List;
 
@@ -49,7 +49,8 @@ final class Urgency {
             shuffle.rule = prospect.rule();
             shuffle.dueSeconds = prospect.dueSeconds();
             shuffle.tailSeconds = prospect.tailSeconds();
-            shuffle.chainSeconds = new Work(prospect.tailSeconds(), progress.get(i).aloneSeconds()).seconds();
+            shuffle.chainSeconds =
+                    new Work(prospect.tailSeconds(), progress.get(i).aloneSeconds()).seconds();
             shuffle.weight = 1;
             shuffle.isCritical = false;
         }

@@ -48,7 +48,8 @@ public record Forecast(
                 .filter(part -> part.state != State.ABSENT)
                 .toList();
         Optional<Part> last = present.stream().max(Comparator.comparingDouble(part -> part.end.expected()));
-        Estimate end = present.stream().map(part -> part.end).reduce(Estimate::max).orElse(Estimate.exactly(0));
+        Estimate end =
+                present.stream().map(part -> part.end).reduce(Estimate::max).orElse(Estimate.exactly(0));
         double floorSeconds = leastSeconds > 0 ? leastSeconds : Double.NEGATIVE_INFINITY;
         List<Expected> path = new ArrayList<>();
         for (Part part = last.orElse(null); part != null; part = part.gate) {

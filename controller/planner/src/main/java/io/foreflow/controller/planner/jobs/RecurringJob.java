@@ -79,7 +79,8 @@ final class RecurringJob {
     /** How long that much of it takes, in proportion to the whole. */
     Estimate timeFor(Work left) {
         double share = left.seconds() / Math.max(1e-3, workAfter(0).seconds());
-        return new Estimate(Math.min(left.bestSeconds(), share * tookSeconds), share * tookSeconds, share * longestSeconds);
+        return new Estimate(
+                Math.min(left.bestSeconds(), share * tookSeconds), share * tookSeconds, share * longestSeconds);
     }
 
     long bytesAfter(int shufflesDone) {

@@ -55,7 +55,9 @@ final class ShuffleTimes {
 
     /** The run's start, if it has fetched nothing. */
     long lastFetchMillis(JobRun run) {
-        return byJob.getOrDefault(run.getId(), Map.of()).values().stream().mapToLong(timed -> timed.lastFetchMillis).reduce(run.getStartMillis(), Math::max);
+        return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+                .mapToLong(timed -> timed.lastFetchMillis)
+                .reduce(run.getStartMillis(), Math::max);
     }
 
     /** How many of its job's shuffles came before it. */

@@ -138,18 +138,21 @@ final class Tonight {
         } else if (part.run.isPresent()) {
             part.state = State.RUNNING;
             Work left = workLeft(part);
- part.needSeconds = left.seconds();
+            part.needSeconds = left.seconds();
             part.end = job.timeFor(left);
             comingBytes += job.bytesAfter(times.count(part.sample().getId()));
         } else if (!routine.expects(job)
                 || start.usual() < -GRACE_SECONDS - routine.lagSeconds
-                || job.successors.stream().anyMatch(next -> parts.get(next.index).run.isPresent())) {
+                || job.successors.stream()
+                        .anyMatch(next -> parts.get(next.index).run.isPresent())) {
             part.state = State.ABSENT;
             part.end = start;
         } else {
             double lagSeconds = job.predecessors.isEmpty() ? 0 : routine.lagSeconds / 2;
             part.needSeconds = lagSeconds + job.workAfter(0).seconds();
-            part.end = start.plus(Estimate.exactly(lagSeconds)).max(Estimate.exactly(0)).plus(job.timeFor(job.workAfter(0)));
+            part.end = start.plus(Estimate.exactly(lagSeconds))
+                    .max(Estimate.exactly(0))
+                    .plus(job.timeFor(job.workAfter(0)));
             comingBytes += job.bytesAfter(0);
         }
     }
@@ -164,7 +167,11 @@ final class Tonight {
         int done = shuffle == null ? times.count(id) : times.positionOf(shuffle);
         Work left = job.workAfter(done);
         double computedSeconds = (nowMillis - times.lastFetchMillis(part.sample())) / 1e3;
-        return left.plus(-Math.min(computedSeconds, done < job.shuffles.size() ? job.shuffles.get(done).getLeadSeconds() : left.computeSeconds()), 0);
+        return left.plus(
+                -Math.min(
+                        computedSeconds,
+                        done < job.shuffles.size() ? job.shuffles.get(done).getLeadSeconds() : left.computeSeconds()),
+                0);
     }
 
     private void addUpChain(Part part) {
