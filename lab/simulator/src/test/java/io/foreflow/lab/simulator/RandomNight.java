@@ -32,11 +32,16 @@ final class RandomNight {
         for (int left = random.nextBoolean() ? 0 : random.nextInt(1, 7); left > 0; left--) {
             events.add(event());
         }
+        String cluster = cluster();
+        String framework = framework();
+        if (random.nextInt(5) == 0) {
+            jobs.add(wideJob());
+        }
         text = String.join(
                 "\n",
                 "seed: " + seed,
-                cluster(),
-                framework(),
+                cluster,
+                framework,
                 "jobs:\n  - " + String.join("\n  - ", jobs),
                 "events: [" + String.join(",\n  ", events) + "]\n");
     }
@@ -109,6 +114,16 @@ final class RandomNight {
                 sometimes(", map_racks: [" + random.nextInt(racks) + "]"),
                 sometimes(", reduce_racks: [" + random.nextInt(racks) + "]"),
                 number == 0 ? "" : sometimes(", after: [j" + random.nextInt(number) + "]"));
+    }
+
+    /** Many skewed blocks near the size at which a fetch counts as large, where every way of reading ahead meets. */
+    private String wideJob() {
+        long maps = spread(200, 1_000);
+        long reducers = spread(20, 40_000 / maps);
+        return format(
+                "{name: wide, maps: %d, reducers: %d, shuffle: %dB, map_time: 100ms, reduce_time: 100ms,\n"
+                        + "     partition_skew: %s, map_skew: 0.3}",
+                maps, reducers, spread(500_000, 4_000_000) * maps * reducers, pick("0", "0.3", "0.7"));
     }
 
     /** A paused machine's reducers are stalled readers and a killed one's are dead. Some outlast the timeouts. */

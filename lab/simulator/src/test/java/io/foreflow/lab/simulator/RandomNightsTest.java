@@ -22,7 +22,7 @@ class RandomNightsTest {
 
     @Test
     void everyNightEndsAndLeavesNothingBehind() {
-        check(1, 200, Policy.FOREFLOW);
+        check(1, 250, Policy.FOREFLOW);
     }
 
     /** A baseline that hung would flatter the product. */
