@@ -39,6 +39,7 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     private final Consumer<ByteBuf> overhear;
     private final BytesInTransit transit;
     private final Deferred flush;
+    private final WriteJoiner joiner = new WriteJoiner(this::writeJoined);
 
     private @Nullable Listener listener;
     private SocketMarks.@Nullable Mark mark;
@@ -111,15 +112,19 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
         unflushedBytes += size;
         heldBytes += size;
         transit.add(size);
+        joiner.add(bytes);
+        if (unflushedBytes >= BATCH_MAX_BYTES) {
+            sendBatch();
+        }
+        flush.request();
+    }
+
+    private void writeJoined(ByteBuf bytes) {
         lastUnflushed = channel.write(bytes);
         if (lastUnflushed.cause() != null) {
             // As when no memory is left to copy it into. Later writes must not close the gap.
             reset();
         }
-        if (unflushedBytes >= BATCH_MAX_BYTES) {
-            sendBatch();
-        }
-        flush.request();
     }
 
     /** Lets it be steered. What the kernel has taken keeps its mark if the agent stops, so it may take only a little. */
@@ -176,6 +181,7 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
 
     @Override
     public void endOutput() {
+        joiner.finish();
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
             outputEnded = true;
             if (inputEnded) {
@@ -268,6 +274,7 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
     }
 
     private void sendBatch() {
+        joiner.finish();
         ChannelFuture last = lastUnflushed;
         if (last == null) {
             return;

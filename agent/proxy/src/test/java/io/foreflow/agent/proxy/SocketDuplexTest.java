@@ -42,7 +42,7 @@ class SocketDuplexTest {
                     for (ByteBufAllocator allocator :
                             new ByteBufAllocator[] {channel.alloc(), EXHAUSTED, channel.alloc()}) {
                         channel.config().setAllocator(allocator);
-                        duplex.write(Unpooled.wrappedBuffer(new byte[1]));
+                        duplex.write(Unpooled.wrappedBuffer(new byte[100]));
                     }
                     duplex.endOutput();
                 });
