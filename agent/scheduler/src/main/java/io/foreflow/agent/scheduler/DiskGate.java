@@ -39,6 +39,9 @@ final class DiskGate {
      */
     private static final int LOWER_TIER_TURNS = 3;
 
+    /** A stream crawls if it sends less than this many of the smallest large fetches, or 4 MB by default. */
+    private static final int CRAWL_FETCHES_PER_SECOND = 4;
+
     private static final long OVERDUE_RANK = -1;
 
     /** In order of arrival. */
@@ -75,7 +78,7 @@ final class DiskGate {
         this.meter = new DiskMeter(profile);
         this.firstCome = settings.alone() == Alone.PLAIN;
         this.mayOverfill = settings.streamsPerDisk().isEmpty();
-        this.stalls = new Stalls(mayOverfill ? settings.largeFetch().bytes() : 1);
+        this.stalls = new Stalls(firstCome ? 1 : CRAWL_FETCHES_PER_SECOND * settings.largeFetch().bytes());
         this.valve = valve;
     }
 
@@ -98,7 +101,7 @@ final class DiskGate {
         activeNanos = nowNanos;
         running.add(stream);
         if (stream instanceof Read read) {
-            Stalls.moved(read, nowNanos);
+            Stalls.mark(read, nowNanos);
         }
     }
 
@@ -135,7 +138,7 @@ final class DiskGate {
     void tick(double linkShareBytesPerSecond, long nowNanos) {
         linkBytesPerSecond = linkShareBytesPerSecond;
         loadFailed = false;
-        stalls.takeFrom(running, !waiting.isEmpty(), nowNanos);
+        stalls.takeFrom(running, waiting, profile.limit(true), nowNanos);
     }
 
     /** Whether nothing has begun, moved or ended for a long time. */
@@ -195,6 +198,13 @@ final class DiskGate {
         while ((next == null ? hasSpareTurn() : admits(next)) && valve.use(disk, next, nowNanos)) {
             next = next(nowNanos);
         }
+        while (next != null && room(next) <= 0) {
+            Read extra = stalls.takeExtraPlace(next, running, waiting);
+            if (extra == null || !valve.use(disk, extra, nowNanos)) {
+                break;
+            }
+            next = next(nowNanos);
+        }
         if (next != null && mayOverfill && profile.isRoomy()) {
             admitUrgentBeyondLimit(nowNanos);
             next = next(nowNanos);
@@ -227,11 +237,8 @@ final class DiskGate {
         if (waiting.isEmpty()) {
             return null;
         }
-        Read bystander = stalls.firstBystander(waiting);
         Read oldest = waiting.get(0);
-        if (bystander != null) {
-            return bystander;
-        } else if (firstCome || oldest.overdue) {
+        if (firstCome || oldest.overdue) {
             return oldest;
         }
         boolean mayBrake = queuedNanos() < BRAKE_QUEUE_MAX_NANOS;
@@ -309,7 +316,7 @@ final class DiskGate {
         for (int i = 0; i < running.size(); i++) {
             running.get(i).effectiveRank = rankOf(running.get(i));
             if (running.get(i) instanceof Read read) {
-                read.effectivePriority = stalls.isSuspect(read, nowNanos) ? 0 : priorityOf(read, nowNanos);
+                read.effectivePriority = stalls.isSuspect(read) ? 0 : priorityOf(read, nowNanos);
             }
         }
         if (blocked != null) {

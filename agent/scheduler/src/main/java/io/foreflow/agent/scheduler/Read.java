@@ -62,7 +62,7 @@ final class Read extends DiskStream {
     /** Capped, so that a more urgent stream has the disk. */
     boolean yielding;
 
-    // Where Stalls last saw it move.
+    // Where Stalls last looked at it.
     long movedNanos;
     long movedBytes;
 

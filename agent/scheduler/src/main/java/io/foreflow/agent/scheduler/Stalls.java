@@ -1,47 +1,66 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.common.model.Steering;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one disk's places away from readers that have stopped, as when an executor freezes or its host loses power.
+ * Keeps one disk working when its places are filled by readers that crawl or have stopped, as when executors freeze or
+ * hosts lose power.
  *
- * <p>The network can starve a stream too, and a starved stream still counts against the disk's limit. So while a disk
- * has waiters and nothing on it moves, its streams are first lifted to the top class. Only one that stays still even
- * then has stalled. It gets its place back when it moves again.
+ * <p>The network can starve a stream too, so such streams are first lifted to the top class. If they crawl even then,
+ * other shuffles share one extra place. Streams that have stopped lose their places, until they move briskly again. Those
+ * that crawl keep theirs for much longer, because a network that recovers would leave the disk with too many streams.
  */
 final class Stalls {
-    private static final long STILL_NANOS = 900_000_000;
+    private static final long SECOND_NANOS = 1_000_000_000;
 
-    private final long moveBytes;
+    /** Readers that stall this close together are taken for one crowd. */
+    private static final long CROWD_NANOS = 5 * SECOND_NANOS;
+
+    /** Once a fetch has waited this long behind crawling streams, a timeout is the greater danger. */
+    private static final long PATIENCE_NANOS = Deadlines.OVERDUE_NANOS / 2;
+
+    /** A lower class is meant to be slow, and lifting it slows more urgent jobs, so it must be this much slower still. */
+    private static final int LIFT_DIVISOR = 4;
+
+    private static final int STOPPED_DIVISOR = 64;
+
+    private final long crawlBytesPerSecond;
     private final Set<Read> stalled = new ReferenceLinkedOpenHashSet<>();
-    /** Whether, at the last look, fetches waited and every stream had been still for a while. */
-    private boolean locked;
 
-    private long lockedNanos;
+    /** The shuffles of the latest crowd. */
+    private final Set<LocalShuffle> stricken = new ReferenceOpenHashSet<>();
 
-    /** A stream that sends less than {@code moveBytes} in a second or two is still. */
-    Stalls(long moveBytes) {
-        this.moveBytes = moveBytes;
+    /** The streams that filled the disk and crawled at the last look, while fetches waited. */
+    private Set<Read> suspects = Set.of();
+
+    private long strickenNanos;
+    private boolean crowdHasLostPlaces;
+    private int extraPlaces;
+
+    Stalls(long crawlBytesPerSecond) {
+        this.crawlBytesPerSecond = crawlBytesPerSecond;
     }
 
-    static void moved(Read read, long nowNanos) {
+    static void mark(Read read, long nowNanos) {
         read.movedNanos = nowNanos;
         read.movedBytes = read.sentBytes;
     }
 
     /** Returns whether a stalled stream is moving again. */
     boolean progressed(Read read, long nowNanos) {
-        if (read.sentBytes - read.movedBytes < moveBytes) {
+        if (stalled.isEmpty() || !stalled.contains(read)) {
             return false;
+        } else if (nowNanos - read.movedNanos > SECOND_NANOS) {
+            mark(read, nowNanos);
         }
-        boolean briskly = nowNanos - read.movedNanos < STILL_NANOS;
-        moved(read, nowNanos);
-        return briskly && !stalled.isEmpty() && stalled.remove(read);
+        return read.sentBytes - read.movedBytes >= 2 * crawlBytesPerSecond && stalled.remove(read);
     }
 
     void ended(Read read) {
@@ -49,43 +68,94 @@ final class Stalls {
     }
 
     /** Call it about once a second. */
-    void takeFrom(List<DiskStream> running, boolean hasWaiters, long nowNanos) {
-        if (locked && nowNanos - lockedNanos >= STILL_NANOS) {
-            running.removeIf(stream -> stream instanceof Read read && isSuspect(read, nowNanos) && stalled.add(read));
+    void takeFrom(List<DiskStream> running, List<Read> waiting, int limit, long nowNanos) {
+        if (nowNanos - strickenNanos > CROWD_NANOS && running.size() <= limit) {
+            stricken.clear();
+            crowdHasLostPlaces = false;
         }
-        boolean wasLocked = locked;
-        locked = hasWaiters
-                && running.stream().allMatch(stream -> stream.heldBack)
-                && running.stream().anyMatch(stream -> isStill((Read) stream, nowNanos));
-        lockedNanos = wasLocked && locked ? lockedNanos : nowNanos;
+        extraPlaces = 0;
+        Set<Read> lifted = suspects;
+        suspects = waiting.isEmpty() ? Set.of() : crawling(running, nowNanos);
+        boolean patienceIsOver = !waiting.isEmpty() && nowNanos - waiting.get(0).arrivedNanos >= PATIENCE_NANOS;
+        // A reader with a short block spends much of its time filling its buffers, and then looks fast.
+        boolean anyIsEnough = patienceIsOver && suspects.stream().allMatch(Stalls::isInTopClass) && running.stream().filter(stream -> stream.heldBack).count() * 2 > running.size();
+        if (!anyIsEnough && suspects.size() < Math.min(limit, running.size())) {
+            suspects = Set.of();
+        } else if (!suspects.isEmpty() && suspects.stream().allMatch(read -> lifted.contains(read) || isInTopClass(read))) {
+            strike(running, patienceIsOver, nowNanos);
+        }
+        for (DiskStream stream : running) {
+            if (stream instanceof Read read) {
+                mark(read, nowNanos);
+            }
+        }
     }
 
-    boolean isSuspect(Read read, long nowNanos) {
-        return locked && read.heldBack && isStill(read, lockedNanos) && isStill(read, nowNanos);
+    boolean isSuspect(Read read) {
+        return suspects.contains(read);
     }
 
-    /**
-     * The oldest waiter of a shuffle that has no stalled reader, if others have one. It goes first, since many more of
-     * theirs may have stopped too, and each would take seconds to show it.
-     */
+    /** A waiter that may start although the disk is full, given the one that is next. */
     @Nullable
-    Read firstBystander(List<Read> waiting) {
-        if (stalled.isEmpty()) {
+    Read takeExtraPlace(Read next, List<DiskStream> running, List<Read> waiting) {
+        if (stricken.isEmpty()) {
             return null;
         }
-        Set<LocalShuffle> stricken = new ReferenceOpenHashSet<>();
-        stalled.forEach(read -> stricken.add(read.output.shuffle));
-        return waiting.stream()
-                .filter(read -> !stricken.contains(read.output.shuffle))
-                .findFirst()
-                .orElse(null);
+        Read bystander = running.stream().anyMatch(this::isBystander)
+                ? null
+                : waiting.stream()
+                        .filter(this::isBystander)
+                        .min(Comparator.comparingLong(read -> read.rank))
+                        .orElse(null);
+        if (bystander != null || extraPlaces == 0) {
+            return bystander;
+        }
+        extraPlaces--;
+        return next;
     }
 
     void forEach(Consumer<Read> action) {
         stalled.forEach(action);
     }
 
-    private static boolean isStill(Read read, long nowNanos) {
-        return nowNanos - read.movedNanos >= STILL_NANOS;
+    private Set<Read> crawling(List<DiskStream> running, long nowNanos) {
+        Set<Read> crawling = new ReferenceLinkedOpenHashSet<>();
+        for (DiskStream stream : running) {
+            if (stream instanceof Read read && read.heldBack && bytesPerSecond(read, nowNanos) * (isInTopClass(read) ? 1 : LIFT_DIVISOR) < crawlBytesPerSecond) {
+                crawling.add(read);
+            }
+        }
+        return crawling;
+    }
+
+    private void strike(List<DiskStream> running, boolean patienceIsOver, long nowNanos) {
+        strickenNanos = nowNanos;
+        int before = stalled.size();
+        for (Read read : suspects) {
+            stricken.add(read.output.shuffle);
+            if (patienceIsOver || bytesPerSecond(read, nowNanos) * STOPPED_DIVISOR < crawlBytesPerSecond) {
+                stalled.add(read);
+            }
+        }
+        running.removeIf(stalled::contains);
+        // Each takes a second or two to show itself, so a crowd is tried in batches that double.
+        extraPlaces = crowdHasLostPlaces ? 2 * (stalled.size() - before) : 0;
+        crowdHasLostPlaces |= stalled.size() > before;
+    }
+
+    private boolean isBystander(DiskStream stream) {
+        return !stricken.contains(stream.output.shuffle);
+    }
+
+    private static boolean isInTopClass(Read read) {
+        return read.basis == Steering.Basis.DEFAULT || read.priority == 0;
+    }
+
+    /** A stream that has only just begun counts as fast. */
+    private static double bytesPerSecond(Read read, long nowNanos) {
+        long nanos = nowNanos - read.movedNanos;
+        return nanos < SECOND_NANOS / 2
+                ? Double.POSITIVE_INFINITY
+                : (double) (read.sentBytes - read.movedBytes) * SECOND_NANOS / nanos;
     }
 }

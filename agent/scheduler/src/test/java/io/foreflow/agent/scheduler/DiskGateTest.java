@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.foreflow.agent.scheduler.TestHost.MB;
 import static io.foreflow.agent.scheduler.TestHost.MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +91,27 @@ class DiskGateTest {
         host.run(10);
 
         assertThat(host.deliveredBytes - before).isGreaterThan(10 * 145 * MB);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 0", "900, 0", "8, 700000", "900, 3000000"})
+    void readersThatStopOrCrawlDelayAnotherShuffleByAFewSeconds(int readers, int bytesPerSecond) {
+        backlog(host, host.write(0, 40 * MB), readers).forEach(pull -> pull.networkRate = bytesPerSecond);
+        List<Pull> others = backlog(host, host.write(1, 40 * MB), 2);
+        host.run(5);
+
+        assertThat(others).allMatch(pull -> pull.remainingBytes == 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 12", "500000, 40"})
+    void aCrowdThatStopsOrCrawlsDoesNotShutOutTheRestOfItsShuffle(int bytesPerSecond, int seconds) {
+        MapOutput output = host.write(0, 40 * MB);
+        backlog(host, output, 60).forEach(pull -> pull.networkRate = bytesPerSecond);
+        Pull healthy = host.request(output, 999);
+        host.run(seconds);
+
+        assertThat(host.released).contains(healthy);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.foreflow.lab.replay;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.proxy.ListeningSockets;
@@ -38,6 +39,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrowdIT {
     private static final String GATED = "scheduler: {streams_per_disk: 4, read_ahead: false}";
     private static final int HEAD_BYTES = 21;
+
+    /** One read in each makes 0.8 MB/s. */
+    private static final long PAUSE_MILLIS = 20;
+
     private static final int SMALL_BLOCK_BYTES = 2_000_000;
     private static final int LARGE_BLOCK_BYTES = 40_000_000;
 
@@ -74,7 +79,7 @@ class CrowdIT {
         long beganNanos = System.nanoTime();
 
         while (!reading.isEmpty()) {
-            Thread.sleep(20);
+            Thread.sleep(PAUSE_MILLIS);
             List<Reader> unfinished = new ArrayList<>();
             for (Reader reader : reading) {
                 if (!reader.readSome()) {
@@ -102,6 +107,29 @@ class CrowdIT {
             System.out.printf("%s: beside 2,000 frozen readers a fetch took %s, %s%n", settings, took, peakMemory());
             assertThat(took).isLessThan(Duration.ofSeconds(5));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 0", "8, 1", "8, 3", "200, 0", "200, 1"})
+    void readersThatHaveJustStoppedOrThatCrawlLockNoDisk(int count, int readsEachPause) throws Exception {
+        start(GATED);
+        List<Reader> crowd = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            crowd.add(new Reader().ask("crowd", 1));
+        }
+        long beganNanos = System.nanoTime();
+
+        Reader other = new Reader().ask("other", 0);
+        while (!other.readSome(1000)) {
+            Thread.sleep(PAUSE_MILLIS);
+            for (Reader reader : crowd) {
+                reader.readSome(readsEachPause);
+            }
+        }
+
+        Duration took = since(beganNanos);
+        System.out.printf("%s: beside %d readers at pace %d a fetch took %s%n", GATED, count, readsEachPause, took);
+        assertThat(took).isLessThan(Duration.ofSeconds(5));
     }
 
     @ParameterizedTest
@@ -212,6 +240,13 @@ class CrowdIT {
             while (!readSome()) {
                 Thread.onSpinWait();
             }
+        }
+
+        boolean readSome(int reads) throws IOException {
+            for (int left = reads; left > 0 && offset < blockBytes; left--) {
+                readSome();
+            }
+            return offset == blockBytes;
         }
 
         /** Checks every byte, and returns whether the block is whole. */
