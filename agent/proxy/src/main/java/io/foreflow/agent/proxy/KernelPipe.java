@@ -5,6 +5,7 @@ import com.sun.jna.Platform;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ public final class KernelPipe {
     private static final int EAGAIN = 11;
 
     static {
+        Epoll.ensureAvailability();
         Native.register(KernelPipe.class, Platform.C_LIBRARY_NAME);
     }
 

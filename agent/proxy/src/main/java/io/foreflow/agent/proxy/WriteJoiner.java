@@ -25,6 +25,7 @@ final class WriteJoiner {
         this.output = output;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     void add(ByteBuf bytes) {
         ByteBuf source = bytes.unwrap();
         if (source != null && source.hasMemoryAddress()) {

@@ -42,12 +42,16 @@ class WriteJoinerTest {
         for (int left = 30; left > 0; left--) {
             ByteBuf read = reads.get(random.nextInt(5) / 4).skipBytes(random.nextInt(5) / 4);
             int size = random.nextInt(100);
-            ByteBuf piece = switch (random.nextInt(4)) {
-                case 0 -> Unpooled.wrappedBuffer(ByteBufUtil.getBytes(read.readSlice(size)));
-                case 1 -> read.readRetainedSlice(size);
-                case 2 -> read.readSlice(size).slice(size / 2, size - size / 2).retain();
-                default -> read.readSlice(size).retain().skipBytes(size / 50);
-            };
+            ByteBuf piece =
+                    switch (random.nextInt(4)) {
+                        case 0 -> Unpooled.wrappedBuffer(ByteBufUtil.getBytes(read.readSlice(size)));
+                        case 1 -> read.readRetainedSlice(size);
+                        case 2 ->
+                            read.readSlice(size)
+                                    .slice(size / 2, size - size / 2)
+                                    .retain();
+                        default -> read.readSlice(size).retain().skipBytes(size / 50);
+                    };
             expected.writeBytes(ByteBufUtil.getBytes(piece));
             joiner.add(piece);
         }

@@ -78,7 +78,8 @@ final class DiskGate {
         this.meter = new DiskMeter(profile);
         this.firstCome = settings.alone() == Alone.PLAIN;
         this.mayOverfill = settings.streamsPerDisk().isEmpty();
-        this.stalls = new Stalls(firstCome ? 1 : CRAWL_FETCHES_PER_SECOND * settings.largeFetch().bytes());
+        this.stalls = new Stalls(
+                firstCome ? 1 : CRAWL_FETCHES_PER_SECOND * settings.largeFetch().bytes());
         this.valve = valve;
     }
 

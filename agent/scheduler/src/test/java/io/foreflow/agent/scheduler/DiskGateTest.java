@@ -1,6 +1,5 @@
 package io.foreflow.agent.scheduler;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.foreflow.agent.scheduler.TestHost.MB;
 import static io.foreflow.agent.scheduler.TestHost.MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskGateTest {
