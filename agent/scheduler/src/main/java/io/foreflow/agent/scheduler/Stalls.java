@@ -78,10 +78,13 @@ final class Stalls {
         suspects = waiting.isEmpty() ? Set.of() : crawling(running, nowNanos);
         boolean patienceIsOver = !waiting.isEmpty() && nowNanos - waiting.get(0).arrivedNanos >= PATIENCE_NANOS;
         // A reader with a short block spends much of its time filling its buffers, and then looks fast.
-        boolean anyIsEnough = patienceIsOver && suspects.stream().allMatch(Stalls::isInTopClass) && running.stream().filter(stream -> stream.heldBack).count() * 2 > running.size();
+        boolean anyIsEnough = patienceIsOver
+                && suspects.stream().allMatch(Stalls::isInTopClass)
+                && running.stream().filter(stream -> stream.heldBack).count() * 2 > running.size();
         if (!anyIsEnough && suspects.size() < Math.min(limit, running.size())) {
             suspects = Set.of();
-        } else if (!suspects.isEmpty() && suspects.stream().allMatch(read -> lifted.contains(read) || isInTopClass(read))) {
+        } else if (!suspects.isEmpty()
+                && suspects.stream().allMatch(read -> lifted.contains(read) || isInTopClass(read))) {
             strike(running, patienceIsOver, nowNanos);
         }
         for (DiskStream stream : running) {
@@ -121,7 +124,9 @@ final class Stalls {
     private Set<Read> crawling(List<DiskStream> running, long nowNanos) {
         Set<Read> crawling = new ReferenceLinkedOpenHashSet<>();
         for (DiskStream stream : running) {
-            if (stream instanceof Read read && read.heldBack && bytesPerSecond(read, nowNanos) * (isInTopClass(read) ? 1 : LIFT_DIVISOR) < crawlBytesPerSecond) {
+            if (stream instanceof Read read
+                    && read.heldBack
+                    && bytesPerSecond(read, nowNanos) * (isInTopClass(read) ? 1 : LIFT_DIVISOR) < crawlBytesPerSecond) {
                 crawling.add(read);
             }
         }
