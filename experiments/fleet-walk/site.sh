@@ -44,7 +44,7 @@ configure_site() {
     site capacity-scheduler.xml yarn.scheduler.capacity.{root.queues=default,root.default.capacity=100,maximum-am-resource-percent=0.5}
     site yarn-site.xml "yarn.resourcemanager.hostname=$master" "yarn.resourcemanager.nodes.exclude-path=$work/excluded" \
         yarn.resourcemanager.connect.retry-interval.ms=1000 yarn.scheduler.minimum-allocation-mb=512 spark.authenticate=true \
-        spark.shuffle.service.port=7337 yarn.nodemanager.{"hostname=$me",resource.memory-mb=8192,vmem-check-enabled=false} \
+        foreflow.lab.shuffle.host=0.0.0.0 spark.shuffle.service.port=7337 yarn.nodemanager.{"hostname=$me",resource.memory-mb=8192,vmem-check-enabled=false} \
         yarn.nodemanager.{"local-dirs=$work/local","log-dirs=$work/userlogs",aux-services=mapreduce_shuffle\,spark_shuffle} \
         yarn.nodemanager.aux-services.spark_shuffle.{class=io.foreflow.lab.spark.ShuffleAuxiliaryService,"classpath=$libs/spark/*"} \
         "yarn.nodemanager.health-checker.script."{"path=$work/health.sh",interval-ms=10000}

@@ -43,7 +43,7 @@ public final class ShuffleAuxiliaryService extends AuxiliaryService {
         handler = new ExternalBlockHandler(transport, null, new RemoteBlockPushResolver(transport, null));
         server = new TransportContext(transport, handler, true)
                 .createServer(
-                        "127.0.0.1",
+                        configuration.get("foreflow.lab.shuffle.host", "127.0.0.1"),
                         configuration.getInt("spark.shuffle.service.port", 7337),
                         authenticates ? List.of(new AuthServerBootstrap(transport, secrets)) : List.of());
     }
