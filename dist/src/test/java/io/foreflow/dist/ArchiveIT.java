@@ -1,5 +1,7 @@
 package io.foreflow.dist;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -36,6 +38,10 @@ class ArchiveIT {
     @AutoClose
     private final Ports freePorts = new Ports();
 
+    /** Stands in for the shuffle service, without which an agent is not healthy. */
+    @AutoClose
+    private final ServerSocket service = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+
     @TempDir
     static Path root;
 
@@ -46,6 +52,8 @@ class ArchiveIT {
 
     private final List<Process> started = new ArrayList<>();
     private final Map<String, Integer> ports = new HashMap<>();
+
+    ArchiveIT() throws IOException {}
 
     @BeforeAll
     static void unpack() throws Exception {
@@ -110,6 +118,7 @@ class ArchiveIT {
                 "supervisor",
                 Files.readString(home.resolve("examples/agent.yaml"))
                         .replace("/opt/spark/conf", ".")
+                        .replace("server: 7337", "server: " + service.getLocalPort())
                         .replace("/var/lib/", ""));
         start("switch", """
                 {tier: spine, index: 0, topology: topology.yaml, listen: 0.0.0.0:7700, status: 0.0.0.0:7702,
@@ -139,6 +148,24 @@ class ArchiveIT {
         }
         assertThat(run(0, "mode", "active", "--config", "3.yaml", "--certs", "."))
                 .contains("active");
+        assertThat(run(0, "status", "--config", "3.yaml", "--certs", "."))
+                .containsPattern("host 0 +active")
+                .contains("1 of 1 agents are healthy");
+        assertThat(run(0, "verdict", "--config", "3.yaml", "--certs", ".")).contains("Verdict: none yet");
+    }
+
+    @Test
+    void theHealthScriptReportsOnlyAPortThatNothingListensOn() throws Exception {
+        assertThat(checkHealth()).doesNotContain("ERROR");
+        service.close();
+        assertThat(checkHealth()).startsWith("ERROR");
+    }
+
+    private String checkHealth() throws IOException {
+        ProcessBuilder script = new ProcessBuilder(
+                home.resolve("yarn/node-health.sh").toString(), Integer.toString(service.getLocalPort()));
+        script.environment().put("FOREFLOW_HEALTH_SECONDS", "0");
+        return new String(script.start().getInputStream().readAllBytes(), UTF_8);
     }
 
     private Reply get(StatusClient client, String exampleAddress, String path) {
@@ -172,6 +199,8 @@ class ArchiveIT {
         ProcessBuilder builder = new ProcessBuilder(root.resolve("foreflow").toString());
         builder.command().addAll(List.of(arguments));
         builder.environment().put("LC_ALL", "C");
+        // Native libraries must load from the archive, as where nothing can be written to /tmp.
+        builder.environment().put("FOREFLOW_JAVA_OPTS", "-Dio.netty.native.workdir=/proc -Djna.nounpack=true");
         return builder.directory(etc.toFile()).redirectErrorStream(true);
     }
 }
