@@ -1,7 +1,5 @@
 package io.foreflow.dist;
 
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +12,8 @@ import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
 import io.foreflow.lab.harness.launch.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

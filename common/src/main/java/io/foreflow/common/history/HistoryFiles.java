@@ -1,5 +1,6 @@
 package io.foreflow.common.history;
 
+import io.foreflow.common.DiskAccess;
 import io.foreflow.common.Json;
 import io.foreflow.common.Spool;
 import java.io.FileOutputStream;
@@ -37,8 +38,8 @@ public final class HistoryFiles {
      */
     public static History openWithoutWaiting(Optional<Path> directory, String node) {
         try {
-            return open(directory, node, true);
-        } catch (UncheckedIOException e) {
+            return DiskAccess.inTime(() -> open(directory, node, true));
+        } catch (IOException | UncheckedIOException e) {
             LOG.error("No history is kept: {}", e.getMessage());
             return History.NONE;
         }

@@ -173,11 +173,20 @@ public final class Gateway implements AutoCloseable, MeterBinder {
         fabric().ifPresent(present -> present.bindTo(registry));
     }
 
+    /**
+     * Stops accepting and fails every connection, in one turn of the loop. A process takes far longer to exit, and a call
+     * that it took meanwhile would be lost.
+     */
+    public void hangUp() {
+        listeners.forEach(Channel::close);
+        List.copyOf(relays).forEach(Relay::abort);
+    }
+
     /** Fails every connection. Blocks, so never call it on the loop. */
     @Override
     public void close() {
-        listeners.forEach(listener -> listener.close().awaitUninterruptibly());
-        loop.submit(() -> List.copyOf(relays).forEach(Relay::abort)).awaitUninterruptibly();
+        loop.submit(this::hangUp).awaitUninterruptibly();
+        listeners.forEach(listener -> listener.closeFuture().awaitUninterruptibly());
         if (fabric != null) {
             loop.submit(fabric::close).awaitUninterruptibly();
         }

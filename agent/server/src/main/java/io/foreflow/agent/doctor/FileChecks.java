@@ -5,17 +5,12 @@ import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.StateDirectory;
 import io.foreflow.common.BadInputException;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.foreflow.common.DiskAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /** Checks that the framework's directories can be read and watched, as the user who runs it. */
@@ -23,7 +18,6 @@ final class FileChecks {
     /** Each of a Spark executor's directories has 64 subdirectories to watch. This allows for 64 executors. */
     static final long WATCHES_PER_DISK = 64 * 65;
 
-    private static final int ANSWER_SECONDS = 5;
     private static final int QUEUED_EVENTS_MIN = 16_384;
 
     private final Findings findings;
@@ -68,7 +62,7 @@ final class FileChecks {
     /** Only writing shows that a disk is full. */
     private boolean checkWritable(Path directory, Level level) {
         try {
-            return inTime(() -> {
+            return DiskAccess.inTime(() -> {
                 Path probe = Files.createTempFile(nearestExisting(directory.toAbsolutePath()), "doctor", null);
                 try {
                     Files.writeString(probe, "?");
@@ -90,7 +84,7 @@ final class FileChecks {
     /** Frameworks make their subdirectories private, so the first level is tried too. */
     private boolean checkReadable(Path directory, String what, Level level) {
         try {
-            inTime(() -> {
+            DiskAccess.inTime(() -> {
                         try (Stream<Path> listing = Files.list(directory)) {
                             return listing.filter(entry -> Files.isDirectory(entry)
                                             && !Files.isReadable(entry)
@@ -115,7 +109,7 @@ final class FileChecks {
 
     private void checkOwnDevice(Path disk, Map<Object, Path> byDevice) {
         try {
-            Path twin = byDevice.putIfAbsent(inTime(() -> Files.getAttribute(disk, "unix:dev")), disk);
+            Path twin = byDevice.putIfAbsent(DiskAccess.inTime(() -> Files.getAttribute(disk, "unix:dev")), disk);
             if (twin != null) {
                 findings.add(
                         Level.WARN,
@@ -124,19 +118,6 @@ final class FileChecks {
             }
         } catch (IOException e) {
             findings.add(Level.WARN, "cannot tell which device holds " + disk, "make sure that it has one to itself");
-        }
-    }
-
-    /** A call to a hung disk never returns, so it gets a thread that can be left behind. */
-    private static <T> T inTime(Callable<T> access) throws IOException {
-        FutureTask<T> task = new FutureTask<>(access);
-        new DefaultThreadFactory("doctor", true).newThread(task).start();
-        try {
-            return task.get(ANSWER_SECONDS, TimeUnit.SECONDS);
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        } catch (TimeoutException | InterruptedException e) {
-            throw new IOException("it has not answered in " + ANSWER_SECONDS + " s", e);
         }
     }
 

@@ -93,7 +93,10 @@ public final class Agent implements HostService {
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(
                 config.gateway(), topology, config.host(), LeafLink.over(network), loop, new Interception());
-        this.drain = new Drain(timers, gateway::busyConnections, () -> stopped.complete(null));
+        this.drain = new Drain(timers, gateway::busyConnections, () -> {
+            gateway.hangUp();
+            stopped.complete(null);
+        });
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         Cache cache = config.cache()

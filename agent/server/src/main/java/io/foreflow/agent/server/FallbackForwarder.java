@@ -26,9 +26,10 @@ public final class FallbackForwarder implements HostService {
     public void start(ListeningSockets ports, Problems problems) {
         forwarder.gateway().start(ports);
         Drain drain = new Drain(
-                Timers.of(loop(), stopped::completeExceptionally),
-                forwarder.gateway()::busyConnections,
-                () -> stopped.complete(null));
+                Timers.of(loop(), stopped::completeExceptionally), forwarder.gateway()::busyConnections, () -> {
+                    forwarder.gateway().hangUp();
+                    stopped.complete(null);
+                });
         StatusPort.open(forwarder.status(), config, network, loop(), drain, problems);
     }
 

@@ -1,6 +1,7 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.DiskAccess;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.status.AdminToken;
@@ -17,16 +18,20 @@ public record StateDirectory(Path directory) {
 
     /** Returns the token's file, which can then be read. */
     Path ensureToken() {
-        AdminToken.readOrCreate(adminToken());
+        try {
+            DiskAccess.inTime(() -> AdminToken.readOrCreate(adminToken()));
+        } catch (IOException e) {
+            throw BadInputException.ofFile("cannot read " + adminToken(), e);
+        }
         return adminToken();
     }
 
     public Optional<Mode> loadMode() {
         Path file = directory.resolve("mode");
         try {
-            return Files.exists(file)
+            return DiskAccess.inTime(() -> Files.exists(file)
                     ? Optional.of((Mode) Scalars.parse(Mode.class, Files.readString(file)))
-                    : Optional.empty();
+                    : Optional.empty());
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot read " + file, e);
         } catch (IllegalArgumentException e) {

@@ -20,7 +20,7 @@ final class ChildJvm {
     static ProcessBuilder running(Class<?> main, List<String> moreOptions, String... arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        ownOptions().filter(option -> !MONITORING.matcher(option).lookingAt()).forEach(command::add);
+        ownOptions().filter(ChildJvm::mayShare).forEach(command::add);
         command.addAll(moreOptions);
         command.addAll(List.of("-cp", classPath(), main.getName()));
         command.addAll(List.of(arguments));
@@ -32,7 +32,11 @@ final class ChildJvm {
 
     /** Whether some of this JVM's options are not passed on. */
     static boolean isMonitored() {
-        return ownOptions().anyMatch(option -> MONITORING.matcher(option).lookingAt());
+        return !ownOptions().allMatch(ChildJvm::mayShare);
+    }
+
+    static boolean mayShare(String option) {
+        return !MONITORING.matcher(option).lookingAt();
     }
 
     /** An installation's jars are looked up afresh, because an upgrade changes their names. */

@@ -1,5 +1,6 @@
 package io.foreflow.agent.supervisor;
 
+import io.foreflow.common.DiskAccess;
 import io.foreflow.common.DurableFile;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -26,8 +27,8 @@ final class LastSettings {
     LastSettings(Optional<Path> directory) {
         file = directory.map(path -> path.resolve("last-settings.yaml"));
         try {
-            if (file.isPresent() && Files.exists(file.get())) {
-                text = Files.readString(file.get());
+            if (file.isPresent()) {
+                text = DiskAccess.inTime(() -> Files.exists(file.get()) ? Files.readString(file.get()) : "");
             }
         } catch (IOException e) {
             LOG.warn("Cannot read the last settings that worked: {}", e.toString());

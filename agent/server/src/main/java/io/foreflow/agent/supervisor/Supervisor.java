@@ -114,7 +114,12 @@ final class Supervisor {
         return switch (ending) {
             case DRAINED -> WorkerRole.AGENT;
             case NO_ADDRESS -> mayGoBack ? WorkerRole.AGENT_AS_BEFORE : WorkerRole.AGENT;
-            case BAD_INPUT -> mayGoBack ? WorkerRole.AGENT_AS_BEFORE : WorkerRole.FORWARDER;
+            case BAD_INPUT -> {
+                if (role == WorkerRole.FORWARDER) {
+                    yield WorkerRole.AGENT;
+                }
+                yield mayGoBack ? WorkerRole.AGENT_AS_BEFORE : WorkerRole.FORWARDER;
+            }
             case DIED, HUNG -> {
                 if (role == WorkerRole.FORWARDER) {
                     yield role;

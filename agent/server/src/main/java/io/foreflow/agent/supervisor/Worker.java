@@ -54,7 +54,9 @@ public final class Worker {
         Problems problems = new Problems();
         HostSettings settings = role == WorkerRole.AGENT
                 ? HostSettings.read(file).withFramework()
-                : supervisor.lastSettings().orElseGet(() -> HostSettings.read(file));
+                : problems.tolerate("The last settings that worked are of no use", supervisor::lastSettings)
+                        .flatMap(last -> last)
+                        .orElseGet(() -> HostSettings.read(file));
         HostService service =
                 role == WorkerRole.FORWARDER ? new FallbackForwarder(settings, problems) : new Agent(settings);
         awaitCue();

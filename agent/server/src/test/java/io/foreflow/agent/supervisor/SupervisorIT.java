@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -98,7 +99,7 @@ class SupervisorIT {
 
     @Test
     void aClientThatComesBetweenAgentsIsServedWithTheLastSettingsThatWorked() throws Exception {
-        thread.submit(supervisor()::run);
+        Future<Integer> running = thread.submit(supervisor()::run);
         long first = nextWorker("active");
         host.write("topology.yaml", "hosts: [");
         signal("KILL", first);
@@ -109,6 +110,10 @@ class SupervisorIT {
 
         await().until(() ->
                 !new LastSettings(Optional.of(host.directory)).text().isEmpty());
+        running.cancel(true);
+        host.write("agent.yaml", "hots: 0");
+        thread.submit(supervisor()::run);
+        nextWorker("active");
     }
 
     @Test
