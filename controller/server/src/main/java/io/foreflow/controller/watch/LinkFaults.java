@@ -7,14 +7,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Which uplinks are down or weak, by the switches' counters, and when they have been. */
 final class LinkFaults {
     private static final int ENDED_MAX = 1000;
     private static final double WEAK_SHARE = 0.75;
+
+    /** The counters show a dead link within this time. */
+    private static final long NOTICED_MILLIS = 5000;
 
     /** @param capacityShare the estimate of what it can carry, over its nominal rate; 0 if it is down */
     record Fault(String link, double capacityShare, long fromMillis, long toMillis) {
@@ -30,12 +32,12 @@ final class LinkFaults {
 
     private final ArrayDeque<Fault> ended = new ArrayDeque<>();
     private Map<String, Fault> current = Map.of();
-    private Set<Integer> cutOffRacks = Set.of();
+    /** Since when each rack has had no uplink. */
+    private final Map<Integer, Long> cutOffMillis = new TreeMap<>();
 
     void take(PlanView view, long nowMillis) {
         Map<String, Fault> earlier = new HashMap<>(current);
         current = new HashMap<>();
-        cutOffRacks = new TreeSet<>();
         for (int rack = 0; rack < view.racks().size(); rack++) {
             PlanView.RackView links = view.racks().get(rack);
             int down = 0;
@@ -52,7 +54,9 @@ final class LinkFaults {
                 }
             }
             if (down == links.up().size()) {
-                cutOffRacks.add(rack);
+                cutOffMillis.putIfAbsent(rack, nowMillis);
+            } else {
+                cutOffMillis.remove(rack);
             }
         }
         ended.addAll(earlier.values());
@@ -65,9 +69,12 @@ final class LinkFaults {
         return new ArrayList<>(current.values());
     }
 
-    /** The racks whose every uplink is down. */
-    Set<Integer> cutOffRacks() {
-        return cutOffRacks;
+    /** The racks whose every uplink is down, unless the shuffle had already fallen silent before. */
+    List<Integer> racksCutOffFrom(Measured shuffle) {
+        return cutOffMillis.entrySet().stream()
+                .filter(rack -> shuffle.activeMillis() >= rack.getValue() - NOTICED_MILLIS)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     List<Fault> during(Measured shuffle) {

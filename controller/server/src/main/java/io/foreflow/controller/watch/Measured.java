@@ -47,7 +47,7 @@ public record Measured(
     }
 
     long activeMillis() {
-        return Math.max(firstSeenMillis, lastFetchMillis);
+        return Math.max(Math.max(firstSeenMillis, firstReducerMillis), lastFetchMillis);
     }
 
     boolean overlaps(long fromMillis, long toMillis) {

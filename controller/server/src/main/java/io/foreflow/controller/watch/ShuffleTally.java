@@ -49,6 +49,7 @@ final class ShuffleTally {
     private long firstReducerMillis;
     private long firstFetchMillis;
     private long lastFetchMillis;
+    private long summedMillis;
     private boolean closed;
     private @Nullable Measured sum;
 
@@ -121,7 +122,9 @@ final class ShuffleTally {
     }
 
     Measured sum(long nowMillis) {
-        if (sum == null || sum.open().total() > 0) {
+        // Open fetches may have gone stale since.
+        if (sum == null || (sum.open().total() > 0 && nowMillis - summedMillis >= OPEN_MILLIS / 4)) {
+            summedMillis = nowMillis;
             sum = add(nowMillis);
         }
         return sum;

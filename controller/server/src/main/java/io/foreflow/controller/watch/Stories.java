@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class Stories {
     private static final int SHUFFLES_MAX = 10_000;
 
-    /** About 100 MB. Beyond it the oldest shuffles keep only their sums. */
+    /** About 150 MB. Beyond it the oldest shuffles keep only their sums. */
     private static final int PARTS_MAX = 500_000;
 
     private record Planned(String tenant, int place) {
@@ -72,10 +72,17 @@ final class Stories {
                         index -> new Planned(view.shuffles().get(index).tenant(), index + 1),
                         (first, unnamed) -> first));
         int parts = tallies.values().stream().mapToInt(ShuffleTally::countParts).sum();
-        for (Iterator<ShuffleTally> oldest = tallies.values().iterator(); parts > PARTS_MAX; ) {
-            ShuffleTally tally = oldest.next();
-            parts -= tally.countParts();
-            tally.close(nowMillis);
+        if (parts > PARTS_MAX) {
+            // A closed shuffle hears no more reports, so those that can have none go first.
+            Iterator<ShuffleTally> leastAlive = tallies.values().stream()
+                    .sorted(Comparator.comparing((ShuffleTally tally) -> tally.sum(nowMillis).outputs() > 0)
+                            .thenComparingLong(tally -> tally.sum(nowMillis).activeMillis()))
+                    .iterator();
+            while (parts > PARTS_MAX) {
+                ShuffleTally tally = leastAlive.next();
+                parts -= tally.countParts();
+                tally.close(nowMillis);
+            }
         }
     }
 
@@ -124,7 +131,7 @@ final class Stories {
                 encryptedBytes(application, found.sum, nowMillis),
                 neighbours(found, nowMillis),
                 links.during(found.sum),
-                links.cutOffRacks().stream()
+                links.racksCutOffFrom(found.sum).stream()
                         .filter(rack -> found.tally.involves(host -> topology.rackOf(host) == rack))
                         .map(rack -> "rack" + rack)
                         .toList(),
