@@ -15,7 +15,7 @@ planner's first guess of 156 MB/s as its rate. No wording could mend that: the c
 | Add up each fetch's duration | A Spark task asks for a hundred blocks at once, so the sum is about fifty times its wait |
 | Wall-clock time with any fetch open, for each shuffle and disk | True, but it compares with nothing that Spark shows |
 | Measure on the reducer's host | On ordinary sockets, Spark's outgoing fetches do not pass its own host's agent |
-| **Time for each reducer on each host, while it has any fetch open** | Adds up over hosts, and bounds Spark's fetch wait from above |
+| **Time for each reducer on each host, while it has any fetch open** | Adds up over hosts, and is close to Spark's own fetch wait |
 
 Each reducer's time goes to one of three states: held, reading or sending. The first design marked only the fetch that was
 streaming as blocked by its client. But an executor's tasks share a connection, so the tasks queued behind a slow reader
@@ -54,4 +54,9 @@ the palest row. They now shade by the capacity that the scenario's events left.
   probe for the fetch, and hung. They now skip connections that send nothing. A probe alone also misses a frozen service,
   whose kernel still accepts, so the agent also watches for waits that grow while bytes do not.
 - `hold_max_seconds` was a lifetime maximum, updated when a hold ended. Through a stall of 6 s it read 0, then 6 for good.
-  It now reads 5.6 during that stall, 6.2 after it, and 0 within a minute.
+  It now reads 5.6 during that stall, 6.2 after it, and then 0.
+- The report first named the links that were busiest in the night's last quarter. On `sim-240-degraded` under `local` the weak
+  uplinks are full for most of the night and only 54% used in its tail, so it missed them. It now ranks by time spent full.
+- The first warning of slow disks named three healthy ones, whose rates rested on a few small reads. It now needs a busy disk.
+- With 2,400 hosts in each of 50 running shuffles, a refresh of the page took 2 to 4 s of processor, because each story summed
+  its neighbours again. Summing each shuffle at most once a second made that 0.25 s. At its limit the book takes 150 MB.

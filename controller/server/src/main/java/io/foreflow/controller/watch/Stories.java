@@ -78,7 +78,8 @@ final class Stories {
                     .sorted(Comparator.comparing((ShuffleTally tally) -> tally.sum(nowMillis).outputs() > 0)
                             .thenComparingLong(tally -> tally.sum(nowMillis).activeMillis()))
                     .iterator();
-            while (parts > PARTS_MAX) {
+            // With room to spare, so that this is rare.
+            while (parts > PARTS_MAX / 2) {
                 ShuffleTally tally = leastAlive.next();
                 parts -= tally.countParts();
                 tally.close(nowMillis);
