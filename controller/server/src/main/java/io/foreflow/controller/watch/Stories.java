@@ -75,7 +75,8 @@ final class Stories {
         if (parts > PARTS_MAX) {
             // A closed shuffle hears no more reports, so those that can have none go first.
             Iterator<ShuffleTally> leastAlive = tallies.values().stream()
-                    .sorted(Comparator.comparing((ShuffleTally tally) -> tally.sum(nowMillis).outputs() > 0)
+                    .sorted(Comparator.comparing(
+                                    (ShuffleTally tally) -> tally.sum(nowMillis).outputs() > 0)
                             .thenComparingLong(tally -> tally.sum(nowMillis).activeMillis()))
                     .iterator();
             // With room to spare, so that this is rare.
