@@ -60,7 +60,7 @@ opt_in() {
         mapreduce.reduce.shuffle.{connect.timeout=5000,fetch.retry.enabled=true,retry-delay.max.ms=3000}
 }
 opt_out() { spark_defaults && mapred_site; }
-decommission() { echo "${workers[0]}" >"$work/excluded" && hadoop org.apache.hadoop.yarn.client.cli.RMAdminCLI -refreshNodes -g 600 -client 2>/dev/null; }
+decommission() { echo "${workers[0]}" >"$work/excluded" && hadoop org.apache.hadoop.yarn.client.cli.RMAdminCLI -refreshNodes -g 600 -client 2>&1 | tail -n 1; }
 page() { curl -sS --cacert "$etc/authority.pem" --cert "$etc/operator0.pem" --key "$etc/operator0.key" -m 5 \
     $(for id in 0 1 2; do echo "--resolve foreflow:7${id}02:127.0.0.1 https://foreflow:7${id}02/api/agents"; done) | grep -oE '"(name|connected)" ?: ?[^,]*' | xargs; }
 # 32c34be knows no retired hosts, and serves one framework.
@@ -89,11 +89,12 @@ at 215 master operate status
 at 215 1 doctor
 
 at 230 all update_topology 0 1 2 3
+at 235 3 sed -i "s/^mode: .*/mode: active/" "$etc/agent.yaml"
 at 235 3 start_agent
-at 245 3 doctor
 at 250 3 check_health on
 at 250 3 start_node_manager
 at 250 master page
+at 265 3 doctor
 at 270 master decommission
 at 350 all update_topology 1 2 3
 at 355 0 down agent

@@ -29,7 +29,11 @@ public final class ListenException extends BadInputException {
 
     public static ListenException of(Address address, Throwable cause) {
         return Network.isOwn(address.resolve().getAddress())
-                ? new ListenException(address, cause.getMessage() + "; is another process there already?", false)
+                ? new ListenException(
+                        address,
+                        String.valueOf(cause.getMessage()).replaceFirst("^bind.*?: ", "")
+                                + "; is Foreflow, or another program, running there already?",
+                        false)
                 : new ListenException(address, "this machine does not have that address", true);
     }
 

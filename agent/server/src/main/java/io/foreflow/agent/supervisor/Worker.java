@@ -11,6 +11,7 @@ import io.foreflow.common.Spool;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,11 +61,12 @@ public final class Worker {
         HostService service =
                 role == WorkerRole.FORWARDER ? new FallbackForwarder(settings, problems) : new Agent(settings);
         awaitCue();
-        String cause = System.getenv().getOrDefault(CAUSE_VARIABLE, "");
-        switch (role) {
-            case AGENT -> {}
-            case AGENT_AS_BEFORE -> problems.add("The agent runs with the last settings that worked", cause);
-            case FORWARDER -> problems.add("Traffic is only forwarded, since the agent cannot run", cause);
+        if (role != WorkerRole.AGENT) {
+            problems.watch(
+                    role == WorkerRole.FORWARDER
+                            ? "Traffic is only forwarded, since the agent cannot run"
+                            : "The agent runs with the last settings that worked",
+                    () -> Optional.of(System.getenv().getOrDefault(CAUSE_VARIABLE, "")));
         }
         if (role != WorkerRole.FORWARDER) {
             HostClaim.take(settings.agent());
@@ -72,6 +74,8 @@ public final class Worker {
         service.start(supervisor, problems);
         if (role == WorkerRole.AGENT) {
             supervisor.worked(settings);
+        } else {
+            problems.list().forEach(LOG::error);
         }
         runInBackground("heartbeat", () -> beatFor(service.loop()));
         service.stopped().join();
