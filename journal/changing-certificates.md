@@ -30,5 +30,8 @@ each handshake and after each reload, and passes no byte until it has.
 **Expiry closes nothing.** Closing connections at the instant of expiry would turn a forgotten renewal into a cluster-wide
 event in the middle of a night. For the same reason an agent starts with an expired certificate, and only logs it.
 
+**Files are replaced atomically and synced**, since a renewal that is interrupted must not leave half a key. For 2,400 hosts
+that took `certs` from 8 s to 17 s, in one run each on a busy machine.
+
 **`doctor` shakes hands.** Three files from a foreign authority are consistent among themselves, so no local check can find
 them. In TLS 1.3 the client's handshake ends before the server has judged it, so `doctor` waits half a second for a close.

@@ -24,7 +24,19 @@ would have been booked to the disk. The brake is therefore a state of the connec
 An encrypted connection shows no requests. A quiet time cannot mark the end of an answer, because a slow disk is quiet too.
 What does hold is that a server speaks only when asked: any stretch that ends in the server's bytes was a wait.
 
-RESULTS
+`ExplainIT` runs real Spark on two hosts, with a shuffle of 186 MB of which 93 MB is fetched. The slow disk is a relay in front
+of one shuffle service, at 4 MB/s in the first run and 2 MB/s in the second. Seconds, on a busy machine:
+
+| Application | Spark's fetch wait | Agents' sum | `explain` says |
+|---|---|---|---|
+| Bypasses the agents | 0.24, 0.17 | None | Not managed, and names no disk |
+| `observe` | 0.07, 0.12 | 0.3, 0.7 | Only observed |
+| Encrypted, slow disk | 10.8, 19.2 | 7.9, 13.6 | Not managed. Two tasks wait on one connection, which is counted once |
+| `active`, slow disk | 8.8, 17.4 | 8.1, 17.9 | Names the slow disk |
+
+The first wording called the sum an upper bound on Spark's figure. The last row's first run shows that it is not: Spark also
+waits while it connects, authenticates and opens a stream. A third run, at a load average over 100, showed 0.1 s held in
+`observe`. That was the agent's own delay in passing requests on, so it stays in the figure.
 
 ## How it reaches the leader
 

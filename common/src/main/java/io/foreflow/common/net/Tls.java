@@ -12,6 +12,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +27,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,6 +127,17 @@ final class Tls {
         }
     }
 
+    private static String explain(Throwable refusal) {
+        if (refusal.getCause() != null) {
+            return explain(refusal.getCause());
+        } else if (refusal instanceof CertificateExpiredException) {
+            return "its certificate has expired (" + refusal.getMessage() + ")";
+        }
+        return refusal instanceof NotSslRecordException
+                ? "it does not speak TLS"
+                : String.valueOf(refusal.getMessage());
+    }
+
     /**
      * Lets nothing through from a peer that is shut out. It is a handler and not a trust manager, because a resumed session
      * or an open connection asks no trust manager.
@@ -163,11 +174,7 @@ final class Tls {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             if (cause.getCause() instanceof SSLException refusal) {
-                Throwable root = refusal;
-                while (root.getCause() != null) {
-                    root = root.getCause();
-                }
-                refuse(root instanceof NotSslRecordException ? "it does not speak TLS" : root.getMessage());
+                refuse(explain(refusal));
             } else {
                 context.fireExceptionCaught(cause);
             }
@@ -188,7 +195,7 @@ final class Tls {
             }
         }
 
-        private void refuse(@Nullable String reason) {
+        private void refuse(String reason) {
             accepted = false;
             String host = channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getHostString() : "a peer";
             String message = "TLS with " + host + " failed: " + reason;
