@@ -1,5 +1,6 @@
 package io.foreflow.cli;
 
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,8 +32,7 @@ class YarnIT {
                         """),
                 "foreflow",
                 "spark.dynamicAllocation.enabled=true",
-                "spark.dynamicAllocation.executorIdleTimeout=5s",
-                "spark.dynamicAllocation.schedulerBacklogTimeout=200ms");
+                "spark.dynamicAllocation.executorIdleTimeout=5s");
         assertAllManaged(run);
         assertThat(lab.executorLogs().contains("Starting executor ID 4"))
                 .as("executors were replaced")
@@ -62,8 +62,9 @@ class YarnIT {
                 "spark.shuffle.push.maxBlockSizeToPush=64k",
                 "spark.shuffle.push.minShuffleSizeToWait=1k");
         assertAllManaged(run);
-        assertThat(lab.logs("yarn-nodemanager0.log") + lab.logs("yarn-nodemanager1.log"))
-                .contains("finalization of shuffle merge completed");
+        assertThat(Pattern.compile("[1-9]\\d* \\([^)]*\\) push-merged-local").matcher(lab.executorLogs()).find())
+                .as("blocks were pushed and merged")
+                .isTrue();
         assertThat(lab.history("foreflow", "served")).isNotEmpty();
     }
 

@@ -17,7 +17,7 @@ final class ExecutorLog implements LogTailer.Reader {
     private static final Pattern DIRECTORY =
             Pattern.compile("Created local directory at ([^\\x00]*?/blockmgr-[\\w-]+)");
     private static final Pattern EXECUTOR = Pattern.compile("Starting executor ID (\\S+) on host");
-    private static final Pattern SHUFFLE = Pattern.compile("Don't have map outputs for shuffle (\\d{1,9}),");
+    private static final Pattern SHUFFLE = Pattern.compile("Don't have map(?:/merge)? outputs for shuffle (\\d{1,9}),");
     private static final Pattern TASK = Pattern.compile("(Running|Finished|killed|Exception in) task (\\d{1,9})\\.\\d+"
             + " in stage (\\d{1,9})\\.(\\d{1,9}) \\(TID (\\d{1,18})\\)");
 
@@ -43,7 +43,7 @@ final class ExecutorLog implements LogTailer.Reader {
             if (!old) {
                 tasks.accept(task(found));
             }
-        } else if ((found = find(text, "map outputs for shuffle ", SHUFFLE)) != null) {
+        } else if ((found = find(text, " outputs for shuffle ", SHUFFLE)) != null) {
             if (!old) {
                 tasks.accept(new TaskLine.NeedsShuffle(Integer.parseInt(found.group(1))));
             }

@@ -28,6 +28,13 @@ class ReducersTest {
     }
 
     @Test
+    void knowsTheLineOfAPushBasedShuffleToo() {
+        running(4, "1.0");
+        log.line("INFO MapOutputTrackerWorker: Don't have map/merge outputs for shuffle 3, fetching them", false);
+        assertThat(heard).containsExactly("3:4-5");
+    }
+
+    @Test
     void predictsBothSidesOfAJoin() {
         running(4, "2.0");
         needs(0);
