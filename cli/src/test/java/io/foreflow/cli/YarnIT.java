@@ -1,12 +1,12 @@
 package io.foreflow.cli;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,9 @@ class YarnIT {
                 "spark.shuffle.push.maxBlockSizeToPush=64k",
                 "spark.shuffle.push.minShuffleSizeToWait=1k");
         assertAllManaged(run);
-        assertThat(Pattern.compile("[1-9]\\d* \\([^)]*\\) push-merged-local").matcher(lab.executorLogs()).find())
+        assertThat(Pattern.compile("[1-9]\\d* \\([^)]*\\) push-merged-local")
+                        .matcher(lab.executorLogs())
+                        .find())
                 .as("blocks were pushed and merged")
                 .isTrue();
         assertThat(lab.history("foreflow", "served")).isNotEmpty();
