@@ -2,9 +2,9 @@ package io.foreflow.lab.simulator;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.lab.report.Comparison;
+import io.foreflow.lab.report.LearnedNights;
 import io.foreflow.lab.report.ReportFiles;
 import io.foreflow.lab.report.RunReport;
-import io.foreflow.lab.scenario.LearnedNights;
 import io.foreflow.lab.scenario.Observed;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.RunOptions;

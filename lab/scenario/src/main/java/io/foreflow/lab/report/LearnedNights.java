@@ -1,4 +1,4 @@
-package io.foreflow.lab.scenario;
+package io.foreflow.lab.report;
 
 import com.google.protobuf.TextFormat;
 import io.foreflow.common.BadInputException;
