@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,6 +26,10 @@ public final class Deployment implements AutoCloseable {
     /** A request may wait for three lookups in a row, and must not wait for 5 s in all. */
     private static final Duration LOOKUP_LIMIT = Duration.ofMillis(1500);
 
+    /** About 100 MB. An executor has 64 on each disk, and a MapReduce output has one or two. */
+    private static final int SUBDIRECTORIES_MAX = 131_072;
+
+    private final Semaphore subdirectories = new Semaphore(SUBDIRECTORIES_MAX);
     private final List<Volume> disks;
     private final List<Volume> logs;
     private final Quota quota;
@@ -157,15 +162,15 @@ public final class Deployment implements AutoCloseable {
         return IntStream.range(0, roots.size())
                 .mapToObj(number -> {
                     Path root = roots.get(number).toAbsolutePath();
-                    return new Volume(root, number, lookups.apply(root), this::inotify, loop);
+                    return new Volume(root, number, lookups.apply(root), this::newWatcher, loop);
                 })
                 .toList();
     }
 
-    private Inotify inotify() {
+    private TreeWatcher newWatcher() {
         if (inotify == null) {
             inotify = new Inotify();
         }
-        return inotify;
+        return new TreeWatcher(inotify, subdirectories);
     }
 }

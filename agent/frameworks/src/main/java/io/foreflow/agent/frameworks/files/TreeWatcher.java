@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -220,6 +221,7 @@ public final class TreeWatcher implements AutoCloseable {
 
         void forget() {
             forgotten = true;
+            subdirectories.release(fromRoot.isEmpty() ? 0 : 1);
             polled.remove(this);
             unsubscribe();
             children.values().forEach(Directory::forget);
@@ -303,7 +305,8 @@ public final class TreeWatcher implements AutoCloseable {
                 identityByFile.put(name, identityOf(found));
             } else if (found.isDirectory()
                     && children.size() < SUBDIRECTORIES_MAX
-                    && !root.listener.isDormant(root.path, entry)) {
+                    && !root.listener.isDormant(root.path, entry)
+                    && subdirectories.tryAcquire()) {
                 List<String> steps =
                         Stream.concat(fromRoot.stream(), Stream.of(name)).toList();
                 Directory child = new Directory(root, entry, steps, found);
@@ -326,6 +329,7 @@ public final class TreeWatcher implements AutoCloseable {
     }
 
     private final Inotify inotify;
+    private final Semaphore subdirectories;
     private final ScheduledExecutorService worker =
             new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("file-watch", true));
     private final Set<Root> roots = new HashSet<>();
@@ -334,7 +338,9 @@ public final class TreeWatcher implements AutoCloseable {
     private final AtomicInteger watches = new AtomicInteger();
     private long rootsCheckedNanos = System.nanoTime();
 
-    TreeWatcher(Inotify inotify) {
+    /** Each subdirectory takes a permit, which bounds the memory of all watchers together. */
+    TreeWatcher(Inotify inotify, Semaphore subdirectories) {
+        this.subdirectories = subdirectories;
         this.inotify = inotify;
         after(POLL_NANOS, this::poll);
     }

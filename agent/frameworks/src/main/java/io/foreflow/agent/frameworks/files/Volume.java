@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
 public final class Volume {
     private final Path root;
     private final int number;
-    private final Supplier<Inotify> inotify;
+    private final Supplier<TreeWatcher> newWatcher;
     private final Handoff toLoop;
     final Lookups lookups;
     private @Nullable TreeWatcher watcher;
 
-    Volume(Path root, int number, Lookups lookups, Supplier<Inotify> inotify, Executor loop) {
+    Volume(Path root, int number, Lookups lookups, Supplier<TreeWatcher> newWatcher, Executor loop) {
         this.root = root;
         this.number = number;
         this.lookups = lookups;
-        this.inotify = inotify;
+        this.newWatcher = newWatcher;
         this.toLoop = new Handoff(loop);
     }
 
@@ -34,7 +34,7 @@ public final class Volume {
     /** For the loop to call. It starts when it is first asked for. */
     public TreeWatcher watcher() {
         if (watcher == null) {
-            watcher = new TreeWatcher(inotify.get());
+            watcher = newWatcher.get();
         }
         return watcher;
     }

@@ -25,6 +25,9 @@ final class Reducers implements Maps {
     /** A stage asks for its shuffles as soon as its first task is running. */
     private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Ranges are worked out again only after a rest, so that no application takes over a tenth of the loop for it. */
+    private static final long REST_NANOS_PER_PARTITION = 2000;
+
     private static final int SHUFFLES_PER_STAGE_MAX = 16;
 
     /** Hears each reducer once, as far as memory reaches. */
@@ -49,6 +52,8 @@ final class Reducers implements Maps {
     private final Map<Long, Integer> placeByTask = new Recent<>(1024);
 
     private @Nullable Stage latestReader;
+    private long inferredNanos;
+    private long restNanos;
 
     /** Whether it runs SQL, or a task has read several partitions. If not, a task's index is its partition. */
     private boolean coalesces;
@@ -171,6 +176,7 @@ final class Reducers implements Maps {
             return;
         }
         latestReader = stage;
+        stages.values().stream().filter(old -> old.running.isEmpty()).forEach(old -> old.ranges = Optional.empty());
         if (lastReaders.put(shuffle, stage) != null && !stage.retried) {
             reported.removeIf(reducer -> reducer.shuffle == shuffle);
             sink.readAgain(shuffle, nowNanos);
@@ -198,7 +204,7 @@ final class Reducers implements Maps {
         if (!stage.isPredictable() || open.isEmpty()) {
             return;
         }
-        IntFunction<Optional<Range>> ranges = rangesOf(stage, true);
+        IntFunction<Optional<Range>> ranges = rangesOf(stage, true, nowNanos);
         for (Stage.Task task : open) {
             ranges.apply(stage.placeOf(task)).ifPresent(range -> {
                 task.range = range;
@@ -216,18 +222,24 @@ final class Reducers implements Maps {
                 sink.ended(shuffle, range.first(), range.end(), nowNanos);
             }
         }
-        stage.ended(task, rangesOf(stage, false));
+        stage.ended(task, rangesOf(stage, false, nowNanos));
     }
 
     /** If it must be {@code sure}, it gives nothing beyond a partition that may have been split. */
-    private IntFunction<Optional<Range>> rangesOf(Stage stage, boolean sure) {
+    private IntFunction<Optional<Range>> rangesOf(Stage stage, boolean sure, long nowNanos) {
         if (!coalesces) {
             return place -> place < 0 ? Optional.empty() : Optional.of(new Range(place, place + 1));
         }
-        Optional<TaskRanges> inferred = TaskRanges.infer(stage.shuffles.stream()
-                .map(profiles::get)
-                .filter(Objects::nonNull)
-                .toList());
+        if (nowNanos - inferredNanos >= restNanos || restNanos == 0) {
+            stage.ranges = TaskRanges.infer(stage.shuffles.stream()
+                    .map(profiles::get)
+                    .filter(Objects::nonNull)
+                    .toList());
+            inferredNanos = nowNanos;
+            restNanos = REST_NANOS_PER_PARTITION
+                    * stage.ranges.map(TaskRanges::partitions).orElse(0);
+        }
+        Optional<TaskRanges> inferred = stage.ranges;
         boolean maySplit = sure && stage.shuffles.size() > 1;
         return place -> inferred.flatMap(ranges -> ranges.at(place)
                 .filter(range -> !maySplit

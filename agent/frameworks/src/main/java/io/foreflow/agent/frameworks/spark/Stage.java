@@ -45,6 +45,9 @@ final class Stage {
     final Set<Integer> shuffles = new LinkedHashSet<>();
     final Map<Long, Task> running = new Recent<>(TASKS_MAX);
 
+    /** As they were last worked out. */
+    Optional<TaskRanges> ranges = Optional.empty();
+
     private final BitSet askedByOthers = new BitSet();
     private final Deque<Integer> lastEnded = new ArrayDeque<>();
 

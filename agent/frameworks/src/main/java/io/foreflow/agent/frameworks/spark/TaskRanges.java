@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,7 @@ final class TaskRanges {
     private final double[] before;
 
     private final IntList starts = new IntArrayList();
-    private final double hotBytes;
+    private final BitSet hot = new BitSet();
 
     private TaskRanges(double[] sizes, List<Range> asked) {
         before = new double[sizes.length + 1];
@@ -41,7 +42,9 @@ final class TaskRanges {
             before[partition + 1] = before[partition] + sizes[partition];
         }
         Arrays.sort(sizes);
-        hotBytes = HOT_TIMES_MEDIAN * sizes[sizes.length / 2];
+        for (int partition = 0; partition < sizes.length; partition++) {
+            hot.set(partition, bytes(partition, partition + 1) > HOT_TIMES_MEDIAN * sizes[sizes.length / 2]);
+        }
         cut(asked, asked.stream().allMatch(range -> range.end - range.first == 1) ? -1 : targetBytes(asked));
     }
 
@@ -72,12 +75,8 @@ final class TaskRanges {
 
     /** Whether Spark may have shared one of these partitions among several tasks, if the stage is a join. */
     boolean hasHotPartition(int first, int end) {
-        for (int partition = first; partition < end; partition++) {
-            if (bytes(partition, partition + 1) > hotBytes) {
-                return true;
-            }
-        }
-        return false;
+        int next = hot.nextSetBit(first);
+        return next >= 0 && next < end;
     }
 
     /** In order, with those that overlap joined. */
@@ -152,7 +151,7 @@ final class TaskRanges {
         }
     }
 
-    private int partitions() {
+    int partitions() {
         return before.length - 1;
     }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ class TreeWatcherTest implements TreeWatcher.Listener {
     @TempDir
     Path top;
 
+    private final Semaphore permits = new Semaphore(100);
     private final Set<Path> seen = ConcurrentHashMap.newKeySet();
 
     @Override
@@ -45,7 +47,7 @@ class TreeWatcherTest implements TreeWatcher.Listener {
         Random random = new Random(7);
         Set<Path> present = new HashSet<>();
         try (Inotify inotify = events ? new Inotify() : new Inotify(Inotify.NONE);
-                TreeWatcher watcher = new TreeWatcher(inotify)) {
+                TreeWatcher watcher = new TreeWatcher(inotify, permits)) {
             watcher.watch(top.resolve("root"), TreeWatcher.Writes.NONE, this);
             for (int step = 1; step <= 3000; step++) {
                 Path directory =
@@ -64,6 +66,21 @@ class TreeWatcherTest implements TreeWatcher.Listener {
                     await().untilAsserted(() -> assertThat(seen).isEqualTo(present));
                 }
             }
+            OddFiles.deleteTree(Files.createDirectories(top.resolve("root")));
+            await().until(() -> seen.isEmpty() && permits.availablePermits() == 100);
+        }
+    }
+
+    @Test
+    void followsOnlySoManyDirectories() throws IOException {
+        for (int directory = 0; directory < 150; directory++) {
+            Files.createFile(Files.createDirectory(top.resolve("d" + directory)).resolve("file"));
+        }
+        try (Inotify inotify = new Inotify();
+                TreeWatcher watcher = new TreeWatcher(inotify, permits)) {
+            watcher.watch(top, TreeWatcher.Writes.NONE, this);
+            await().until(() -> seen.size() >= 100);
+            assertThat(watcher.watches()).isEqualTo(101);
         }
     }
 
@@ -73,7 +90,7 @@ class TreeWatcherTest implements TreeWatcher.Listener {
         Path root = Files.createDirectories(top.resolve("disk/root"));
         Path hidden = Files.createFile(root.resolve("hidden"));
         try (Inotify inotify = new Inotify();
-                TreeWatcher watcher = new TreeWatcher(inotify)) {
+                TreeWatcher watcher = new TreeWatcher(inotify, permits)) {
             watcher.watch(root, TreeWatcher.Writes.NONE, this);
             await().until(() -> seen.equals(Set.of(hidden)));
             Files.move(top.resolve("disk"), top.resolve("beneath"));
