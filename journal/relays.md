@@ -1,0 +1,99 @@
+# A relay in each rack
+
+## The problem
+
+Across machines, 2,400 agents gave a p99 of 1,100 to 2,900 ms and tens of thousands of lapsed leases, while the leader's own
+threads were a third busy. Its machine could not carry the packets: 105,000 a second with no storm at all.
+[fewer-packets.md](fewer-packets.md) had considered a relay and dropped it, because one machine gains nothing from it.
+
+A throw-away skeleton, with mutual TLS and fsync but no planner, came first. It ran on 60 machines for racks and three
+controllers, on a quieter day than the product did. Each figure is the p99 in ms of a run of 20 storms of 400,000.
+
+| Skeleton | Over 1 s | At one instant | Agents that lapsed |
+|---|---|---|---|
+| A connection for each agent | 1,830 | 1,830 | All |
+| The same, with the smallest encoding | 1,830 | | 2,135 |
+| A relay, 10 bytes up and 10 down for a transfer | 21, 22, 23 | 73, 91, 111 | Up to 120 |
+| A relay, 4 + 2 bytes | 26 | 46, 55, 61 | 0 |
+| A relay, 2 + 1 bytes | 20 | 32, 39, 41 | 0 |
+
+So bytes alone change nothing, and a relay need only multiplex.
+
+## What the relay is
+
+| Option | Verdict |
+|---|---|
+| It ends TLS, merges reports and hands leases on | No. It would need a key that speaks for a rack, and could acknowledge what no leader holds. The protocol simulation keeps this as a broken variant, and both checkers catch it |
+| **It passes each agent's TLS on, unread** | Kept. To the protocol it is only a slow network, so no promise needs a new argument. The leader still decrypts every renewal, and that did not show as a cost |
+| TLS on the trunk as well | No. It would encrypt everything twice, to protect bytes that anyone may send to the same port anyway. A trunk is limited to 256 streams |
+| HTTP/2 streams for the trunk | No. The trunk needs a number and a length. Flow control for each stream would add packets, and a stream that is not read is simply cut |
+| Inside the agent's process | No. An agent's loop carries shuffle data and restarts at every upgrade |
+
+The relay cannot see what is urgent. Guessing by a record's size would have worked only by accident, so the agent says so, in a
+header outside TLS.
+
+Every series of attempts starts with the relays and ends with going straight. The first design went round all three ways in
+turn, and so a third of all agents would have landed on a restarted controller directly. For the same reason the relay makes
+its trunk when an agent asks, and not on a timer.
+
+## What it took to make it fast
+
+The machines were shared, and for minutes at a time a controller's lost one to three of its eight cores to other tenants. The
+same build gave a median of 35 ms in one run and 110 ms in another. Figures are p50 / p99 in ms, for storms over 1 s.
+
+| Step | Result |
+|---|---|
+| Relays that hold urgent bytes for 2 ms, as the skeleton's did | 37 / 110, over 10 storms, with two badly starved followers |
+| Packed columns, and other controllers' machines | 35 / 85, over 8 storms |
+| A least gap between a trunk's packets | See below |
+| Plans wait out the storm | 21 to 27 / 50 to 61 in quiet storms, from 26 to 36 / 55 to 101 |
+
+**The gap.** The leader answered each rack after every commit, which was 40,000 packets a second, and this network's round trip
+goes from 3 to 40 ms at that rate. One run changed the setting every 20 s. These are the medians of its storms:
+
+| Least gap at the relay, and at the leader | p50 | p99 |
+|---|---|---|
+| None | 113 | 564 |
+| 4 ms, 4 ms | 78 | 314 |
+| 7 ms, 7 ms | 51 | 130 |
+| 7 ms, 7 ms, without the change below | 35 | 112 |
+| 11 ms, 11 ms | 42 | 90 |
+| 8 ms, 3 ms | 35 | 79 |
+
+The last four are within the noise of each other, and the row for 4 ms may still be recovering from the one before it. Seven
+was kept, since on a good network the gap is pure delay.
+
+**Endings that wait for an announcement** (up to 250 ms) would have saved two reports in five. The table shows no gain, so
+it was dropped. The patch is in [experiments/late-endings](../experiments/late-endings/README.md).
+
+**The plans.** We had counted only transfers and assignments, as the skeleton did. Counting the leader's output by kind gave, in 5 s
+of storms, 96 MB of standing plans, 29 MB of reducers and 15 MB of assignments. A plan is 9 kB, and goes to every host. Sending
+only its changes would help less in a storm, where half of its keys are new. So it waits until the storm is over.
+
+**Handshakes.** A rack that changes relay brings 40 TLS handshakes to one shard at once, so they moved to a pool of threads. At first
+every server used that pool, and a restarted controller took 15 s to reach its peers, behind 2,400 agents. Only the receivers'
+port uses it now, newest first.
+
+## The encoding
+
+One pair of machines carried 45 MB/s, whatever the congestion control, so replicating a storm of one instant costs 24 ms for
+each MB. That is most of its time. These sizes are worked out for the benchmark's storms:
+
+| For each transfer | Up and in the log | Down |
+|---|---|---|
+| Protobuf's varints | 9 bytes | 7 |
+| Each column in the bits that its range needs | 6.6 | 1.5 |
+| **The same, with sizes cut to ten bits** | 4.7 | 1.5 |
+
+Sizes only weigh a plan, so 0.2% does not matter. Compressing the log in transit would have left the stored format alone, but
+exact sizes are nearly random, and are half of it. The skeleton's 2 bytes assumed that a size is a map's factor times a
+reducer's, which real outputs need not obey. The price of packing is a second format of entries. The leader allows it only when
+every replica has said that it reads it, so a rolling upgrade works, and going back afterwards does not.
+
+## What is left
+
+A storm over 1 s has a p99 of about twice its median, because an agent has one report in flight, and a quarter of its
+announcements wait for the answer to the last. Two in flight should bring a quiet storm under 50 ms. It was not built: a
+refusal would then have to cancel the report behind it, or the ledger would skip transfers that it later acknowledges.
+It would also not cure the worst storms, of 300 ms and more, which decide a run's p99. Those came with stolen processor time, or looked like
+one TCP retransmission timeout. A trunk makes a whole rack share such a stall, so lapses come forty at a time.
