@@ -109,8 +109,9 @@ public final class RandomFaults {
             return Optional.empty();
         }
         agentRestedMillis.put(host, endMillis + AGENT_REST_MILLIS);
+        boolean mayRelay = hardware.hostsPerRack() >= 2 && host % hardware.hostsPerRack() < 2;
         return Optional.of(pick(ANY_NODE) + ": rack" + hardware.rackOf(host) + "/host" + host % hardware.hostsPerRack()
-                + pick(List.of("", "/agent")));
+                + pick(mayRelay ? List.of("", "/agent", "/relay") : List.of("", "/agent")));
     }
 
     private String aSwitch() {
