@@ -31,3 +31,23 @@ an event that lacks a field is an error and not a zero.
 
 Agents' own reasons for ending a transfer are taken on trust. Times come from wall clocks, so a run on several machines
 needs `--skew`, which loosens each comparison across machines by that much.
+
+## Absence is not innocence
+
+The checker at 32c34be printed how much it had checked, and we took that for enough. It still exited with 0 on a history with no
+`leader_knows` events, on one with no `steered` events, and on one in which every job had failed. Every rule looked for a bad
+event, so losing events could only help.
+
+| Option | Verdict |
+|---|---|
+| Demand a least count of each kind | A night of small blocks rightly steers nothing, and `stock` has no leader |
+| Demand what other events imply | Kept. Taking office implies a ledger. Steering is implied by the switches, which now record each host's first marked packet |
+
+The idle-disk rule needs two witnesses for the same reason. The agent says that a request waits, and the emulated disk says that
+nobody wants bytes. To test it we turned the scheduler's detection of stopped readers off. The old example then still passed,
+and rightly: its four frozen reducers now share one connection, and so hold only one of the disk's places. With eight frozen
+applications, another job took 22.6 s and the checker reported it. With detection on, that job took 4.5 s, against 2.2 s under
+`stock`, and waited 1.9 s at the idle disk.
+
+Caps and order are sampled every 20 ms, and count only when two samples in a row show them. An agent that wakes from a pause can
+take a sample before its lease's timer has run, and one sample would then be an act under a deposed leader.
