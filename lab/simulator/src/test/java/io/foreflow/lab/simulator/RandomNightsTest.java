@@ -6,6 +6,7 @@ import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.simulator.policy.Tuning;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -82,7 +83,10 @@ class RandomNightsTest {
 
     private record Failure(long seed, RandomNight night, Throwable cause) {
         String summary() {
-            String where = cause instanceof AssertionError ? "" : " at " + cause.getStackTrace()[0];
+            // The JVM leaves the trace out of an exception that it has thrown often.
+            String where = cause instanceof AssertionError
+                    ? ""
+                    : " at " + Arrays.stream(cause.getStackTrace()).limit(3).toList();
             return cause.toString().replaceAll("\\s+", " ") + where;
         }
 
