@@ -1,5 +1,6 @@
 package io.foreflow.common.settings;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +28,7 @@ public record Address(String host, int port) {
     }
 
     /** Looks the name up, and so may block. False for a name that is unknown. */
+    @JsonIgnore
     public boolean isLoopback() {
         InetSocketAddress resolved = resolve();
         return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
