@@ -63,9 +63,9 @@ opt_out() { spark_defaults && mapred_site; }
 decommission() { echo "${workers[0]}" >"$work/excluded" && hadoop org.apache.hadoop.yarn.client.cli.RMAdminCLI -refreshNodes -g 600 -client 2>&1 | tail -n 1; }
 page() { curl -sS --cacert "$etc/authority.pem" --cert "$etc/operator0.pem" --key "$etc/operator0.key" -m 5 \
     $(for id in 0 1 2; do echo "--resolve foreflow:7${id}02:127.0.0.1 https://foreflow:7${id}02/api/agents"; done) | grep -oE '"(name|connected)" ?: ?[^,]*' | xargs; }
-# 32c34be knows no retired hosts, and serves one framework.
+# 32c34be knows no retired hosts or marks, and serves one framework.
 install_old() {
-    unpack old && sed -i 's/, retired: true//' "$etc/topology.yaml" && rm -rf "$work/foreflow-agent"
+    unpack old && sed -i 's/, retired: true//; /^marks:/d' "$etc/topology.yaml" && rm -rf "$work/foreflow-agent"
     sed -i "s#^framework_conf: .*#framework: {name: spark, disks: [$work/local]}#; s/^mode: .*/mode: active/" "$etc/agent.yaml"
 }
 upgrade() { ln -sfn "$work/opt/new" "$work/opt/foreflow" && example agent-yarn.yaml | sed 's/^mode: .*/mode: active/' >"$etc/agent.yaml"; }
