@@ -15,6 +15,10 @@ The agents' waits are summed over reducers, so they cannot be set against a job'
 for the cluster is the sum over hosts, which at any real size is the whole run and says nothing. The verdict gives the worst
 host's, and says what that assumes. Its two thresholds, a tenth of the time and 120 MB/s, are judgements and were not fitted.
 
+It was tried at both ends. On a disk capped at 150 operations a second, a client took 17.1 s to fetch 400 MB in blocks of 100 kB. The
+verdict said 16.8 s of 17.0 s, at 24 MB/s, and "try active". For a Spark job whose shuffles stayed in memory it said 1.1 s of 6.7 s, at
+264 MB/s, and "do not adopt". No case near a threshold has been tried.
+
 ## Stable numbers
 
 | Option | Verdict |

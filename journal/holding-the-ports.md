@@ -21,7 +21,7 @@ The worker asks for each address, so a supervisor need not understand the settin
 the last settings that worked as text. The Unix socket is abstract, so a full disk cannot stop it, and it answers only the
 supervisor's own children.
 
-[Ten kills and drains](../experiments/agent-restarts/README.md) reran 16 maps before, and none in each of two runs after. The
+[Ten kills and drains](../experiments/agent-restarts/README.md) reran 16 maps before, and none in each of four runs after. The
 window that remains is a call that an agent has accepted when it dies. That is a millisecond or so for each pair of executors,
 or the whole second for which an agent hangs.
 
@@ -41,6 +41,9 @@ The old rule, that a first start with bad settings exits with 2, is right for a 
 reboots. Now the supervisor goes down a ladder: the files, the last settings that worked, plain forwarding. The price is that a
 mistake can go unseen, so each step is listed at `/api/problems`, `doctor` fails for it, and `drain --all` stops at the first
 host that comes back with a new one.
+
+A disk that hangs is worse than one that fails, since the start never ends. Each of an agent's own files now gets 5 s. With `state`
+and `history` on a mount that never answers, the agent served after 27 s.
 
 A worker's heartbeat was written by its event loop to a pipe, which fills after 1.8 hours of a paused supervisor. A thread now
 writes it, after the loop has run a timer.

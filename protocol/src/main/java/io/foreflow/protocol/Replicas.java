@@ -1,7 +1,6 @@
 package io.foreflow.protocol;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.wire.Hello;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
@@ -32,13 +31,7 @@ final class Replicas {
         this.complaints = new String[count];
         this.replicas = new Replica[count];
         this.wire = wire;
-        this.hello = ToController.newBuilder()
-                .setHello(Hello.newBuilder()
-                        .setVersion(Protocol.VERSION)
-                        .setNode(self.toString())
-                        .setTopology(topology)
-                        .setReadsPacked(true))
-                .build();
+        this.hello = Greeting.of(self, topology);
         for (int controller = 0; controller < count; controller++) {
             disconnected(controller);
         }

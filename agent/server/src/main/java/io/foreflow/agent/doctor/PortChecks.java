@@ -3,9 +3,13 @@ package io.foreflow.agent.doctor;
 import io.foreflow.agent.doctor.Findings.Level;
 import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.Greeting;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -82,7 +86,25 @@ final class PortChecks {
                     "this machine does not have " + own.name() + "'s address, " + own.address(),
                     "correct 'host' or the topology, unless addresses are translated here");
         }
+        checkWelcome(topology, own);
         topology.findSharedAddresses().forEach(shared -> findings.add(Level.WARN, shared, "give each its own"));
+    }
+
+    private void checkWelcome(Topology topology, Topology.Host own) {
+        Network network;
+        try {
+            network = Network.of(config.tls());
+        } catch (BadInputException namedByTheCertificateChecks) {
+            return;
+        }
+        Greeting.findObjections(
+                        ControllerAccess.of(network, config.controllers(), topology)
+                                .from(own, List.of()),
+                        new NodeId(NodeId.Role.AGENT, config.host()))
+                .forEach(objection -> findings.add(
+                        Level.FAIL,
+                        "a controller objects: " + objection,
+                        "copy the controllers' topology file here, or this one there"));
     }
 
     private void checkOwn() {

@@ -5,12 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.protocol.AgentClient;
 import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.Greeting;
 import io.foreflow.wire.Hello;
 import io.foreflow.wire.ToController;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -60,6 +62,24 @@ class RolesTest {
 
             await().until(() -> guidance.assigned.size() == 2);
         }
+    }
+
+    @Test
+    void aGreetingTellsAHostThatItWouldBeRefused() {
+        Channel listener = server.listen(Network.PLAIN, Address.loopback(0));
+        Topology topology = Fixtures.TOPOLOGY;
+        ControllerAccess access = ControllerAccess.of(
+                        Network.PLAIN,
+                        List.of(Address.loopback(((InetSocketAddress) listener.localAddress()).getPort())),
+                        topology)
+                .from(topology.hosts().get(0), List.of());
+
+        assertThat(Greeting.findObjections(access, new NodeId(NodeId.Role.AGENT, 0)))
+                .isEmpty();
+        assertThat(Greeting.findObjections(access, new NodeId(NodeId.Role.AGENT, 99)))
+                .singleElement()
+                .asString()
+                .contains("agent99");
     }
 
     @Test

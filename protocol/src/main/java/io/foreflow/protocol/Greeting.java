@@ -1,0 +1,76 @@
+package io.foreflow.protocol;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageReader;
+import io.foreflow.common.net.MessageWriter;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Hello;
+import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A node's first message to a controller. It begins no session, so anyone may send it to learn how the node would fare. */
+public final class Greeting {
+    private static final int ANSWER_SECONDS = 3;
+
+    private Greeting() {}
+
+    static ToController of(NodeId self, TopologySummary topology) {
+        return ToController.newBuilder()
+                .setHello(Hello.newBuilder()
+                        .setVersion(Protocol.VERSION)
+                        .setNode(self.toString())
+                        .setTopology(topology)
+                        .setReadsPacked(true))
+                .build();
+    }
+
+    /** Blocks, and returns what the controllers that answer hold against this node, each objection once. */
+    public static List<String> findObjections(ControllerAccess access, NodeId self) {
+        EventLoopGroup loop = Network.eventLoops("greeting", 1);
+        try {
+            List<CompletableFuture<String>> answers = access.controllers().stream()
+                    .filter(access.network()::allows)
+                    .map(controller -> greet(loop, access, controller, self))
+                    .toList();
+            return answers.stream()
+                    .map(CompletableFuture::join)
+                    .filter(objection -> !objection.isEmpty())
+                    .distinct()
+                    .toList();
+        } finally {
+            Network.stop(loop);
+        }
+    }
+
+    private static CompletableFuture<String> greet(
+            EventLoopGroup loop, ControllerAccess access, Address controller, NodeId self) {
+        CompletableFuture<String> objection = new CompletableFuture<>();
+        ChannelFuture connected = access.network().connect(loop, controller, channel -> channel.pipeline()
+                .addLast(
+                        new MessageReader(FromController.parser(), Protocol.FROM_CONTROLLER_MAX_BYTES),
+                        new SimpleChannelInboundHandler<FromController>() {
+                            @Override
+                            public void channelActive(ChannelHandlerContext context) {
+                                MessageWriter.send(channel, of(self, access.topology()));
+                            }
+
+                            @Override
+                            protected void channelRead0(ChannelHandlerContext context, FromController answer) {
+                                objection.complete(answer.getStanding().getObjection());
+                            }
+                        },
+                        CloseOnError.INSTANCE));
+        connected.channel().closeFuture().addListener(closed -> objection.complete(""));
+        return objection.completeOnTimeout("", ANSWER_SECONDS, TimeUnit.SECONDS);
+    }
+}
