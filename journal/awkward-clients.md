@@ -82,3 +82,18 @@ the new agent to run side by side, which is not built. The command says what it 
 When the server closed an idle connection, the agent closed its half and waited for the client's. `TCP_USER_TIMEOUT` would
 end that wait, but would also reset a frozen reader that a direct connection tolerates. The agent now closes after 30 s of
 silence instead, with an ordinary close, so the kernel still delivers what it has.
+
+## Readers that stop or crawl
+
+A stream that the network starves looks just like a slow reader, and in the disk model it still counts against the knee. The
+first rule took a place away only from a stream that stayed under 1 MB/s in the top class, four at a time.
+
+| Design | 2,000 readers at 0.8 MB/s | Mean job of `sim-240-1gbit`, seeds 1 and 3 | Verdict |
+|---|---|---|---|
+| The first rule | Not measured | 47.5, 46.4 s | Leaves a disk locked by readers of a few MB/s |
+| Take every place when the disk's streams average under 4 MB/s, in batches that double | 13 s | 50.4, 50.6 s | After 10 s of a starved network it had opened 200 streams, and the disk collapsed when the network recovered |
+| Crawlers keep their places, and other shuffles share one more | 105 s | 63.0, 58.5 s | A bug: it took "some streams were lifted" for "these were", and so took starved streams for stopped ones |
+| The same, mended. Crawlers lose their places once a fetch has waited 23 s | 33 s | 49.5, 48.7 s | Kept |
+
+The makespans of the first and last rows are within 1%. The mean job is 4 to 5% longer in the last. Turning the new rule's parts off one by one
+did not bring that back, so its cause is not known.

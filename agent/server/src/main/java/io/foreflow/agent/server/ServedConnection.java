@@ -26,7 +26,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     static final int REQUESTS_MAX = 20_000;
 
     /**
-     * The scheduler has shorter deadlines of its own, so these matter only if it errs. Spark gives up on a connection
+     * The scheduler has shorter deadlines, so these matter only if it errs or is swamped. Spark gives up on a connection
      * after 120 s without a whole block, and Hadoop after 180 s without a byte.
      */
     static final long LAST_RESORT_NANOS = 100_000_000_000L;
