@@ -125,6 +125,9 @@ final class DiskProfile {
     int busyLimit() {
         if (told || isRoomy()) {
             return limit;
+        } else if (rates[1] == 0 && samples >= FIRST_SAMPLES && !widthKnown) {
+            // Only a single stream can show whether two are already too many.
+            return 1;
         }
         return Math.min(
                 limit,
@@ -303,7 +306,7 @@ final class DiskProfile {
     }
 
     private void judgeWidth(int streams) {
-        if (widthKnown || streams <= width) {
+        if (widthKnown || streams <= width || rates[1] == 0) {
             return;
         }
         if (rates[width] > 0 && rates[streams] > (1 + WIDENING_GAIN / width) * rates[width]) {

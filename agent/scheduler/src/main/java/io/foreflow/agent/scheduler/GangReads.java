@@ -28,20 +28,19 @@ final class GangReads implements ReadPolicy {
     /** This part of the memory is left for blocks that have been asked for, which free it again at once. */
     private static final double ASKED_SHARE = 0.05;
 
-    private record GangId(LocalShuffle shuffle, int first) {}
+    private record GangId(LocalShuffle shuffle, int first, int end) {}
+    static final boolean ALONE_ANY = false;
 
     /** A gang with runs that wait to be read. */
     private static final class Gang {
         final GangId id;
-        final int end;
         final Map<LocalOutput, Run> runs = new Reference2ObjectLinkedOpenHashMap<>(2);
         final long heardNanos;
         long turnNanos;
         boolean assigned;
 
-        Gang(GangId id, int end, long heardNanos) {
+        Gang(GangId id, long heardNanos) {
             this.id = id;
-            this.end = end;
             this.heardNanos = heardNanos;
             this.turnNanos = heardNanos;
         }
@@ -75,9 +74,23 @@ final class GangReads implements ReadPolicy {
 
     Gangs gangsOf(LocalShuffle shuffle) {
         if (shuffle.gangs == null) {
-            shuffle.gangs = new Gangs(shuffle, runs, cache.capacityBytes());
+            int width = proposeWidth(shuffle);
+            // Until the controller speaks, powers of two let hosts with slightly different files agree.
+            boolean alike = ALONE_ANY;
+            shuffle.gangs = new Gangs(shuffle, alike ? width : Integer.highestOneBit(width * 4 / 3), cache.capacityBytes());
         }
         return shuffle.gangs;
+    }
+
+    int proposeWidth(LocalShuffle shuffle) {
+        return shuffle.outputs.isEmpty() ? 0 : Gangs.proposeWidth(shuffle, runs, cache.capacityBytes());
+    }
+
+    /** The controller has chosen the width of a shuffle's gangs. */
+    void assignWidth(LocalShuffle shuffle, int width) {
+        if (width > 0 && (shuffle.gangs == null || shuffle.gangs.width != width)) {
+            shuffle.gangs = new Gangs(shuffle, width, cache.capacityBytes());
+        }
     }
 
     /** The size of the runs that wait for their turn. */
@@ -99,7 +112,7 @@ final class GangReads implements ReadPolicy {
             }
             gang = gang != null ? gang : open(shuffle, partition, nowNanos);
             if (!gang.runs.containsKey(output)) {
-                int end = Math.min(gang.end, output.file.partitions());
+                int end = Math.min(gang.id.end, output.file.partitions());
                 Run run = new Run(gang, output, output.file.sizeBytes(gang.id.first, end), serials++);
                 gang.runs.put(output, run);
                 queues.of(output.disk).runs.add(run);
@@ -110,7 +123,7 @@ final class GangReads implements ReadPolicy {
 
     /** The controller has said when this reducer's gang is to be read. Its word on the first member counts. */
     void assign(LocalShuffle shuffle, int partition, long turnNanos) {
-        Gang gang = shuffle.gangs == null ? null : waiting.get(new GangId(shuffle, shuffle.gangs.firstOf(partition)));
+        Gang gang = shuffle.gangs == null ? null : waiting.get(idOf(shuffle, partition));
         if (gang != null && !gang.assigned) {
             gang.assigned = true;
             move(gang, turnNanos);
@@ -131,8 +144,30 @@ final class GangReads implements ReadPolicy {
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
         Run run = next(queues.of(disk));
-        return run == null || (waiter != null && goesBefore(waiter, run)) ? null : rangeOf(run, nowNanos);
+        if (run == null || waiter == null) {
+            return run == null ? null : rangeOf(run, nowNanos);
+        }
+        LocalShuffle shuffle = run.output.shuffle;
+        boolean cannotWait = waiter.overdue || waiter.tier() < guide.tierOf(shuffle);
+        if (!cannotWait && waiter.rank >= guide.rankOf(shuffle)) {
+            return rangeOf(run, nowNanos);
+        }
+        Run own = runOf(waiter);
+        if (own == null) {
+            return null;
+        }
+        // Gangs take turns only because they do not all fit.
+        boolean allFit = queuedBytes + cache.heldBytes() - cache.earlyBytes() <= FIT * cache.capacityBytes();
+        return rangeOf(cannotWait || allFit ? own : run, nowNanos);
     }
+
+    /** The waiting run that would bring the fetch's block. */
+    private @Nullable Run runOf(Read read) {
+        Gang gang = isInGang(read) ? waiting.get(idOf(read.output.shuffle, read.block().firstPartition())) : null;
+        Run run = gang == null ? null : gang.runs.get(read.output);
+        return run != null && firstLacking(run) >= 0 ? run : null;
+    }
+    static final double FIT = 1;
 
     /** Forgets the runs that have nothing left to read. A disk that is not read ahead never comes to them. */
     void sweep() {
@@ -140,9 +175,12 @@ final class GangReads implements ReadPolicy {
     }
 
     private Gang open(LocalShuffle shuffle, int partition, long nowNanos) {
+        return waiting.computeIfAbsent(idOf(shuffle, partition), id -> new Gang(id, nowNanos));
+    }
+
+    private GangId idOf(LocalShuffle shuffle, int partition) {
         Gangs gangs = gangsOf(shuffle);
-        return waiting.computeIfAbsent(
-                new GangId(shuffle, gangs.firstOf(partition)), id -> new Gang(id, gangs.endOf(partition), nowNanos));
+        return new GangId(shuffle, gangs.firstOf(partition), gangs.endOf(partition));
     }
 
     private @Nullable Run next(Queue queue) {
@@ -160,14 +198,6 @@ final class GangReads implements ReadPolicy {
     private void count(Run run, int sign) {
         queues.of(run.output.disk).bytes += sign * run.sizeBytes;
         queuedBytes += sign * run.sizeBytes;
-    }
-
-    /** A fetch that some gang will bring waits for it, however urgent. Serving it alone would cost a seek. */
-    private boolean goesBefore(Read waiter, Run run) {
-        LocalShuffle shuffle = run.output.shuffle;
-        return waiter.overdue
-                || waiter.tier() < guide.tierOf(shuffle)
-                || (waiter.rank < guide.rankOf(shuffle) && !isInGang(waiter));
     }
 
     boolean isInGang(Read read) {
@@ -197,7 +227,7 @@ final class GangReads implements ReadPolicy {
                 first,
                 first + 1,
                 maxBytes,
-                at -> at >= run.gang.id.first && at < run.gang.end && (whole || seen.get(at)));
+                at -> at >= run.gang.id.first && at < run.gang.id.end && (whole || seen.get(at)));
         long neededBytes = range.sizeBytes() + askedBytes;
         long leftBytes = cache.freeBytes() - neededBytes;
         if (leftBytes >= 0 && leftBytes < EARLIER_SHARE * capacityBytes) {
@@ -210,10 +240,10 @@ final class GangReads implements ReadPolicy {
     private int firstLacking(Run run) {
         LocalShuffle shuffle = run.output.shuffle;
         int partition = run.output.removed || !shuffle.live ? -1 : shuffle.seen.nextSetBit(run.gang.id.first);
-        while (partition >= 0 && partition < run.gang.end && !cache.lacks(run.output, partition)) {
+        while (partition >= 0 && partition < run.gang.id.end && !cache.lacks(run.output, partition)) {
             partition = shuffle.seen.nextSetBit(partition + 1);
         }
-        return partition < run.gang.end ? partition : -1;
+        return partition < run.gang.id.end ? partition : -1;
     }
 
     /** The size of the host's runs whose turn comes before this one's, counted only up to a limit. */

@@ -4,36 +4,43 @@ import java.util.BitSet;
 
 /**
  * Divides one shuffle's partitions into gangs: neighbours whose blocks make one run in each file, and fit in memory
- * together. Each host does this alone from its own files. Widths are powers of two where memory allows, so that hosts
- * which see slightly different sizes still end their gangs at the same partitions.
+ * together. All hosts should divide them alike, or one holds blocks for reducers that wait at another. So each proposes
+ * a width, and the controller chooses one for all.
  */
 final class Gangs {
     /** Blocks of more than this many seeks' worth lose too little to their seeks to wait for a gang. */
     private static final int BLOCK_SEEKS_MAX = 8;
 
-    /** One gang takes at most this part of the memory, so that the next can be read while it is sent. */
-    private static final double MEMORY_SHARE = 0.45;
+    /** A gang is meant to take this part of the memory, so that the next can be read while it is sent. */
+    private static final double USUAL_SHARE = 0.3;
 
-    /** Or up to this much, where its runs would otherwise be shorter than so many seeks' worth. */
-    private static final double TIGHT_SHARE = 0.8;
+    /** It may take up to this part if its runs would be shorter than so many seeks' worth, or if it is skewed. */
+    private static final double SHARE_MAX = 0.8;
 
     private static final int SHORT_SEEKS = 3;
 
+    final int width;
     private final LocalShuffle shuffle;
     private final long bytesMax;
-    private final int width;
     /** Each gang's first partition, and the last gang's end, as far as they have been worked out. */
     private final BitSet bounds = new BitSet();
 
-    Gangs(LocalShuffle shuffle, Runs runs, long memoryBytes) {
+    Gangs(LocalShuffle shuffle, int width, long memoryBytes) {
         this.shuffle = shuffle;
-        double shortRunsBytes = (double) SHORT_SEEKS * runs.seekBytes * shuffle.outputs.size();
-        bytesMax = 1 + (long) Math.max(MEMORY_SHARE * memoryBytes, Math.min(TIGHT_SHARE * memoryBytes, shortRunsBytes));
-        double blockBytes = Math.max(1, (double) shuffle.sizeBytes / shuffle.partitions() / shuffle.outputs.size());
-        width = blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
-                ? 1
-                : Integer.highestOneBit((int) (Math.sqrt(2) * runs.usualBytes / blockBytes));
+        this.width = width;
+        bytesMax = 1 + (long) (SHARE_MAX * memoryBytes);
         bounds.set(0);
+    }
+
+    /** The number of partitions in a gang that suits this host's files. It is 1 if their blocks are large. */
+    static int proposeWidth(LocalShuffle shuffle, Runs runs, long memoryBytes) {
+        int files = shuffle.outputs.size();
+        double blockBytes = Math.max(1, (double) shuffle.sizeBytes / shuffle.partitions() / files);
+        double shortBytes = Math.min(SHORT_SEEKS * runs.seekBytes, 0.9 * SHARE_MAX * memoryBytes / files);
+        double runBytes = Math.min(runs.usualBytes, Math.max(USUAL_SHARE * memoryBytes / files, shortBytes));
+        return blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
+                ? 1
+                : (int) Math.max(1, Math.min(shuffle.partitions(), runBytes / blockBytes));
     }
 
     boolean areSingle() {

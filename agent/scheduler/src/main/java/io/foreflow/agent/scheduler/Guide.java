@@ -1,7 +1,7 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Steering.Basis;
+import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.wire.StandingPlan;
@@ -49,11 +49,6 @@ final class Guide {
         }
         int row = StandingPlans.rowOf(plan, shuffle.id.key(), firstPartition);
         return row == StandingPlans.ABSENT ? 0 : Integer.toUnsignedLong(plan.getRank(row));
-    }
-
-    /** The place in the order of gangs for one that has just begun. */
-    long turnOf(LocalShuffle shuffle, long nowNanos) {
-        return nowNanos;
     }
 
     void topologyChanged(Topology next) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The map outputs on this host, and how much of each shuffle is still to be fetched from each disk. */
@@ -137,10 +138,10 @@ final class Inventory {
         return !unreported.isEmpty();
     }
 
-    void report(Observation.Builder observation) {
+    void report(Observation.Builder observation, ToIntFunction<LocalShuffle> gangWidths) {
         while (!unreported.isEmpty()) {
             LocalShuffle shuffle = unreported.removeFirst();
-            Demand.Builder demand = Demand.newBuilder().setShuffle(shuffle.id.key());
+            Demand.Builder demand = Demand.newBuilder().setShuffle(shuffle.id.key()).setGangWidth(gangWidths.applyAsInt(shuffle));
             if (shuffle.reportedBytes == 0) {
                 demand.setName(shuffle.id.name());
             }

@@ -94,7 +94,7 @@ final class Observations {
             }
         }
         Observation.Builder observation = Observation.newBuilder().addAllReducers(unreported);
-        inventory.report(observation);
+        inventory.report(observation, gangs::proposeWidth);
         if (disksDue) {
             observation.setAccuracy(predictor.accuracy());
         }

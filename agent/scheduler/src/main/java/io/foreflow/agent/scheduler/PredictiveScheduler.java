@@ -115,11 +115,7 @@ public final class PredictiveScheduler implements HostScheduler {
             LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
             if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
                 predictor.reducerKnown(shuffle, reducer, nowNanos);
-                obey(
-                        shuffle,
-                        reducer,
-                        nowNanos + Integer.toUnsignedLong(advice.getDelayMillis()) * 1_000_000,
-                        nowNanos);
+                obey(advice, shuffle, reducer, nowNanos);
             }
         }
         for (int i = 0; i < advice.getGoneCount(); i++) {
@@ -270,11 +266,12 @@ public final class PredictiveScheduler implements HostScheduler {
         return output;
     }
 
-    private void obey(LocalShuffle shuffle, Reducer reducer, long turnNanos, long nowNanos) {
+    private void obey(Advice advice, LocalShuffle shuffle, Reducer reducer, long nowNanos) {
         int first = reducer.getFirstPartition();
         if (settings.assignments() && first >= 0 && first < shuffle.partitions()) {
+            readAhead.gangs.assignWidth(shuffle, Math.min(advice.getGangWidth(), shuffle.partitions()));
             expect(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
-            readAhead.gangs.assign(shuffle, first, turnNanos);
+            readAhead.gangs.assign(shuffle, first, nowNanos + Integer.toUnsignedLong(advice.getDelayMillis()) * 1_000_000);
         }
     }
 

@@ -10,12 +10,15 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a disk that nobody waits for busy with what will be asked of it next, at any block size. Frameworks launch
+ * Keeps a disk that nobody waits for busy with what will be asked of it next. Frameworks launch
  * reducers in the order of their partitions, so it goes through a shuffle's files side by side from their beginnings.
  */
 final class WorkAhead implements ReadPolicy {
     /** The rest of the memory is kept for reducers that are running. */
     private static final double MEMORY_SHARE = 0.8;
+
+    /** Larger blocks are passed over. A few would fill the memory, and a load cannot yield to an urgent fetch. */
+    private static final int BLOCKS_IN_MEMORY_MIN = 16;
 
     private final BlockCache cache;
     private final Runs runs;
@@ -71,9 +74,8 @@ final class WorkAhead implements ReadPolicy {
         Map<LocalShuffle, PriorityQueue<Cursor>> files = unread.of(disk);
         while (!files.isEmpty()) {
             LocalShuffle shuffle = Collections.min(files.keySet(), this::compare);
-            Cursor next = furthestBehind(Objects.requireNonNull(files.get(shuffle)));
-            if (next != null) {
-                Block range = rangeFrom(next.output, next.partition);
+            Block range = nextRange(Objects.requireNonNull(files.get(shuffle)));
+            if (range != null) {
                 return range.sizeBytes() <= roomBytes ? range : null;
             }
             files.remove(shuffle);
@@ -87,16 +89,21 @@ final class WorkAhead implements ReadPolicy {
         return started != 0 ? started : Long.compare(guide.rankOf(one), guide.rankOf(other));
     }
 
-    private @Nullable Cursor furthestBehind(PriorityQueue<Cursor> files) {
+    /** The next run of the file that is furthest behind. */
+    private @Nullable Block nextRange(PriorityQueue<Cursor> files) {
+        long blockBytesMax = Math.max(2 * runs.usualBytes, cache.capacityBytes() / BLOCKS_IN_MEMORY_MIN);
         for (Cursor file = files.peek(); file != null; file = files.peek()) {
             int end = file.output.file.partitions();
-            int lacking = file.output.removed ? end : cache.nextLacking(file.output, file.partition);
-            if (lacking == file.partition && lacking < end) {
-                return file;
+            int next = file.output.removed ? end : cache.nextLacking(file.output, file.partition);
+            while (next < end && file.output.sizeBytes(next) > blockBytesMax) {
+                next = cache.nextLacking(file.output, next + 1);
+            }
+            if (next == file.partition && next < end) {
+                return rangeFrom(file.output, next);
             }
             files.remove();
-            file.partition = lacking;
-            if (lacking < end) {
+            file.partition = next;
+            if (next < end) {
                 files.add(file);
             }
         }

@@ -33,6 +33,7 @@ final class ShuffleState {
     final Int2ObjectLinkedOpenHashMap<Reducer> hints = new Int2ObjectLinkedOpenHashMap<>();
 
     final List<Reducer> unrelayed = new ArrayList<>();
+    final GangWidth gangWidth = new GangWidth();
     /** What {@link RunOrder} has decided for the reducers that start next. */
     int runDelayMillis;
 

@@ -39,6 +39,7 @@ final class Shuffles {
         if (shuffle.name.isEmpty() && !demand.getName().isEmpty()) {
             name(shuffle, demand.getName(), nowNanos);
         }
+        shuffle.gangWidth.proposed(host, demand.getGangWidth());
         long[] bytesByDisk = new long[demand.getBytesByDiskCount()];
         for (int disk = 0; disk < bytesByDisk.length; disk++) {
             bytesByDisk[disk] = Math.max(0, demand.getBytesByDisk(disk));
@@ -77,7 +78,7 @@ final class Shuffles {
             output.advise(
                     newcomer.host(),
                     Advice.newBuilder()
-                            .addAllReducers(newcomer.shuffle().hints.values())
+                            .addAllReducers(newcomer.shuffle().hints.values()).setGangWidth(newcomer.shuffle().gangWidth.choose())
                             .build());
         }
         newcomers.clear();
@@ -87,7 +88,7 @@ final class Shuffles {
                     shuffle,
                     Advice.newBuilder()
                             .addAllReducers(shuffle.unrelayed)
-                            .setDelayMillis(shuffle.runDelayMillis)
+                            .setDelayMillis(shuffle.runDelayMillis).setGangWidth(shuffle.gangWidth.choose())
                             .build(),
                     output);
             shuffle.unrelayed.clear();
