@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * gangs, whether they have been asked for or not. So a gang's reducers find their blocks in memory everywhere at about
  * the same time, and soon free it again.
  *
- * <p>A gang's turn is the moment at which this host heard of its first reducer. The controller tells all hosts at once,
- * and puts the turn off while the gang's slowest disk has earlier runs to read.
+ * <p>A gang's turn is the moment at which this host heard of its reducers. The controller tells all hosts at once, and
+ * puts the turn off while the gang's slowest disk has earlier runs to read.
  */
 final class GangReads implements ReadPolicy {
     /** Members that have not been seen may always have this part of the memory, since leaving them out costs seeks. */
-    private static final double EARLY_SHARE = 0.3;
+    private static final double EARLY_SHARE = 0.4;
 
     /** A disk that is ahead of the host's others leaves them up to this part of the memory for their earlier runs. */
     private static final double EARLIER_SHARE = 0.3;
@@ -28,8 +28,12 @@ final class GangReads implements ReadPolicy {
     /** This part of the memory is left for blocks that have been asked for, which free it again at once. */
     private static final double ASKED_SHARE = 0.05;
 
+    /** A gang lets others pass for this long, or until this part of it has started. The rest would only hold memory. */
+    private static final long GATHER_NANOS = 15_000_000_000L;
+
+    private static final double GATHERED_SHARE = 0.75;
+
     private record GangId(LocalShuffle shuffle, int first, int end) {}
-    static final boolean ALONE_ANY = false;
 
     /** A gang with runs that wait to be read. */
     private static final class Gang {
@@ -38,6 +42,7 @@ final class GangReads implements ReadPolicy {
         final long heardNanos;
         long turnNanos;
         boolean assigned;
+        boolean gathered;
 
         Gang(GangId id, long heardNanos) {
             this.id = id;
@@ -76,8 +81,7 @@ final class GangReads implements ReadPolicy {
         if (shuffle.gangs == null) {
             int width = proposeWidth(shuffle);
             // Until the controller speaks, powers of two let hosts with slightly different files agree.
-            boolean alike = ALONE_ANY;
-            shuffle.gangs = new Gangs(shuffle, alike ? width : Integer.highestOneBit(width * 4 / 3), cache.capacityBytes());
+            shuffle.gangs = new Gangs(shuffle, Integer.highestOneBit(width * 4 / 3), cache.capacityBytes());
         }
         return shuffle.gangs;
     }
@@ -121,13 +125,19 @@ final class GangReads implements ReadPolicy {
         }
     }
 
-    /** The controller has said when this reducer's gang is to be read. Its word on the first member counts. */
+    /** The controller has said when this reducer is to be read. A gang goes by the member that makes it full enough. */
     void assign(LocalShuffle shuffle, int partition, long turnNanos) {
         Gang gang = shuffle.gangs == null ? null : waiting.get(idOf(shuffle, partition));
-        if (gang != null && !gang.assigned) {
-            gang.assigned = true;
-            move(gang, turnNanos);
+        if (gang == null || gang.gathered) {
+            return;
         }
+        int members = shuffle.seen.get(gang.id.first, gang.id.end).cardinality();
+        gang.gathered = members >= GATHERED_SHARE * (gang.id.end - gang.id.first);
+        long latestNanos = gang.assigned ? gang.turnNanos : turnNanos + GATHER_NANOS;
+        if (gang.gathered || !gang.assigned) {
+            move(gang, gang.gathered ? Math.min(turnNanos, latestNanos) : latestNanos);
+        }
+        gang.assigned = true;
     }
 
     /** The controller's word has lapsed. */
@@ -157,17 +167,18 @@ final class GangReads implements ReadPolicy {
             return null;
         }
         // Gangs take turns only because they do not all fit.
-        boolean allFit = queuedBytes + cache.heldBytes() - cache.earlyBytes() <= FIT * cache.capacityBytes();
+        boolean allFit = queuedBytes + cache.heldBytes() - cache.earlyBytes() <= cache.capacityBytes();
         return rangeOf(cannotWait || allFit ? own : run, nowNanos);
     }
 
     /** The waiting run that would bring the fetch's block. */
     private @Nullable Run runOf(Read read) {
-        Gang gang = isInGang(read) ? waiting.get(idOf(read.output.shuffle, read.block().firstPartition())) : null;
+        Gang gang = isInGang(read)
+                ? waiting.get(idOf(read.output.shuffle, read.block().firstPartition()))
+                : null;
         Run run = gang == null ? null : gang.runs.get(read.output);
         return run != null && firstLacking(run) >= 0 ? run : null;
     }
-    static final double FIT = 1;
 
     /** Forgets the runs that have nothing left to read. A disk that is not read ahead never comes to them. */
     void sweep() {

@@ -1,7 +1,7 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.common.model.Steering.Basis;
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Steering.Basis;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.wire.StandingPlan;

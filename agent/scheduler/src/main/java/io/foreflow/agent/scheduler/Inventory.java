@@ -141,7 +141,8 @@ final class Inventory {
     void report(Observation.Builder observation, ToIntFunction<LocalShuffle> gangWidths) {
         while (!unreported.isEmpty()) {
             LocalShuffle shuffle = unreported.removeFirst();
-            Demand.Builder demand = Demand.newBuilder().setShuffle(shuffle.id.key()).setGangWidth(gangWidths.applyAsInt(shuffle));
+            Demand.Builder demand =
+                    Demand.newBuilder().setShuffle(shuffle.id.key()).setGangWidth(gangWidths.applyAsInt(shuffle));
             if (shuffle.reportedBytes == 0) {
                 demand.setName(shuffle.id.name());
             }

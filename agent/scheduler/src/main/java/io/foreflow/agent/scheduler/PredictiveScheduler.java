@@ -271,7 +271,8 @@ public final class PredictiveScheduler implements HostScheduler {
         if (settings.assignments() && first >= 0 && first < shuffle.partitions()) {
             readAhead.gangs.assignWidth(shuffle, Math.min(advice.getGangWidth(), shuffle.partitions()));
             expect(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
-            readAhead.gangs.assign(shuffle, first, nowNanos + Integer.toUnsignedLong(advice.getDelayMillis()) * 1_000_000);
+            readAhead.gangs.assign(
+                    shuffle, first, nowNanos + Integer.toUnsignedLong(advice.getDelayMillis()) * 1_000_000);
         }
     }
 

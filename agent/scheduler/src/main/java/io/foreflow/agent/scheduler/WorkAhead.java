@@ -17,8 +17,8 @@ final class WorkAhead implements ReadPolicy {
     /** The rest of the memory is kept for reducers that are running. */
     private static final double MEMORY_SHARE = 0.8;
 
-    /** Larger blocks are passed over. A few would fill the memory, and a load cannot yield to an urgent fetch. */
-    private static final int BLOCKS_IN_MEMORY_MIN = 16;
+    /** Larger blocks are passed over. A few would fill the memory, and would save no seeks. */
+    private static final int BLOCKS_IN_MEMORY_MIN = 128;
 
     private final BlockCache cache;
     private final Runs runs;
@@ -91,11 +91,10 @@ final class WorkAhead implements ReadPolicy {
 
     /** The next run of the file that is furthest behind. */
     private @Nullable Block nextRange(PriorityQueue<Cursor> files) {
-        long blockBytesMax = Math.max(2 * runs.usualBytes, cache.capacityBytes() / BLOCKS_IN_MEMORY_MIN);
         for (Cursor file = files.peek(); file != null; file = files.peek()) {
             int end = file.output.file.partitions();
             int next = file.output.removed ? end : cache.nextLacking(file.output, file.partition);
-            while (next < end && file.output.sizeBytes(next) > blockBytesMax) {
+            while (next < end && file.output.sizeBytes(next) > blockBytesMax(file.output)) {
                 next = cache.nextLacking(file.output, next + 1);
             }
             if (next == file.partition && next < end) {
@@ -108,6 +107,13 @@ final class WorkAhead implements ReadPolicy {
             }
         }
         return null;
+    }
+
+    /** Hadoop's requests go through the cache anyway, and its reducers leave the disks idle while they start. */
+    private long blockBytesMax(LocalOutput output) {
+        return output.file.hasSlowStartingReducers()
+                ? cache.capacityBytes() / 8
+                : Math.max(runs.usualBytes / 4, cache.capacityBytes() / BLOCKS_IN_MEMORY_MIN);
     }
 
     private Block rangeFrom(LocalOutput output, int first) {

@@ -48,6 +48,28 @@ class ReadAheadTest {
     }
 
     @Test
+    void theControllerChoosesAGangsWidthAndPutsItOffUntilTheLeaseLapses() {
+        host.launch(host.find(9, 1, 8, 4 * MB).get(0), 0, 8);
+        List<MapOutput> outputs = IntStream.range(0, 3)
+                .mapToObj(shuffle -> host.find(shuffle, 1, 2, 4 * MB).get(0))
+                .toList();
+        for (int shuffle = 0; shuffle < 3; shuffle++) {
+            host.advise(Advice.newBuilder()
+                    .addReducers(reducer(outputs.get(shuffle), 0))
+                    .addReducers(reducer(outputs.get(shuffle), 1))
+                    .setGangWidth(2)
+                    .setDelayMillis(5000 - 1000 * shuffle));
+        }
+        host.finishLoad(Load.Outcome.FROM_DISK);
+        host.scheduler.lapsed(host.nowNanos);
+        host.finishLoads();
+
+        assertThat(host.loaded.subList(1, 4))
+                .extracting(Block::output)
+                .containsExactly(outputs.get(2), outputs.get(0), outputs.get(1));
+    }
+
+    @Test
     void aPartitionThatWouldFillTheMemoryJoinsNoGang() {
         List<MapOutput> outputs = IntStream.range(0, 20)
                 .<MapOutput>mapToObj(
@@ -65,24 +87,24 @@ class ReadAheadTest {
     void anIdleDiskWorksAheadThroughAllFilesSideBySideAndLeavesSomeMemoryFree() {
         IntStream.range(0, 4)
                 .forEach(map -> host.scheduler.outputWritten(
-                        new ListedOutput(Shuffle.of("job", 0), map, 0, 10, p -> 100 * MB), 0));
+                        new ListedOutput(Shuffle.of("job", 0), map, 0, 200, p -> 4 * MB), 0));
         host.idle(1);
         host.finishLoads();
 
-        assertThat(host.loaded).extracting(Block::firstPartition).startsWith(0, 0, 0, 0, 1);
+        assertThat(host.loaded).extracting(Block::firstPartition).startsWith(0, 0, 0, 0, 8);
         assertThat(host.scheduler.cachedBytes()).isBetween(500 * MB, 800 * MB);
     }
 
     @Test
     void memoryIsGivenBackWhenThereIsLessOfIt() {
-        host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 10, p -> 100 * MB));
+        host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 200, p -> 4 * MB));
         host.finishLoads();
 
         host.memoryBytes = 250 * MB;
         host.idle(1);
 
-        assertThat(host.scheduler.cachedBytes()).isEqualTo(200 * MB);
-        assertThat(host.dropped).allMatch(range -> range.firstPartition() >= 2);
+        assertThat(host.scheduler.cachedBytes()).isBetween(200 * MB, 250 * MB);
+        assertThat(host.dropped).allMatch(range -> range.firstPartition() >= 50);
     }
 
     @Test

@@ -78,7 +78,8 @@ final class Shuffles {
             output.advise(
                     newcomer.host(),
                     Advice.newBuilder()
-                            .addAllReducers(newcomer.shuffle().hints.values()).setGangWidth(newcomer.shuffle().gangWidth.choose())
+                            .addAllReducers(newcomer.shuffle().hints.values())
+                            .setGangWidth(newcomer.shuffle().gangWidth.choose())
                             .build());
         }
         newcomers.clear();
@@ -88,7 +89,8 @@ final class Shuffles {
                     shuffle,
                     Advice.newBuilder()
                             .addAllReducers(shuffle.unrelayed)
-                            .setDelayMillis(shuffle.runDelayMillis).setGangWidth(shuffle.gangWidth.choose())
+                            .setDelayMillis(shuffle.runDelayMillis)
+                            .setGangWidth(shuffle.gangWidth.choose())
                             .build(),
                     output);
             shuffle.unrelayed.clear();
