@@ -226,13 +226,14 @@ final class GangReads implements ReadPolicy {
     private @Nullable Block rangeOf(Run run, long nowNanos) {
         long capacityBytes = cache.capacityBytes();
         long askedBytes = (long) (ASKED_SHARE * capacityBytes);
-        if (!evictions.makeRoom(askedBytes, EARLY_SHARE, nowNanos)) {
+        // Making room may give up the very blocks that the run lacked.
+        int first = evictions.makeRoom(askedBytes, EARLY_SHARE, nowNanos) ? firstLacking(run) : -1;
+        if (first < 0) {
             return null;
         }
         long maxBytes = Math.min(2 * runs.usualBytes, capacityBytes / 4);
         BitSet seen = run.output.shuffle.seen;
         boolean whole = cache.earlyBytes() < Math.max(EARLY_SHARE * capacityBytes, WorkAhead.spareBytes(cache, this));
-        int first = firstLacking(run);
         Block range = runs.extend(
                 run.output,
                 first,

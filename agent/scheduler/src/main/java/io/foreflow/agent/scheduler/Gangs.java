@@ -36,8 +36,8 @@ final class Gangs {
     static int proposeWidth(LocalShuffle shuffle, Runs runs, long memoryBytes) {
         int files = shuffle.outputs.size();
         double blockBytes = Math.max(1, (double) shuffle.sizeBytes / shuffle.partitions() / files);
-        double shortBytes = Math.min(SHORT_SEEKS * runs.seekBytes, 0.9 * SHARE_MAX * memoryBytes / files);
-        double runBytes = Math.min(runs.usualBytes, Math.max(USUAL_SHARE * memoryBytes / files, shortBytes));
+        double shortBytes = Math.min((double) SHORT_SEEKS * runs.seekBytes, 0.9 * SHARE_MAX * memoryBytes / files);
+        double runBytes = Math.min((double) runs.usualBytes, Math.max(USUAL_SHARE * memoryBytes / files, shortBytes));
         return blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
                 ? 1
                 : (int) Math.max(1, Math.min(shuffle.partitions(), runBytes / blockBytes));
