@@ -1,9 +1,9 @@
 package io.foreflow.agent.frameworks.files;
 
 import io.foreflow.common.plan.Observer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class OutputTable<K> {
     private final Factory<K> factory;
     private final Quota quota;
     private final Observer observer;
-    private final Map<K, Entry> entries = new HashMap<>();
+    private final Map<K, Entry> entries = new ConcurrentHashMap<>();
     private int outputs;
 
     public OutputTable(Function<K, String> applicationOf, Factory<K> factory, Quota quota, Observer observer) {
@@ -48,6 +48,11 @@ public final class OutputTable<K> {
     public boolean has(K key, Part.Kind kind) {
         Entry entry = entries.get(key);
         return entry != null && (kind == Part.Kind.INDEX ? entry.index : entry.data) != null;
+    }
+
+    /** Whether a file of this output would be taken, and so is worth reading. Any thread may ask. */
+    public boolean admits(K key) {
+        return quota.hasRoom(applicationOf.apply(key)) || entries.containsKey(key);
     }
 
     /** How many have both their files. */

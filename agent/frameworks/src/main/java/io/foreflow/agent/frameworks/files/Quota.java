@@ -50,7 +50,7 @@ public final class Quota {
     }
 
     /** Whether the application may have another output. */
-    public synchronized boolean hasRoom(String application) {
+    synchronized boolean hasRoom(String application) {
         Usage usage = applications.get(application);
         if (left(usage == null ? 0 : usage.outputs, outputsMax - total.outputs) > 0) {
             return true;

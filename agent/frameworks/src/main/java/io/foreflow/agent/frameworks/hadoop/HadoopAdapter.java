@@ -71,7 +71,7 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
     public void resolve(Query query, Consumer<List<Block>> then) {
         // The request may have outrun the watcher.
         List<Attempt> unknown = query.maps().stream()
-                .filter(map -> outputs.get(map) == null && deployment.quota().hasRoom(map.application()))
+                .filter(map -> outputs.get(map) == null && outputs.admits(map))
                 .limit(MAPS_SOUGHT_MAX)
                 .toList();
         AtomicBoolean answered = new AtomicBoolean();
@@ -180,7 +180,7 @@ public final class HadoopAdapter implements Adapter, HadoopConversation.Host {
                 return launched != null;
             }
             Optional<Found> found = Optional.ofNullable(LocalDirs.parse(path))
-                    .filter(file -> deployment.quota().hasRoom(file.map().application()))
+                    .filter(file -> outputs.admits(file.map()))
                     .flatMap(file -> read(disk, file, old));
             found.ifPresent(part -> disk.onLoop(() -> add(part)));
             return found.isPresent();

@@ -119,7 +119,8 @@ final class Catalog implements HostBlocks {
     public void resolve(Call.Open open, Consumer<List<Block>> then) {
         Pending call = new Pending(open, then);
         call.answer(false);
-        if (call.answered || !storeOf(open.writer()).hasRoom()) {
+        if (call.answered
+                || !open.chunks().stream().map(Call.Chunk::output).allMatch(storeOf(open.writer()).outputs::admits)) {
             call.answer(true);
             return;
         }

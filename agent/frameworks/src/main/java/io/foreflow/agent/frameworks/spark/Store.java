@@ -92,10 +92,6 @@ final class Store {
         return deleted.contains(id) && outputs.get(id) == null;
     }
 
-    boolean hasRoom() {
-        return quota.hasRoom(executor.application());
-    }
-
     /** Watches those of its directories that are not watched yet. {@code ended} hears when the last has been deleted. */
     void watch(Consumer<Store> ended) {
         directories.forEach((path, disk) -> watches.computeIfAbsent(
@@ -136,7 +132,9 @@ final class Store {
         @Override
         public boolean appeared(Path file, boolean old) {
             ShuffleFile name = ShuffleFile.parse(file.getFileName().toString());
-            Optional<Found> found = name == null || closed || !hasRoom() ? Optional.empty() : read(disk, file, name);
+            Optional<Found> found = name == null || closed || !outputs.admits(name.output())
+                    ? Optional.empty()
+                    : read(disk, file, name);
             found.ifPresent(part -> disk.onLoop(() -> add(part)));
             return found.isPresent();
         }

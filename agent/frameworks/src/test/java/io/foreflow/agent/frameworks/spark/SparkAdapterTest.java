@@ -10,6 +10,8 @@ import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.OddFiles;
 import io.foreflow.agent.frameworks.Transcript;
+import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
@@ -295,6 +297,33 @@ class SparkAdapterTest implements Observer {
         logStart(root.resolve("work/app-1/0/stderr"), others);
         write(List.of(Files.createDirectories(cache.resolve("app-1/blockmgr-1"))), 5, 10);
         assertThat(fetch(5)).containsExactly("asked 1-2 of 10");
+    }
+
+    @Test
+    void anApplicationOverItsShareOfOutputsLeavesRoomForAnother() throws Exception {
+        loop.submit(adapter::close).get();
+        adapter = new SparkAdapter(
+                Deployment.offLoop(
+                        List.of(root.resolve("d0"), root.resolve("d1")),
+                        List.of(root.resolve("work")),
+                        loop,
+                        new Quota(40, 1000)),
+                this);
+        List<Path> greedy = blockManagers("greedy");
+        logStart(root.resolve("work/greedy/0/stderr"), greedy);
+        loop.submit(adapter::watch).get();
+        for (int map = 0; map < 30; map++) {
+            write(greedy, 100 + map, 10);
+            int expected = map + 1;
+            await().pollInterval(Duration.ofMillis(2)).until(() -> outputs.size() == expected);
+        }
+        for (int map = 30; map < 60; map++) {
+            write(greedy, 100 + map, 10);
+        }
+        logStart();
+        write(directories, 5, 10);
+        await().until(() -> outputs.containsKey(5L));
+        assertThat(outputs).hasSize(31);
     }
 
     @Test
