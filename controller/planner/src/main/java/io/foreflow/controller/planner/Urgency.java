@@ -19,10 +19,8 @@ final class Urgency {
     /** Shuffles far from the critical path all weigh about this, so that among them the smallest goes first. */
     private static final double WEIGHT_MIN = 0.01;
 
-    /** A chain of this part of the night is critical, if this much of it lies after the shuffle. */
+    /** A chain of this part of the night is critical. */
     private static final double CRITICAL_CHAIN = 0.9;
-
-    private static final double CRITICAL_TAIL = 0.1;
 
     private final Foresight foresight;
 
@@ -61,8 +59,7 @@ final class Urgency {
         if (outlook.isInformed() && nightSeconds > 0) {
             for (ShuffleState shuffle : shuffles) {
                 shuffle.weight = WEIGHT_MIN + Math.exp((shuffle.chainSeconds / nightSeconds - 1) / WEIGHT_SCALE);
-                shuffle.isCritical = shuffle.chainSeconds > CRITICAL_CHAIN * nightSeconds
-                        && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
+                shuffle.isCritical = shuffle.chainSeconds > CRITICAL_CHAIN * nightSeconds;
             }
         }
     }
