@@ -31,6 +31,7 @@ record EvidenceCheck(Recording recording, List<Fault> faults, VerdictBuilder fin
         require("fault_ended", "fault_began", "fault", event -> event.number("fault"));
         recording.all("saw_marks").forEach(this::requireSteered);
         requireAFinishedJob();
+        recording.all("night_ended").forEach(this::requireAFinishedRealJob);
     }
 
     private void require(String present, String implied) {
@@ -61,6 +62,15 @@ record EvidenceCheck(Recording recording, List<Fault> faults, VerdictBuilder fin
                     Promise.EVIDENCE,
                     sighting,
                     sighting.node() + " carried steered packets from " + agent + ", which has no steered event");
+        }
+    }
+
+    /** A real framework's jobs have no events of their own, only counts at the night's end. */
+    private void requireAFinishedRealJob(HistoryEvent night) {
+        if (recording.all("job_started").isEmpty()
+                && night.fields().has("jobs")
+                && night.number("jobs_failed") == night.number("jobs")) {
+            findings.violation(Promise.EVIDENCE, night, "every job failed");
         }
     }
 

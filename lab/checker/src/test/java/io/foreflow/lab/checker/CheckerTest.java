@@ -152,6 +152,14 @@ class CheckerTest {
     }
 
     @Test
+    void aNightOfRealJobsMustHaveFinishedOne() throws IOException {
+        String night = "1 lab night_began 'policy':'stock'\n9 lab night_ended 'jobs':2,'jobs_failed':%d\n";
+
+        assertThat(judge(night.formatted(1)).violations()).isEmpty();
+        assertThat(judge(night.formatted(2)).breaks(Promise.EVIDENCE)).isTrue();
+    }
+
+    @Test
     void placementThatNeverResumedIsReported() throws IOException {
         String night = CLEAN + "5 lab night_began 'policy':'foreflow'\n%d lab night_ended 'x':0\n";
 

@@ -99,7 +99,12 @@ public final class Trial implements AutoCloseable {
     /** Call as soon as the last job has ended. Stops the cluster. */
     public RunReport finish(List<JobSpan> jobs, Delivery delivery, @Nullable Double boundS, Figures.Findings workload)
             throws IOException {
-        history.record("night_ended");
+        history.record(
+                "night_ended",
+                "jobs",
+                jobs.size(),
+                "jobs_failed",
+                jobs.stream().filter(JobSpan::failed).count());
         requireSound();
         Objects.requireNonNull(events).close();
         double coreWait = switchesWait.share();
