@@ -6,6 +6,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
+import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -16,8 +17,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code foreflow topology}. */
 @Command(
@@ -32,6 +35,9 @@ final class TopologyCommand implements Callable<Integer> {
 
     @ArgGroup(multiplicity = "1")
     private Start start = new Start();
+
+    @Spec
+    private CommandSpec command;
 
     private static final class Start {
         @Option(names = "--update", paramLabel = "FILE", description = "The topology so far. It is not changed.")
@@ -48,7 +54,8 @@ final class TopologyCommand implements Callable<Integer> {
         List<Topology.Host> hosts = new RackTable(table, TopologyCommand::resolve).applyTo(known);
         String settings = SettingsWriter.toYaml(before);
         // Every key but the hosts is kept as it is.
-        System.out.print(settings.replaceAll("(?m)^(hosts:|- .*)\n", "") + "hosts:\n");
+        PrintWriter out = command.commandLine().getOut();
+        out.print(settings.replaceAll("(?m)^(hosts:|- .*)\n", "") + "hosts:\n");
         for (int number = 0; number < hosts.size(); number++) {
             Topology.Host host = hosts.get(number);
             Map<String, Object> keys = new LinkedHashMap<>();
@@ -56,13 +63,14 @@ final class TopologyCommand implements Callable<Integer> {
             keys.put("address", host.address());
             keys.put("rack", host.rack());
             keys.put("retired", Optional.of(true).filter(unused -> host.retired()));
-            System.out.println("  - " + SettingsWriter.toYaml(keys).strip() + "  # host " + number);
+            out.println("  - " + SettingsWriter.toYaml(keys).strip() + "  # host " + number);
             if (start.file != null
                     && (number >= known.size() || !known.get(number).equals(host))) {
                 String change = number >= known.size() ? "new" : host.retired() ? "retired" : "changed";
                 System.err.println("Host " + number + ", " + host.name() + ", is " + change + ".");
             }
         }
+        out.flush();
         return 0;
     }
 

@@ -50,8 +50,13 @@ class RollingRestartIT {
         List<Object> drain = new ArrayList<>(List.of("drain", "--limit", "1s"));
         configs("supervisor").forEach(config -> drain.addAll(List.of("--config", config)));
         FrameworkLab.Ended drained = lab.foreflow(drain.toArray());
-        assertThat(drained.status()).as(drained.output()).isZero();
-        assertThat(drained.output().lines()).hasSize(HOSTS).allMatch(line -> line.endsWith("restarted"));
+        // The limit is short so that fetches are cut, which the command owns up to.
+        assertThat(drained.status())
+                .as(drained.output())
+                .isEqualTo(drained.output().contains("which cut") ? 1 : 0);
+        assertThat(drained.output().lines().filter(line -> line.startsWith("host ")))
+                .hasSize(HOSTS)
+                .allMatch(line -> line.matches(".*: restarted( at the limit, .*\\(s\\))?"));
 
         await("every controller is new and ready, and every agent is guided")
                 .atMost(Duration.ofMinutes(2))
