@@ -91,9 +91,10 @@ It also found what nobody was looking for:
 | 32c34be | About a megabyte stays in the cache after its job has ended, on 7 nights of 2,000 | Memory held at the end |
 | 9d46a64 | With 12 GB of memory and one block of 9 GB, a deadline expired though nothing was wrong | Deadlines without a fault |
 | 9d46a64 | On a disk whose knee is 1, a night took 121 s against 80 s under `local`, and 79 s when told the limit | Deadlines without a fault |
+| e509a26 | Under Hadoop with early reducers, the scheduler threw on a run that eviction had just emptied, on 2 nights of 2,000 | The exception |
 
-The last two ended with every byte delivered. Without the rule that no deadline may expire on a healthy night, both would have
-passed.
+The two deadline findings ended with every byte delivered. Without the rule that no deadline may expire on a healthy night, both would have
+passed. At d1c0468 those two nights pass, and so did 2,000 new ones, from seed 575863179218.
 
 We also ran `local` beside the product on 2,000 of these nights. The product's makespan was 0.88 of `local`'s as a geometric
 mean, and over 1.1 of it on 36 nights. That is no assertion, because the worst cases were luck: a night that ends one second
