@@ -106,8 +106,7 @@ def race(drivers, work):
         print(file=driver.stdin, flush=True)
         return json.loads(hear(driver))
 
-    with ThreadPoolExecutor(len(drivers)) as threads:
-        return list(threads.map(conduct, range(len(drivers))))
+    return list(ThreadPoolExecutor(len(drivers)).map(conduct, range(len(drivers))))
 
 
 def serve(options, stack):

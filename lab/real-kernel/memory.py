@@ -5,6 +5,7 @@ import mmap
 import os
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 MB = 1 << 20
@@ -19,9 +20,11 @@ def read_meminfo():
 
 def descendants(pid):
     found = []
-    for children in Path(f"/proc/{pid}/task").glob("*/children"):
-        for child in children.read_text().split():
-            found += [int(child), *descendants(child)]
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                for child in Path(f"/proc/{pid}/task/{thread}/children").read_text().split():
+                    found += [int(child), *descendants(child)]
     return found
 
 
@@ -83,7 +86,7 @@ class Ballast(threading.Thread):
         self.is_settled = abs(surplus_mb) <= 4 * STEP_MB
         if surplus_mb > 2 * STEP_MB:
             flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | mmap.MAP_POPULATE
-            self.held += [mmap.mmap(-1, STEP_MB * MB, flags) for _ in range(min(surplus_mb // STEP_MB // 2, 64))]
+            self.held += [mmap.mmap(-1, STEP_MB * MB, flags) for _ in range(min(surplus_mb // STEP_MB // 2, 256))]
         elif surplus_mb < -2 * STEP_MB:
             del self.held[surplus_mb // STEP_MB :]
 

@@ -27,6 +27,9 @@ final class BlockCache {
 
     private static final long REFRESH_MAX_BYTES = 8_000_000;
 
+    /** More than the sockets take of a block before the agent has seen it. */
+    private static final long READ_ON_BYTES = 8_000_000;
+
     /** Where a range's bytes are. */
     enum State {
         ABSENT,
@@ -44,6 +47,9 @@ final class BlockCache {
         private final BitSet done = new BitSet(0);
         /** Those that have been served, and may still lie in the operating system's cache. */
         private final BitSet undropped = new BitSet(0);
+
+        /** Those that a reducer is thought to have read from the file. They are neither read again nor dropped. */
+        private final BitSet left = new BitSet(0);
 
         private long refreshedNanos;
     }
@@ -71,6 +77,10 @@ final class BlockCache {
     /** What it may hold now. It can shrink to less than it holds. */
     long capacityBytes() {
         return actions.memoryBytes();
+    }
+
+    boolean queuesLoads() {
+        return actions.queuesLoads();
     }
 
     long heldBytes() {
@@ -126,7 +136,10 @@ final class BlockCache {
 
     /** Whether the block is still to be fetched, and is not here. */
     boolean lacks(LocalOutput output, int partition) {
-        return !holds(output, partition) && !isDone(output, partition) && output.sizeBytes(partition) > 0;
+        return !holds(output, partition)
+                && !isDone(output, partition)
+                && (output.blocks == null || !output.blocks.left.get(partition))
+                && output.sizeBytes(partition) > 0;
     }
 
     /** The first partition from this one on whose block it {@link #lacks}, or else the number of partitions. */
@@ -182,22 +195,75 @@ final class BlockCache {
         return true;
     }
 
-    /** A loaded block is about to be read. If its run has been lost, the server would read it back in small pieces. */
+    /** A loaded block is about to be read. If its run has been lost, the reader would bring it back in small pieces. */
     void refresh(LocalOutput output, int partition, long nowNanos) {
         Blocks blocks = output.blocks;
         if (blocks == null
                 || Math.abs(nowNanos - blocks.refreshedNanos) < REFRESH_INTERVAL_NANOS
-                || stateOf(output, partition, partition + 1) != State.LOADED) {
+                || !isLoaded(blocks, partition)) {
             return;
         }
         blocks.refreshedNanos = nowNanos;
+        int first = partition;
         int end = partition + 1;
-        while (blocks.held.get(end)
-                && !blocks.loading.get(end)
-                && output.file.sizeBytes(partition, end + 1) <= REFRESH_MAX_BYTES) {
+        while (first > 0
+                && isLoaded(blocks, first - 1)
+                && output.file.sizeBytes(first - 1, end) <= REFRESH_MAX_BYTES / 2) {
+            first--;
+        }
+        while (isLoaded(blocks, end) && output.file.sizeBytes(first, end + 1) <= REFRESH_MAX_BYTES) {
             end++;
         }
-        actions.refresh(new Block(output.file, partition, end));
+        actions.refresh(new Block(output.file, first, end));
+    }
+
+    /** Has the kernel read on ahead of a fetch that the server is reading from the disk, which it would do in small pieces. */
+    void readOn(Read read) {
+        long aheadBytes = Math.min(READ_ON_BYTES, capacityBytes() / 16);
+        if (queuesLoads() && read.hintedBytes < Math.min(read.sizeBytes, read.sentBytes + aheadBytes)) {
+            long end = Math.min(read.sizeBytes, read.sentBytes + 2 * aheadBytes);
+            actions.readOn(read.output.file, read.block().offset() + read.hintedBytes, end - read.hintedBytes);
+            read.hintedBytes = end;
+        }
+    }
+
+    void loadIndexes(LocalShuffle shuffle) {
+        shuffle.outputs.forEach(output -> actions.loadIndex(output.file));
+    }
+
+    private static boolean isLoaded(Blocks blocks, int partition) {
+        return blocks.held.get(partition) && !blocks.loading.get(partition);
+    }
+
+    /** The first stretch of a range of which nothing is held. There must be one. */
+    Block firstAbsent(LocalOutput output, int first, int end) {
+        BitSet held = blocksOf(output).held;
+        int from = held.nextClearBit(first);
+        while (output.sizeBytes(from) == 0) {
+            from = held.nextClearBit(from + 1);
+        }
+        int to = held.nextSetBit(from);
+        return new Block(output.file, from, to < 0 ? end : Math.min(to, end));
+    }
+
+    /** Stops counting the loaded blocks that pass the test, and leaves their pages for the kernel to take when it must. */
+    void leave(LocalOutput output, int first, int end, IntPredicate test) {
+        Blocks blocks = blocksOf(output);
+        for (int at = first; at < end; at++) {
+            if (isLoaded(blocks, at) && test.test(at) && !output.isAskedFor(at)) {
+                usedBytes += free(output, at, at + 1, partition -> true);
+                blocks.left.set(at);
+            }
+        }
+    }
+
+    void dropUnheld(LocalOutput output) {
+        drop(output, 0, output.file.partitions());
+    }
+
+    boolean isLoadingAny(LocalOutput output, int first, int end) {
+        int partition = output.blocks == null ? -1 : output.blocks.loading.nextSetBit(first);
+        return partition >= 0 && partition < end;
     }
 
     /** The loads that have been in flight for longer than they may. */
@@ -209,6 +275,9 @@ final class BlockCache {
 
     /** Call it just before a partition is marked as seen. */
     void reducerSeen(LocalShuffle shuffle, int partition) {
+        if (queuesLoads()) {
+            shuffle.outputs.forEach(output -> blocksOf(output).left.clear(partition));
+        }
         if (shuffle.heldBytes > 0) {
             for (LocalOutput output : shuffle.outputs) {
                 earlyBytes -= holds(output, partition) ? output.sizeBytes(partition) : 0;
@@ -228,6 +297,7 @@ final class BlockCache {
     void setDone(LocalOutput output, int first, int end, boolean done) {
         if (done || output.blocks != null) {
             blocksOf(output).done.set(first, end, done);
+            blocksOf(output).left.clear(first, end);
         }
     }
 
@@ -319,11 +389,27 @@ final class BlockCache {
             if (from == first) {
                 from = Math.max(blocks.held.previousSetBit(from), blocks.done.previousClearBit(from - 1)) + 1;
             }
-            actions.drop(new Block(output.file, from, to));
+            // The page cache needs no telling while all fits, and a block that is read again then costs nothing.
+            if (!queuesLoads() || inventory.liveBytes() > capacityBytes()) {
+                // A page on the border of two blocks would otherwise stay, and cut a later run into a read for each
+                // block.
+                actions.drop(new Block(
+                        output.file, from - (isUnused(output, from - 1) ? 1 : 0), to + (isUnused(output, to) ? 1 : 0)));
+            }
             blocks.undropped.clear(from, to);
             from = blocks.held.nextClearBit(to);
         }
         blocks.undropped.clear(first, end);
+    }
+
+    private boolean isUnused(LocalOutput output, int partition) {
+        return queuesLoads()
+                && partition >= 0
+                && partition < output.file.partitions()
+                && !holds(output, partition)
+                && !blocksOf(output).left.get(partition)
+                && !output.isAskedFor(partition)
+                && output.sizeBytes(partition) < REFRESH_MAX_BYTES;
     }
 
     private static Blocks blocksOf(LocalOutput output) {

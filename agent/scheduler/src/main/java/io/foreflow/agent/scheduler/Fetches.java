@@ -25,6 +25,11 @@ final class Fetches implements DiskGate.Valve {
     /** The next gang waits for the memory that a gang holds, so its blocks go in the first class of large fetches. */
     private static final int GANG_PRIORITY = 1;
 
+    /** Passes let the disk's queue drain for a fetch that they cannot read, once it has waited this long. */
+    private static final long SHUT_OUT_NANOS = 1_000_000_000;
+
+    private static final int LONG_STREAMS_MAX = 12;
+
     private final HostScheduler.Actions actions;
     private final BlockCache cache;
     private final Guide guide;
@@ -72,7 +77,7 @@ final class Fetches implements DiskGate.Valve {
         seekBytes = settings.largeFetch().bytes();
         depthBytes = DEPTH_SEEKS * seekBytes;
         owedForMissBytes = seekBytes / 2;
-        owedForHitBytes = 4 * seekBytes;
+        owedForHitBytes = (cache.queuesLoads() ? 12 : 4) * seekBytes;
     }
 
     boolean isIdle() {
@@ -102,6 +107,7 @@ final class Fetches implements DiskGate.Valve {
         read.activeNanos = bytes > 0 ? nowNanos : read.activeNanos;
         if (read.stage == Read.Stage.RUNNING) {
             gates.progressed(read, bytes, nowNanos);
+            readOn(read);
         }
     }
 
@@ -145,6 +151,7 @@ final class Fetches implements DiskGate.Valve {
             gates.touch(load.output.disk).ended(load, outcome == Load.Outcome.FROM_DISK, nowNanos);
             if (complete) {
                 readAhead.evictions.loaded(load, nowNanos);
+                readAhead.passes.loaded(load);
             } else {
                 gates.of(load.output.disk).loadFailed = true;
             }
@@ -167,8 +174,10 @@ final class Fetches implements DiskGate.Valve {
             cacheVersion = cache.version();
             gates.touchAll();
         }
+        queuePasses(nowNanos);
         do {
             routeAll(nowNanos);
+            gates.all.forEach(gate -> releaseLong(gate, nowNanos));
             gates.decide(nowNanos);
         } while (!unrouted.isEmpty());
     }
@@ -224,6 +233,14 @@ final class Fetches implements DiskGate.Valve {
             load(range, waiter, nowNanos);
         } else if (waiter == null) {
             return false;
+        } else if (!gate.loadFailed
+                && readAhead.passes.loadsFirst(waiter)
+                && stateOf(waiter) == BlockCache.State.ABSENT) {
+            if (waiter.large && gate.loadingBytes() > 0 && waiter.sizeBytes > cache.freeBytes()) {
+                return false;
+            }
+            Block block = waiter.block();
+            load(cache.firstAbsent(waiter.output, block.firstPartition(), block.endPartition()), waiter, nowNanos);
         } else if (bundle == null) {
             release(waiter, nowNanos);
         } else if (!gate.loadFailed && loadMissing(waiter, nowNanos)) {
@@ -244,7 +261,7 @@ final class Fetches implements DiskGate.Valve {
         if (read.stage == Read.Stage.CACHED && readAhead.gangs.isInGang(read)) {
             priority = Math.min(priority, GANG_PRIORITY);
         }
-        long cap = read.yielding ? read.capBytesPerSecond : 0;
+        long cap = read.yielding && !readAhead.passes.takes(read.output) ? read.capBytesPerSecond : 0;
         if (told.basis() == read.basis
                 && told.label() == read.label
                 && told.priority() == priority
@@ -254,6 +271,47 @@ final class Fetches implements DiskGate.Valve {
         moves += told.label() != read.label && read.sentBytes > 0 ? 1 : 0;
         read.steering = new Steering(read.basis, read.label, priority, cap);
         actions.steer(read.fetch, read.steering);
+    }
+
+    /** These loads wait in the kernel, so they need no turn at the gate. */
+    private void queuePasses(long nowNanos) {
+        Passes passes = readAhead.passes;
+        if (passes.isIdle()) {
+            return;
+        }
+        passes.age(nowNanos);
+        for (int disk = 0; disk < gates.all.size(); disk++) {
+            DiskGate gate = gates.of(disk);
+            long waitingTier = Long.MAX_VALUE;
+            for (Read waiter : gate.waiting) {
+                boolean shutOut = !passes.loadsFirst(waiter) && nowNanos - waiter.arrivedNanos > SHUT_OUT_NANOS;
+                waitingTier = Math.min(waitingTier, shutOut ? -1 : guide.tierOf(waiter.output.shuffle));
+            }
+            // A short load takes a seek all the same.
+            long queuedBytes = Math.max(gate.loadingBytes(), gate.streams() * seekBytes);
+            for (Block run;
+                    !gate.loadFailed && (run = passes.propose(disk, queuedBytes, waitingTier, nowNanos)) != null; ) {
+                load(run, null, nowNanos);
+                queuedBytes += Math.max(seekBytes, run.sizeBytes());
+                gates.touch(disk);
+            }
+        }
+    }
+
+    /** The kernel reads far ahead of a long block, so a disk loses little to many at once, and no reducer idles. */
+    private void releaseLong(DiskGate gate, long nowNanos) {
+        while (cache.queuesLoads() && !toldLimit && gate.streams() < LONG_STREAMS_MAX) {
+            Read best = null;
+            for (Read waiter : gate.waiting) {
+                boolean isLong =
+                        waiter.large && readAhead.passes.takes(waiter.output) && !readAhead.passes.loadsFirst(waiter);
+                best = isLong && (best == null || waiter.rank < best.rank) ? waiter : best;
+            }
+            if (best == null) {
+                return;
+            }
+            release(best, nowNanos);
+        }
     }
 
     private void bundle(Read first) {
@@ -368,8 +426,10 @@ final class Fetches implements DiskGate.Valve {
                         read.output, read.block().firstPartition(), read.block().endPartition(), true);
             }
             gates.touch(read.output.disk).run(read, nowNanos);
+            readOn(read);
         } else {
             read.fetch.wasReadAhead = true;
+            cache.refresh(read.output, read.block().firstPartition(), nowNanos);
             if (read.large) {
                 sending.add(read);
                 adjust(read);
@@ -377,6 +437,12 @@ final class Fetches implements DiskGate.Valve {
         }
         if (read.bundle != null) {
             unrouted.add(read);
+        }
+    }
+
+    private void readOn(Read read) {
+        if (read.large && readAhead.passes.takes(read.output)) {
+            cache.readOn(read);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
+import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Guidance;
@@ -28,8 +29,22 @@ public interface HostScheduler extends Observer, Guidance {
         /** Reads a range into the cache in one stream. The caller answers with {@link #loadEnded}. */
         void load(Load load);
 
+        /**
+         * Whether loads go into the kernel's queue for the disk. Many can wait there at no cost, and whoever reads their
+         * pages meanwhile waits for them. The server's own reads are then much shorter than a load's.
+         */
+        default boolean queuesLoads() {
+            return false;
+        }
+
         /** Reads again whatever the operating system has taken away of a range that was loaded. Nothing answers. */
         default void refresh(Block range) {}
+
+        /** Reads the output's index, which the framework needs before any of its blocks. Nothing answers. */
+        default void loadIndex(MapOutput output) {}
+
+        /** Starts to read some bytes that the server is about to. Nothing answers. */
+        default void readOn(MapOutput output, long offset, long lengthBytes) {}
 
         /** Gives up whatever the cache holds of a range, however it came there. */
         void drop(Block range);

@@ -100,6 +100,7 @@ public final class PredictiveScheduler implements HostScheduler {
         LocalShuffle local = inventory.shuffle(shuffle.key());
         if (local != null) {
             predictor.readAgain(local, ++local.stagesRepeatingHere);
+            readAhead.readAgain(local);
         }
     }
 

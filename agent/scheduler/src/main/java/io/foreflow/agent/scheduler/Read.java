@@ -36,6 +36,8 @@ final class Read extends DiskStream {
     Bundle bundle;
 
     long sentBytes;
+    /** How much of it the kernel has been asked to read. */
+    long hintedBytes;
     /** When it arrived, or last made progress. */
     long activeNanos;
 

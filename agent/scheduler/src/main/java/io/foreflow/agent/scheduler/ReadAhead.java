@@ -29,6 +29,7 @@ final class ReadAhead {
     final CriticalReducers critical;
     final GangReads gangs;
     final QueuedFetches queued;
+    final Passes passes;
     private final WorkAhead workAhead;
     private final LocalReducers localReducers;
     private final List<ReadPolicy> policies;
@@ -46,6 +47,7 @@ final class ReadAhead {
         critical = new CriticalReducers(cache, guide);
         gangs = new GangReads(cache, runs, evictions, guide);
         workAhead = new WorkAhead(cache, runs, gangs, guide, gates);
+        passes = new Passes(enabled && cache.queuesLoads(), cache, guide, runs);
         localReducers = new LocalReducers(cache);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
         queued = new QueuedFetches(cache, neighbours);
@@ -68,6 +70,10 @@ final class ReadAhead {
         LocalShuffle shuffle = output.shuffle;
         if (followed.contains(shuffle)) {
             shuffle.activeNanos = nowNanos;
+            if (passes.takes(output)) {
+                passes.outputWritten(output);
+                return;
+            }
             workAhead.want(output);
             shuffle.seen.stream().forEach(partition -> gangs.want(List.of(output), shuffle, partition, nowNanos));
             gates.touch(output.disk);
@@ -90,7 +96,9 @@ final class ReadAhead {
                 followed.contains(shuffle) || shuffle.outputs.first().file.isFetchedThroughAgent();
         if (enabled && ours && first >= 0 && first < end && end <= shuffle.partitions()) {
             see(shuffle, first, end, nowNanos);
-            if (readsFilesItself) {
+            if (readsFilesItself && passes.takes(shuffle.outputs.first())) {
+                passes.runningHere(shuffle, first, end, nowNanos);
+            } else if (readsFilesItself) {
                 localReducers.started(shuffle, first, end, nowNanos);
             }
         }
@@ -98,6 +106,18 @@ final class ReadAhead {
 
     void reducerEnded(LocalShuffle shuffle, int first, int end) {
         localReducers.ended(shuffle, first, end);
+        passes.endedHere(shuffle, first, end);
+    }
+
+    /** A log says that another stage has begun to read it. Requests may have said so already. */
+    void readAgain(LocalShuffle shuffle) {
+        if (followed.contains(shuffle) && isMostlyRead(shuffle)) {
+            startOver(shuffle);
+        }
+    }
+
+    private static boolean isMostlyRead(LocalShuffle shuffle) {
+        return 2 * shuffle.remainingBytes < shuffle.sizeBytes;
     }
 
     void requested(Read read, long nowNanos) {
@@ -114,7 +134,11 @@ final class ReadAhead {
         see(output.shuffle, first, end, nowNanos);
         // Its gang may have been read without it, or its block given up since.
         for (int partition = first; partition < end; partition++) {
-            gangs.want(List.of(output), output.shuffle, partition, nowNanos);
+            if (!passes.takes(output)) {
+                gangs.want(List.of(output), output.shuffle, partition, nowNanos);
+            } else if (cache.lacks(output, partition)) {
+                passes.missed(output, partition, nowNanos);
+            }
         }
     }
 
@@ -135,11 +159,18 @@ final class ReadAhead {
 
     private void see(LocalShuffle shuffle, int first, int end, long nowNanos) {
         follow(shuffle, nowNanos);
+        boolean inPasses = passes.takes(shuffle.outputs.first());
+        boolean isNews = shuffle.seen.nextClearBit(first) < end;
         for (int at = shuffle.seen.nextClearBit(first); at < end; at = shuffle.seen.nextClearBit(at)) {
             cache.reducerSeen(shuffle, at);
             shuffle.seen.set(at);
-            gangs.want(shuffle.outputs, shuffle, at, nowNanos);
+            if (!inPasses) {
+                gangs.want(shuffle.outputs, shuffle, at, nowNanos);
+            }
             gates.touchAll();
+        }
+        if (inPasses && isNews) {
+            passes.running(shuffle, first, end, nowNanos);
         }
     }
 
@@ -147,7 +178,7 @@ final class ReadAhead {
         shuffle.activeNanos = nowNanos;
         if (enabled && followed.add(shuffle)) {
             inventory.setLive(shuffle, true);
-            shuffle.outputs.forEach(workAhead::want);
+            shuffle.outputs.forEach(this::workAheadOn);
             gates.touchAll();
         }
     }
@@ -156,6 +187,7 @@ final class ReadAhead {
         followed.remove(shuffle);
         inventory.setLive(shuffle, false);
         workAhead.forget(shuffle);
+        passes.forget(shuffle);
         shuffle.outputs.forEach(cache::forget);
     }
 
@@ -166,9 +198,7 @@ final class ReadAhead {
         } else if (shuffle.repeats++ == 0) {
             shuffle.firstRepeated = partition;
         }
-        return shuffle.repeats >= REPEATS_MIN
-                && partition != shuffle.firstRepeated
-                && 2 * shuffle.remainingBytes < shuffle.sizeBytes;
+        return shuffle.repeats >= REPEATS_MIN && partition != shuffle.firstRepeated && isMostlyRead(shuffle);
     }
 
     private void startOver(LocalShuffle shuffle) {
@@ -176,9 +206,16 @@ final class ReadAhead {
         shuffle.seen.clear();
         shuffle.repeats = 0;
         workAhead.forget(shuffle);
+        passes.forget(shuffle);
         for (LocalOutput output : shuffle.outputs) {
             cache.setDone(output, 0, output.file.partitions(), false);
             inventory.unserve(output);
+            workAheadOn(output);
+        }
+    }
+
+    private void workAheadOn(LocalOutput output) {
+        if (!passes.takes(output)) {
             workAhead.want(output);
         }
     }

@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A host whose loads and fetches end only when a test says so. */
-final class CacheHost implements HostScheduler.Actions, Reports {
+class CacheHost implements HostScheduler.Actions, Reports {
     static final long SECOND = 1_000_000_000;
 
     final HostScheduler scheduler;

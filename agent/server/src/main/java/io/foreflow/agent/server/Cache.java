@@ -16,6 +16,11 @@ public interface Cache {
     /** Completes on any thread, and never exceptionally. */
     CompletableFuture<Load.Outcome> load(Range range);
 
+    /** See {@link io.foreflow.agent.scheduler.HostScheduler.Actions#queuesLoads}. */
+    default boolean queuesLoads() {
+        return false;
+    }
+
     /** Starts to read again whatever has been taken away of a range that was loaded. */
     default void refresh(Range range) {}
 

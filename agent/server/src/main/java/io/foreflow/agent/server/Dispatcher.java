@@ -2,6 +2,7 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Conversation;
+import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.measure.FetchMeter;
 import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.proxy.Deferred;
@@ -158,9 +159,29 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     }
 
     @Override
+    public boolean queuesLoads() {
+        return cache.queuesLoads();
+    }
+
+    @Override
     public void refresh(Block range) {
         if (isActive()) {
             cache.refresh(rangeOf(range));
+        }
+    }
+
+    @Override
+    public void loadIndex(MapOutput output) {
+        if (isActive() && output instanceof IndexedOutput indexed) {
+            indexed.indexPath()
+                    .ifPresent(index -> cache.load(new Cache.Range(index.disk(), index.file(), 0, index.sizeBytes())));
+        }
+    }
+
+    @Override
+    public void readOn(MapOutput output, long offset, long lengthBytes) {
+        if (isActive()) {
+            cache.load(new Cache.Range(output.disk(), adapter.fileOf(output), offset, lengthBytes));
         }
     }
 

@@ -3,9 +3,13 @@ package io.foreflow.agent.frameworks.files;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** A map output that is one data file, cut into partitions by an index. */
 public abstract class IndexedOutput implements MapOutput {
+    /** Where an index lies, which may be on another disk than its data. */
+    public record IndexPath(int disk, Path file, long sizeBytes) {}
+
     private final Shuffle shuffle;
     private final long attempt;
     private final int disk;
@@ -21,6 +25,11 @@ public abstract class IndexedOutput implements MapOutput {
     }
 
     public abstract Path dataFile();
+
+    /** Empty unless tasks read the index for each block that they take from the file themselves. */
+    public Optional<IndexPath> indexPath() {
+        return Optional.empty();
+    }
 
     @Override
     public final Shuffle shuffle() {

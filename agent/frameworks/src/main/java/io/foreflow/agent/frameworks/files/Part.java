@@ -1,6 +1,7 @@
 package io.foreflow.agent.frameworks.files;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** One of a map output's two files, as it was found. They are often on different disks. */
 public sealed interface Part {
@@ -12,7 +13,11 @@ public sealed interface Part {
     Kind kind();
 
     /** It is old if it is known to have been there before the watch began. */
-    record Index(Offsets offsets, boolean old) implements Part {
+    record Index(Offsets offsets, boolean old, @Nullable Data place) implements Part {
+        public Index(Offsets offsets, boolean old) {
+            this(offsets, old, null);
+        }
+
         @Override
         public Kind kind() {
             return Kind.INDEX;

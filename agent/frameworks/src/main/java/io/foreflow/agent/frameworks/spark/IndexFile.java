@@ -25,11 +25,20 @@ final class IndexFile implements Offsets.Source {
     /** Reads no more of it than the offsets to be kept need. Empty if the file is gone or is no index. */
     static Optional<Offsets> read(Path path, int keptMax) {
         try (RegularFile file = RegularFile.open(path)) {
+            keepCached(path);
             return file.sizeBytes() % Long.BYTES == 0
                     ? Offsets.read(file.sizeBytes() / Long.BYTES - 1, keptMax, new IndexFile(file))
                     : Optional.empty();
         } catch (IOException e) {
             return Optional.empty();
+        }
+    }
+
+    /** A page that two readers have read outlasts those that maps only write, so it is still cached for the reducers. */
+    private static void keepCached(Path path) throws IOException {
+        try (RegularFile file = RegularFile.open(path)) {
+            int count = (int) Math.min(file.sizeBytes(), WINDOW_BYTES);
+            file.read(new byte[count], count, 0);
         }
     }
 

@@ -4,12 +4,15 @@ import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.common.model.Shuffle;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
 
 /** A data file and its index. Its path is worked out when needed, since there may be 100,000 of these. */
 final class SparkOutput extends IndexedOutput {
     final OutputId id;
     final Store store;
     private final Path directory;
+    private final Part.Data indexPlace;
     private final int place;
 
     SparkOutput(Shuffle shuffle, OutputId id, Store store, Part.Index index, Part.Data data) {
@@ -17,6 +20,7 @@ final class SparkOutput extends IndexedOutput {
         this.id = id;
         this.store = store;
         this.directory = data.directory();
+        this.indexPlace = store.shared(Objects.requireNonNull(index.place()));
         this.place = store.maps.placeOf(id.map());
     }
 
@@ -44,5 +48,11 @@ final class SparkOutput extends IndexedOutput {
     @Override
     public Path dataFile() {
         return directory.resolve(new ShuffleFile(id, Part.Kind.DATA).name());
+    }
+
+    @Override
+    public Optional<IndexPath> indexPath() {
+        Path file = indexPlace.directory().resolve(new ShuffleFile(id, Part.Kind.INDEX).name());
+        return Optional.of(new IndexPath(indexPlace.disk(), file, (partitions() + 1L) * Long.BYTES));
     }
 }

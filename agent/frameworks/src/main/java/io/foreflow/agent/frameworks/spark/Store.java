@@ -67,18 +67,23 @@ final class Store {
 
     /** Not for the loop. Empty if the file is not what its name says. */
     Optional<Found> read(Volume disk, Path path, ShuffleFile name) {
+        Part.Data place = new Part.Data(disk.number(), Objects.requireNonNull(path.getParent()));
         Optional<? extends Part> part = name.kind() == Part.Kind.DATA
-                ? Optional.of(new Part.Data(disk.number(), Objects.requireNonNull(path.getParent())))
+                ? Optional.of(place)
                 : IndexFile.read(path, quota.offsetsFor(executor.application()))
-                        .map(offsets -> new Part.Index(offsets, false));
+                        .map(offsets -> new Part.Index(offsets, false, place));
         return part.map(found -> new Found(path, name, found));
     }
 
     void add(Found found) {
         if (!closed) {
             Part part = found.part();
-            outputs.add(found.name().output(), part instanceof Part.Data ? places.computeIfAbsent(part, p -> p) : part);
+            outputs.add(found.name().output(), part instanceof Part.Data place ? shared(place) : part);
         }
+    }
+
+    Part.Data shared(Part.Data place) {
+        return (Part.Data) places.computeIfAbsent(place, same -> same);
     }
 
     void remove(ShuffleFile name) {

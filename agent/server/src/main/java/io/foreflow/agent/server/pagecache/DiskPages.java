@@ -18,15 +18,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves one disk's files into and out of the page cache. It has threads of its own, so a disk that hangs delays no
- * other: one starts reads in the order in which they were asked for, one waits for them, and one drops. A file is open
+ * other: one starts reads in the order in which they were asked for, one waits for them, one refreshes and one drops. A file is open
  * only while one of them works on it, so a deleted file's space is freed at once.
  */
 final class DiskPages {
     private static final long DROP_ROUND_MILLIS = 30;
+
+    /** Later than this, a refresh would mostly bring back blocks that have been served and dropped meanwhile. */
+    private static final long REFRESH_LIFE_NANOS = 30_000_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskPages.class);
 
     private final ExecutorService starter;
     private final ExecutorService waiter;
+    private final ExecutorService refresher;
     private final ScheduledExecutorService dropper;
     private final PendingDrops drops = new PendingDrops();
     private final AtomicBoolean isDropping = new AtomicBoolean();
@@ -38,6 +43,7 @@ final class DiskPages {
     DiskPages(int disk) {
         starter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("load-" + disk, true));
         waiter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("await-" + disk, true));
+        refresher = Executors.newSingleThreadExecutor(new DefaultThreadFactory("refresh-" + disk, true));
         dropper = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("drop-" + disk, true));
     }
 
@@ -45,13 +51,18 @@ final class DiskPages {
         drops.withdraw(path, start, end);
         return CompletableFuture.supplyAsync(() -> startReading(path, start, end), starter)
                 .thenCompose(deviceBytes -> deviceBytes > 0
-                        ? CompletableFuture.supplyAsync(() -> awaitPages(path, start, end), waiter)
+                        ? CompletableFuture.supplyAsync(() -> awaitPages(path, start, end, deviceBytes), waiter)
                         : CompletableFuture.completedFuture(
                                 deviceBytes == 0 ? Load.Outcome.WAS_CACHED : Load.Outcome.FAILED));
     }
 
     void refresh(Path path, long start, long end) {
-        starter.execute(() -> lostBytes.addAndGet(Math.max(0, startReading(path, start, end))));
+        long askedNanos = System.nanoTime();
+        refresher.execute(() -> {
+            if (System.nanoTime() - askedNanos < REFRESH_LIFE_NANOS) {
+                lostBytes.addAndGet(Math.max(0, startReading(path, start, end)));
+            }
+        });
     }
 
     void drop(Path path, long start, long end) {
@@ -86,7 +97,7 @@ final class DiskPages {
     }
 
     /** A disk ends requests in any order, so this reads the last byte of each. */
-    private Load.Outcome awaitPages(Path path, long start, long end) {
+    private Load.Outcome awaitPages(Path path, long start, long end, long deviceBytes) {
         try (RegularFile file = RegularFile.open(path)) {
             Kernel.readNoFurther(file);
             byte[] last = new byte[1];
@@ -95,7 +106,7 @@ final class DiskPages {
                     return Load.Outcome.FAILED;
                 }
             }
-            return Load.Outcome.FROM_DISK;
+            return 2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
         } catch (IOException e) {
             LOG.debug("Could not read ahead: {}", e.toString());
             return Load.Outcome.FAILED;

@@ -41,6 +41,11 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public boolean queuesLoads() {
+        return true;
+    }
+
+    @Override
     public void refresh(Range range) {
         diskOf(range).refresh(range.file(), range.offset(), range.end());
     }

@@ -48,7 +48,11 @@ class PageCacheTest {
     void aRefreshReadsOnlyWhatWasLost() throws IOException {
         evictAll();
         load(0, 4 * MIB);
-        cache.refresh(new Range(0, file, 0, 6 * MIB));
+        // A refresh that starts late is skipped.
+        await().until(() -> {
+            cache.refresh(new Range(0, file, 0, 6 * MIB));
+            return cache.lostBytes() > 0;
+        });
         assertThat(load(0, 6 * MIB)).isEqualTo(Outcome.WAS_CACHED);
         assertThat(cache.lostBytes()).isEqualTo(2 * MIB);
     }

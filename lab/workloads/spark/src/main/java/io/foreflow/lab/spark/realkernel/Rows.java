@@ -29,8 +29,12 @@ final class Rows {
 
     /** What SQL's {@code crc32} gives. */
     static long crc(byte[] bytes) {
+        return crc(bytes, 0);
+    }
+
+    static long crc(byte[] bytes, int skipped) {
         CRC32 crc = new CRC32();
-        crc.update(bytes);
+        crc.update(bytes, skipped, bytes.length - skipped);
         return crc.getValue();
     }
 

@@ -32,9 +32,9 @@ record SumQuery(
     static SumQuery window(Shape shape) {
         long facts = shape.rows(Rows.PAYLOAD_BYTES);
         long keys = facts / 40;
-        Rows.Column term = id -> Rows.payloadCrc(id) * (id / keys + 1);
+        Rows.Column term = id -> Rows.crc(Rows.payload(id, Rows.PAYLOAD_BYTES), (int) (id / keys));
         return new SumQuery(SumQuery::window, shape, facts, keys, id -> id % keys, term, """
-                select sum(crc32(p) * n) from (select p, row_number() over (partition by k order by id) n from fact)""");
+                select sum(crc32(substr(p, n))) from (select p, row_number() over (partition by k order by id) n from fact)""");
     }
 
     /** The first join's reducers write the second join's input, so each disk reads and writes at once. */

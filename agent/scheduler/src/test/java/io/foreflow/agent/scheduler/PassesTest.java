@@ -1,0 +1,242 @@
+package io.foreflow.agent.scheduler;
+
+import static io.foreflow.agent.scheduler.TestHost.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.MapOutput;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What is read where loads wait in the kernel's queue. */
+class PassesTest {
+    private static final class PageCacheHost extends CacheHost {
+        final List<Block> refreshed = new ArrayList<>();
+        final List<MapOutput> indexes = new ArrayList<>();
+        long readOnBytes;
+
+        @Override
+        public boolean queuesLoads() {
+            return true;
+        }
+
+        /** A block that is asked for is loaded even when the memory is full, since it leaves again at once. */
+        @Override
+        public void load(Load load) {
+            loads.add(load);
+            loaded.add(load.range());
+        }
+
+        @Override
+        public void refresh(Block range) {
+            refreshed.add(range);
+        }
+
+        @Override
+        public void loadIndex(MapOutput output) {
+            indexes.add(output);
+        }
+
+        @Override
+        public void readOn(MapOutput output, long offset, long lengthBytes) {
+            assertThat(offset + lengthBytes).isLessThanOrEqualTo(output.offsetOf(output.partitions()));
+            readOnBytes += lengthBytes;
+        }
+    }
+
+    private final PageCacheHost host = new PageCacheHost();
+
+    @Test
+    void nothingIsReadBeforeAReducerStartsAndThenIndexesComeFirst() {
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+        host.idle(5);
+        assertThat(host.loaded).isEmpty();
+
+        host.launch(outputs.get(0), 0, 1);
+        assertThat(host.indexes).containsExactlyElementsOf(outputs);
+    }
+
+    @Test
+    void allRunsOfRunningReducersAreQueuedAtOnceInTheOrderOfTheMaps() {
+        host.memoryBytes = 280 * MB;
+        List<MapOutput> outputs = host.find(0, 80, 200, 100_000);
+        host.launch(outputs.get(0), 0, 12);
+        host.idle(1);
+
+        assertThat(host.loads.stream().map(Load::range))
+                .containsExactlyElementsOf(
+                        outputs.stream().map(output -> new Block(output, 0, 20)).toList());
+    }
+
+    @Test
+    void aShuffleFourTimesTheMemoryIsReadOnceThoughASixthIsNeverAskedFor() {
+        host.memoryBytes = 100 * MB;
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+        for (int partition = 0; partition < 200; partition++) {
+            if (partition % 6 != 3) {
+                assertThat(host.fetchAll(outputs, partition, partition + 1)).isEqualTo(20);
+            }
+            host.nowNanos += 50_000_000;
+        }
+
+        long readBytes = host.scheduler.cacheCounts().readBytes();
+        assertThat(readBytes).isBetween(395 * MB, 400 * MB);
+        assertThat(readBytes / host.loaded.size()).isGreaterThan(2 * MB);
+    }
+
+    @Test
+    void theSidesOfAJoinAreReadEquallyFarAhead() {
+        host.memoryBytes = 200 * MB;
+        MapOutput large = host.find(0, 10, 200, 400_000).get(0);
+        MapOutput small = host.find(1, 10, 200, 100_000).get(0);
+        host.launch(large, 0, 10);
+        host.launch(small, 0, 10);
+        host.idle(1);
+        host.finishLoads();
+
+        assertThat((double) endOfLoads(small) / endOfLoads(large)).isBetween(0.5, 2.0);
+    }
+
+    @Test
+    void aReducerFarFromAllOthersGetsOnlyItsOwnBlocks() {
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+        host.launch(outputs.get(0), 150, 151);
+        host.idle(1);
+        host.finishLoads();
+
+        assertThat(host.loaded).hasSize(20).allMatch(range -> range.sizeBytes() == 100_000);
+    }
+
+    @Test
+    void aLocalReducersBlocksStayUntilItEnds() {
+        host.memoryBytes = 20 * MB;
+        List<MapOutput> outputs = host.find(0, 10, 200, 100_000);
+        host.scheduler.reducerSeen(outputs.get(0).shuffle(), 0, 1, host.nowNanos);
+        host.idle(1);
+        host.finishLoads();
+        host.idle(3);
+        assertThat(host.dropped).isEmpty();
+        assertThat(host.refreshed).isNotEmpty();
+
+        host.scheduler.reducerEnded(outputs.get(0).shuffle(), 0, 1, host.nowNanos);
+        host.idle(1);
+        assertThat(host.dropped).hasSize(10).allMatch(range -> range.endPartition() == 1);
+    }
+
+    @Test
+    void blocksThatWaitInTheServerAreKeptInMemory() {
+        MapOutput output = host.find(0, 1, 200, 100_000).get(0);
+        Fetch fetch = host.request(output, 0);
+        host.finishLoads();
+        assertThat(host.released).containsExactly(fetch);
+
+        host.refreshed.clear();
+        host.idle(2);
+        assertThat(host.refreshed).isNotEmpty().allMatch(range -> range.firstPartition() == 0);
+    }
+
+    @Test
+    void nothingIsDroppedWhileAllFits() {
+        host.fetchAll(host.find(0, 5, 50, 100_000), 0, 50);
+        host.idle(100);
+        assertThat(host.dropped).isEmpty();
+        assertThat(host.scheduler.cachedBytes()).isZero();
+    }
+
+    @Test
+    void memoryIsGivenBackWithinASecond() {
+        host.launch(host.find(0, 80, 200, 100_000).get(0), 0, 24);
+        host.idle(1);
+        host.finishLoads();
+        assertThat(host.scheduler.cachedBytes()).isGreaterThan(500 * MB);
+
+        host.memoryBytes = 50 * MB;
+        host.idle(1);
+        assertThat(host.scheduler.cachedBytes()).isLessThanOrEqualTo(50 * MB);
+    }
+
+    @Test
+    void aLongBlockIsReleasedAtOnceAndTheKernelKeepsAheadOfIt() {
+        Fetch fetch = host.request(host.find(0, 1, 4, 200 * MB).get(0), 0);
+        assertThat(host.released).containsExactly(fetch);
+
+        for (long sent = 0; sent < 200 * MB; sent += MB) {
+            assertThat(host.readOnBytes).isBetween(Math.min(200 * MB, sent + 7 * MB), sent + 16 * MB);
+            host.scheduler.progressed(fetch, MB, host.nowNanos);
+        }
+        assertThat(host.readOnBytes).isEqualTo(200 * MB);
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, 150);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyFetchIsReleasedWithoutADeadlineWhateverHappens(int seed) {
+        Random random = new Random(seed);
+        List<List<MapOutput>> shuffles = IntStream.range(0, 3)
+                .mapToObj(shuffle -> host.find(shuffle, 1 + random.nextInt(6), 40, 1L << random.nextInt(10, 25)))
+                .toList();
+        Set<Fetch> open = new HashSet<>();
+        for (int step = 0; step < 300; step++) {
+            List<MapOutput> outputs = shuffles.get(random.nextInt(3));
+            MapOutput output = outputs.get(random.nextInt(outputs.size()));
+            int first = random.nextInt(36);
+            int end = first + 1 + random.nextInt(4);
+            switch (random.nextInt(12)) {
+                case 0 -> host.launch(output, first, end);
+                case 1 -> host.scheduler.reducerSeen(output.shuffle(), first, end, host.nowNanos);
+                case 2 -> host.scheduler.reducerEnded(output.shuffle(), first, end, host.nowNanos);
+                case 3 -> host.memoryBytes = MB * random.nextInt(4) * random.nextInt(100);
+                case 4 ->
+                    host.scheduler.outputRemoved(
+                            random.nextInt(8) == 0 ? output : shuffles.get(0).get(0), host.nowNanos);
+                case 5 -> host.scheduler.shuffleReadAgain(output.shuffle(), host.nowNanos);
+                case 6, 7 -> open.add(host.request(new Fetch(new Block(output, first, end), 1)));
+                default -> work(open, Load.Outcome.values()[random.nextInt(30) == 0 ? 0 : 1 + random.nextInt(2)]);
+            }
+            host.nowNanos += random.nextInt(50_000_000);
+        }
+        for (int step = 0; step < 5000 && !(open.isEmpty() && host.loads.isEmpty()); step++) {
+            work(open, Load.Outcome.FROM_DISK);
+        }
+
+        assertThat(open).isEmpty();
+        assertThat(host.scheduler.counts().deadlinesExpired()).isZero();
+        // A shuffle that is to be read again is followed for ten minutes.
+        for (int second = 0; second < 610; second++) {
+            host.idle(1);
+            host.finishLoads();
+        }
+        assertThat(host.scheduler.cachedBytes()).isZero();
+    }
+
+    private void work(Set<Fetch> open, Load.Outcome outcome) {
+        host.nowNanos += 1_000_000;
+        host.scheduler.advance(host.nowNanos);
+        if (!host.loads.isEmpty()) {
+            host.finishLoad(outcome);
+        }
+        while (!host.released.isEmpty()) {
+            Fetch fetch = host.released.remove(0);
+            assertThat(open.remove(fetch)).isTrue();
+            host.send(fetch);
+        }
+    }
+
+    private int endOfLoads(MapOutput output) {
+        return host.loaded.stream()
+                .filter(range -> range.output() == output)
+                .mapToInt(Block::endPartition)
+                .max()
+                .orElseThrow();
+    }
+}
