@@ -11,6 +11,7 @@ loop. Twelve small cases broke that. They were of four kinds.
 | One job stops the rest | A FIFO, or 1 TiB of holes, in place of `stderr` | No later application's log was read | All are |
 | | Six sparse indexes of 128 MiB | The agent ran out of heap | They go unmanaged |
 | | 6,000 indexes of 200,000 partitions, after a restart | A fetch waited 12.6 s | 0.84 s |
+| | 1.6 million indexes | The agent was killed as hung | It stays up |
 | | 200 temporary files for each map | 11.1 ms of processor a map, against 2.3 without | 2.4 against 1.8 |
 | A guess that stuck | An executor has two of three disks | 10 of 30 outputs found | 30 |
 | | A second attempt has an executor 1 again | 0 of 20 managed | 20 |
@@ -59,8 +60,12 @@ A wrong turn: I first counted a deletion only in directories that the executor h
 block. By then a suspected deletion only delayed a request, and my change brought back the closed connection that the delay prevents.
 `SharedConnectionTest` caught it.
 
+Pairing had a flaw at the limit, which a test of the limit showed. Once an application's share was full, the second files of outputs that
+it had begun were turned away too. After a restart, most outputs would have stayed half seen.
+
 ## Left as it is
 
 - A first search after a start can wait up to 1.5 s for a hung disk, since that disk might hold a file of the same name.
 - An application that is over its share stays unmanaged for its new outputs until Spark deletes old ones. Nothing is evicted.
-- A job that makes very many directories can use up the user's watches, and others are then polled.
+- A job that makes very many directories can use up the user's watches or the agent's limit, and others' files are then found late.
+- A job that links one output's name into thousands of its subdirectories is charged once, though the watcher remembers each link.
