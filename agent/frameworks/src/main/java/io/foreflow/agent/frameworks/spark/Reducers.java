@@ -82,7 +82,9 @@ final class Reducers implements Maps {
         } else if (line instanceof TaskLine.RunsSql) {
             coalesces = true;
         } else if (line instanceof TaskLine.NeedsShuffle needs && reading(needs.shuffle()) == null) {
-            bind(young(stage -> true, nowNanos), needs.shuffle(), nowNanos);
+            // On a slow disk, a join may come to its second shuffle long after it began.
+            Stage alone = only(stage -> true);
+            bind(alone != null ? alone : young(stage -> true, nowNanos), needs.shuffle(), nowNanos);
         } else if (line instanceof TaskLine.Fetches
                 && latestReader != null
                 && stages.values().stream().allMatch(stage -> stage.running.isEmpty() || stage.shuffles.isEmpty())) {

@@ -2,6 +2,7 @@ package io.foreflow.agent.frameworks.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.agent.frameworks.OddFiles;
 import java.io.IOException;
@@ -68,6 +69,29 @@ class TreeWatcherTest implements TreeWatcher.Listener {
             }
             OddFiles.deleteTree(Files.createDirectories(top.resolve("root")));
             await().until(() -> seen.isEmpty() && permits.availablePermits() == 100);
+        }
+    }
+
+    @Test
+    void missesNothingWhenTheKernelsQueueOverflows() throws IOException {
+        int eventsKept = Integer.parseInt(Files.readAllLines(Path.of("/proc/sys/fs/inotify/max_queued_events"))
+                .get(0));
+        assumeTrue(eventsKept <= 65_536, "filling the queue would take too long");
+        Path first = Files.createFile(top.resolve("first"));
+        try (Inotify inotify = new Inotify();
+                TreeWatcher watcher = new TreeWatcher(inotify, permits)) {
+            watcher.watch(top, TreeWatcher.Writes.NONE, this);
+            await().until(() -> seen.contains(first));
+            Path temporary = Files.createFile(top.resolve("temp"));
+            // This stops the thread that reads events, after at most one batch.
+            synchronized (inotify) {
+                for (int i = 0; i < eventsKept; i++) {
+                    temporary = Files.move(temporary, top.resolve("temp" + i % 2));
+                }
+                Files.move(first, top.resolve("second"));
+            }
+            await().until(() -> seen.equals(Set.of(top.resolve("second"))));
+            assertThat(watcher.rescans()).isPositive();
         }
     }
 

@@ -44,6 +44,15 @@ class ReducersTest {
     }
 
     @Test
+    void predictsTheSecondSideOfAJoinHoweverLateItIsAskedFor() {
+        running(4, "2.0");
+        needs(0);
+        nowNanos += 30 * SECOND;
+        needs(1);
+        assertThat(heard).containsExactly("0:4-5", "1:4-5");
+    }
+
+    @Test
     void doesNotGiveAShuffleToAnotherJobsMapStage() {
         running(1, "7.0");
         nowNanos += 3 * SECOND;
