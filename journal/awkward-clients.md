@@ -95,5 +95,15 @@ first rule took a place away only from a stream that stayed under 1 MB/s in the 
 | Crawlers keep their places, and other shuffles share one more | 105 s | 63.0, 58.5 s | A bug: it took "some streams were lifted" for "these were", and so took starved streams for stopped ones |
 | The same, mended. Crawlers lose their places once a fetch has waited 23 s | 33 s | 49.5, 48.7 s | Kept |
 
-The makespans of the first and last rows are within 1%. The mean job is 4 to 5% longer in the last. Turning the new rule's parts off one by one
-did not bring that back, so its cause is not known.
+Those figures did not last. After other changes to the scheduler and the planner, the same rule lifted so many starved streams that the
+night took 425 and 395 s, against 363 and 325 s under the first rule. Places were never taken there: the lifts alone did the harm.
+
+| Lifting | Makespan, seeds 1 and 3 | Mean job |
+|---|---|---|
+| The first rule | 363, 325 s | 52, 51 s |
+| For a whole second | 425, 395 s | 83, 82 s |
+| Until the stream has sent 1 MB | 386, 351 s | 64, 62 s |
+| And only when every stream of the disk is silent (kept) | 361, 330 s | 61, 59 s |
+
+So the makespan is back, but the mean job on this link-bound night is still 16% longer than under the first rule, for a reason not yet
+found. And readers in a lower class that crawl without stopping are not suspected.

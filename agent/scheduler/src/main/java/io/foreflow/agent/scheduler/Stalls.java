@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Stalls {
     private static final long SECOND_NANOS = 1_000_000_000;
 
+    private static final long SILENT_NANOS = 900_000_000;
+
     /** Readers that stall this close together are taken for one crowd. */
     private static final long CROWD_NANOS = 5 * SECOND_NANOS;
 
@@ -75,7 +77,7 @@ final class Stalls {
         }
         extraPlaces = 0;
         Set<Read> lifted = suspects;
-        suspects = waiting.isEmpty() ? Set.of() : crawling(running, nowNanos);
+        suspects = waiting.isEmpty() || !mayHaveStalled(running, nowNanos) ? Set.of() : crawling(running, nowNanos);
         boolean patienceIsOver = !waiting.isEmpty() && nowNanos - waiting.get(0).arrivedNanos >= PATIENCE_NANOS;
         // A reader with a short block spends much of its time filling its buffers, and then looks fast.
         boolean anyIsEnough = patienceIsOver
@@ -94,8 +96,9 @@ final class Stalls {
         }
     }
 
+    /** Whether it is lifted. That ends as soon as it has shown that it can move, since it slows more urgent jobs. */
     boolean isSuspect(Read read) {
-        return suspects.contains(read);
+        return suspects.contains(read) && (read.sentBytes - read.movedBytes) * LIFT_DIVISOR < crawlBytesPerSecond;
     }
 
     /** A waiter that may start although the disk is full, given the one that is next. */
@@ -119,6 +122,13 @@ final class Stalls {
 
     void forEach(Consumer<Read> action) {
         stalled.forEach(action);
+    }
+
+    /** Lower classes crawl all the time on a busy link, so they are suspected only when the whole disk is silent. */
+    private static boolean mayHaveStalled(List<DiskStream> running, long nowNanos) {
+        return running.stream().allMatch(stream -> stream instanceof Read read && isInTopClass(read))
+                || running.stream()
+                        .allMatch(stream -> stream instanceof Read read && nowNanos - read.activeNanos >= SILENT_NANOS);
     }
 
     private Set<Read> crawling(List<DiskStream> running, long nowNanos) {
