@@ -184,6 +184,8 @@ final class Fetches implements DiskGate.Valve {
 
     /** Ages every fetch. Call it about once a second. */
     void tick(long nowNanos) {
+        // A fetch that has just become free to move on has not expired.
+        routeAll(nowNanos);
         for (Read read : sending) {
             read.effectivePriority = DiskGate.priorityOf(read, nowNanos);
             adjust(read);
