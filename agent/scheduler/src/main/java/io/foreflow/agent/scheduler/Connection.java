@@ -30,9 +30,28 @@ public class Connection {
         }
     }
 
-    boolean isNextInStream(Read read) {
-        Deque<Read> held = heldByStream.get(read.fetch.stream());
-        return held != null && held.getFirst() == read;
+    /**
+     * Whether the fetch is the next of its stream. While the connection's oldest is overdue, no other may go, or those
+     * for idler disks would take the connection from it every time.
+     */
+    boolean mayGo(Read read, long nowNanos) {
+        Deque<Read> own = heldByStream.get(read.fetch.stream());
+        return own != null
+                && own.getFirst() == read
+                && (heldByStream.size() == 1 || !holdsOverdue(read.arrivedNanos, nowNanos));
+    }
+
+    /** Whether some fetch that came before this moment is overdue. */
+    boolean holdsOverdue(long beforeNanos, long nowNanos) {
+        if (!heldByStream.isEmpty()) {
+            for (Deque<Read> held : heldByStream.values()) {
+                long arrivedNanos = held.getFirst().arrivedNanos;
+                if (nowNanos - arrivedNanos > Deadlines.OVERDUE_NANOS && beforeNanos - arrivedNanos > 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     void forEachNextInStream(Consumer<Read> action) {

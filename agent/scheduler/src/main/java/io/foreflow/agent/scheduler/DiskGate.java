@@ -377,9 +377,10 @@ final class DiskGate {
         return stream instanceof Read read && read.overdue ? OVERDUE_RANK : stream.rank;
     }
 
-    /** Whatever has gone without payload for too long rises to the top class. */
+    /** Whatever has gone without payload for too long rises to the top class, as does what is in its way. */
     static int priorityOf(Read read, long nowNanos) {
-        read.silent = nowNanos - read.activeNanos > Deadlines.OVERDUE_NANOS;
+        read.silent = nowNanos - read.activeNanos > Deadlines.OVERDUE_NANOS
+                || read.connection.holdsOverdue(nowNanos, nowNanos);
         return read.overdue || read.silent ? 0 : read.priority;
     }
 }

@@ -352,7 +352,7 @@ final class Fetches implements DiskGate.Valve {
             }
             return;
         }
-        boolean isNext = read.connection.isNextInStream(read);
+        boolean isNext = read.connection.mayGo(read, nowNanos);
         if (read.bundle != null && !(isNext && isReady(read.bundle))) {
             return;
         }
@@ -503,7 +503,7 @@ final class Fetches implements DiskGate.Valve {
         MapOutput file = read.output.file;
         if (nowNanos - read.arrivedNanos < Deadlines.holdNanos(file)
                 || read.connection.owedBytes > owedForMissBytes
-                || !read.connection.isNextInStream(read)) {
+                || !read.connection.mayGo(read, nowNanos)) {
             return false;
         }
         boolean waitsForDisks = read.stage == Read.Stage.WAITING || read.bundle != null;

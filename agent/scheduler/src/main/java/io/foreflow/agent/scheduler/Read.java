@@ -57,7 +57,7 @@ final class Read extends DiskStream {
     // What DiskGate has decided.
     /** It has waited so long that it goes before everything else. */
     boolean overdue;
-    /** It has gone without payload for so long that it has the top class. */
+    /** It, or a fetch behind it, has gone without payload for so long that it has the top class. */
     boolean silent;
 
     int effectivePriority;

@@ -140,6 +140,23 @@ class FetchesTest {
         assertThat(second.wasReadAhead()).isTrue();
     }
 
+    @Test
+    void anOverdueFetchIsNotOvertakenOnItsConnection() {
+        host.memoryBytes = 0;
+        MapOutput busy = host.find(0, 1, 9, 100 * MB).get(0);
+        MapOutput idle = host.write(new ListedOutput(Shuffle.of("job", 1), 0, 1, 9, p -> 100 * MB));
+        Fetch inTheWay = host.request(busy, 0);
+        Fetch first = request(idle, 0, 1);
+        Fetch oldest = request(busy, 1, 2);
+        host.idle(47);
+        request(idle, 1, 3);
+
+        host.send(first);
+        host.send(inTheWay);
+
+        assertThat(host.released).containsExactly(inTheWay, first, oldest);
+    }
+
     private Fetch request(MapOutput output, int partition, long stream) {
         return host.request(new Fetch(new Block(output, partition, partition + 1), 1) {
             @Override
