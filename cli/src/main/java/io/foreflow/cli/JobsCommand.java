@@ -46,6 +46,10 @@ final class JobsCommand implements Callable<Integer> {
             return 0;
         }
         List<LearntJob> jobs = leader.get("/api/jobs", new TypeReference<>() {});
+        if (jobs.isEmpty()) {
+            System.out.println("Nothing has been learnt yet. Jobs are listed from the night after their first run.");
+            return 0;
+        }
         System.out.printf(ROW, "nights", "takes", "shuffles", "bytes", "job");
         for (LearntJob job : jobs) {
             System.out.printf(

@@ -39,7 +39,7 @@ final class NightCommand implements Callable<Integer> {
         long running =
                 night.timeline().stream().filter(run -> run.endMillis() == 0).count();
         long failed = night.timeline().stream().filter(Run::failed).count();
-        StringBuilder text = new StringBuilder("%s; %d failed, and %d are still running.%n"
+        StringBuilder text = new StringBuilder("%s. Failed: %d. Still running: %d.%n"
                 .formatted(
                         summary(
                                 night.startMillis(),
@@ -63,7 +63,7 @@ final class NightCommand implements Callable<Integer> {
     }
 
     private static String summary(long startMillis, long endMillis, int jobs) {
-        return jobs + " jobs from " + moment(startMillis)
+        return jobs + " job(s) from " + moment(startMillis)
                 + (endMillis == 0 ? "" : " to " + moment(endMillis) + ", " + span((endMillis - startMillis) / 1e3));
     }
 

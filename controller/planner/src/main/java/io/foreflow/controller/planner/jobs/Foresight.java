@@ -6,14 +6,18 @@ import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Joins the {@link RunLog} to the shuffles that are running, and so tells the planner what waits for each of them and
@@ -22,6 +26,8 @@ import java.util.function.Supplier;
 public final class Foresight {
     /** How often a leader asks the resource manager for its jobs. */
     public static final Duration LISTING_PERIOD = Duration.ofSeconds(2);
+
+    private static final Duration UNLISTED_MAX = LISTING_PERIOD.multipliedBy(5);
 
     /** Long enough to compare tonight with the same night of last week. */
     private static final int NIGHTS_KEPT = 8;
@@ -33,6 +39,7 @@ public final class Foresight {
     private final Supplier<List<JobRule>> rules;
     private final LongSupplier wallMillis;
 
+    private final Map<String, Long> listedMillisById = new HashMap<>();
     private ShuffleTimes times;
     private List<ShuffleProgress> shuffles = List.of();
     private double leastSeconds;
@@ -66,13 +73,18 @@ public final class Foresight {
     public synchronized void watchAfresh() {
         times = new ShuffleTimes(wallMillis.getAsLong());
         shuffles = List.of();
+        listedMillisById.clear();
     }
 
     /** Takes what the resource manager lists, and gives what the log should be told of it, if anything. */
     public synchronized Optional<RunLogChange> newsIn(List<JobRun> listed) {
-        long keepFromMillis =
-                wallMillis.getAsLong() - NIGHTS_KEPT * nights.period().toMillis();
-        List<JobRun> news = listed.stream()
+        long nowMillis = wallMillis.getAsLong();
+        long keepFromMillis = nowMillis - NIGHTS_KEPT * nights.period().toMillis();
+        // One that ended while it was being listed may be there twice, and its end comes last.
+        Map<Map.Entry<String, Long>, JobRun> distinct = new LinkedHashMap<>();
+        Stream.concat(vanished(listed, nowMillis), listed.stream())
+                .forEach(run -> distinct.put(Map.entry(run.getId(), run.getStartMillis()), run));
+        List<JobRun> news = distinct.values().stream()
                 .filter(run -> run.getStartMillis() >= keepFromMillis && log.isNews(run))
                 .limit(RUNS_PER_CHANGE_MAX)
                 .map(times::completed)
@@ -158,6 +170,25 @@ public final class Foresight {
         return RunLogChange.newBuilder()
                 .addForgettings(Forgetting.newBuilder().setPattern(pattern).setUntilMillis(wallMillis.getAsLong()))
                 .build();
+    }
+
+    /** A resource manager that restarts may forget what was running. Those runs have failed, unless they are listed again. */
+    private Stream<JobRun> vanished(List<JobRun> listed, long nowMillis) {
+        List<JobRun> running =
+                log.runs().stream().filter(run -> run.getEndMillis() == 0).toList();
+        listedMillisById.keySet().retainAll(running.stream().map(JobRun::getId).collect(Collectors.toSet()));
+        listed.forEach(run -> listedMillisById.put(run.getId(), nowMillis));
+        List<JobRun> failed = new ArrayList<>();
+        for (JobRun run : running) {
+            long listedMillis = listedMillisById.computeIfAbsent(run.getId(), id -> nowMillis);
+            if (nowMillis - listedMillis > UNLISTED_MAX.toMillis()) {
+                failed.add(run.toBuilder()
+                        .setEndMillis(listedMillis)
+                        .setFailed(true)
+                        .build());
+            }
+        }
+        return failed.stream();
     }
 
     private Tonight tonight(long nowMillis) {

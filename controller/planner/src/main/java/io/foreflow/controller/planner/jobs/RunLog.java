@@ -66,10 +66,12 @@ public final class RunLog {
         return published;
     }
 
-    /** Whether the log would take the run, and has neither it nor its end yet. */
+    /** Whether the log would take the run, and lacks it or its end. A failure may only have been assumed. */
     synchronized boolean isNews(JobRun run) {
         JobRun held = runs.get(run);
-        return held == null ? isWanted(run) : held.getEndMillis() == 0 && run.getEndMillis() != 0;
+        return held == null
+                ? isWanted(run)
+                : held.getEndMillis() != run.getEndMillis() && (held.getEndMillis() == 0 || held.getFailed());
     }
 
     private boolean isWanted(JobRun run) {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.within;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.wire.JobRun;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +20,7 @@ class ForesightTest {
 
     private final RunLog log = new RunLog();
     private List<JobRule> rules = List.of();
+    private final Map<String, JobRun> listing = new HashMap<>();
     private long nightMillis;
     private long nowMillis;
     private final Foresight foresight = new Foresight(log, Nights.DAYS, () -> rules, () -> nowMillis);
@@ -131,6 +134,22 @@ class ForesightTest {
         assertThat(log.runs()).hasSize(1);
     }
 
+    @Test
+    void aRunThatItsResourceManagerForgetsHasFailedUnlessItIsListedAgain() {
+        nightMillis = DAY_MILLIS;
+        start("extract", 0);
+        JobRun running = log.runs().get(0);
+        nowMillis += 9000;
+        assertThat(foresight.newsIn(List.of())).isEmpty();
+
+        nowMillis += 2000;
+        log.apply(foresight.newsIn(List.of()).orElseThrow());
+        assertThat(log.runs()).singleElement().matches(run -> run.getFailed() && run.getEndMillis() == nightMillis);
+
+        log.apply(foresight.newsIn(List.of(running)).orElseThrow());
+        assertThat(log.runs()).containsExactly(running);
+    }
+
     private void usualNights(int lagSeconds) {
         for (int night = 1; night <= 3; night++) {
             nightMillis = night * DAY_MILLIS;
@@ -162,7 +181,8 @@ class ForesightTest {
 
     private void list(JobRun run, int second) {
         nowMillis = nightMillis + 1000L * second;
-        log.apply(foresight.newsIn(List.of(run)).orElseThrow());
+        listing.put(run.getId(), run);
+        log.apply(foresight.newsIn(List.copyOf(listing.values())).orElseThrow());
     }
 
     private JobRun.Builder run(String name, int second) {
