@@ -81,3 +81,10 @@ read a dead shuffle from disk, so I did not try it.
 No request can be read, so nothing brackets the target, and SQL gets no hints. The sizes in `Getting N non-empty blocks` could bracket it
 instead; that is not built. Outside SQL an index is a partition, and each relayed reducer is treated like one that reads this host's files
 itself.
+
+On separate machines, the real-kernel benchmark's `encrypted` work (100 kB blocks) then took 13.7 s for its reduce stage, where the disks
+allow 13.6 s. The same work, unencrypted and without Foreflow, takes about 70 s.
+
+That benchmark also showed a join whose second shuffle got no hints on some hosts. A stage could take on a shuffle only in its first two
+seconds, and I infer that slow disks kept its tasks on the first for longer. When only one stage is running, the line can be no other's,
+so its age no longer matters.

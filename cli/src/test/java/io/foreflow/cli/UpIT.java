@@ -120,14 +120,16 @@ class UpIT {
                         .commandLine()
                         .filter(command -> command.contains(sandbox.toString()) && command.contains("agent0.yaml"))
                         .isPresent())
+                // That finds only the supervisor, since Java cuts the agent's long command line short.
+                .flatMap(supervisor -> Stream.concat(Stream.of(supervisor), supervisor.descendants()))
                 .toList();
         Path[] names = {Files.createFile(index.resolveSibling("temp_a")), index.resolveSibling("temp_b")};
         int eventsKept = Integer.parseInt(Files.readAllLines(Path.of("/proc/sys/fs/inotify/max_queued_events"))
                 .get(0));
         Child.signal("STOP", agent);
         try {
-            // A rename is two events.
-            for (int i = 0; i <= eventsKept / 2; i++) {
+            // A rename is two events. The agent may still take a batch as it stops, so there are some to spare.
+            for (int i = 0; i < eventsKept / 2 + 2048; i++) {
                 Files.move(names[i % 2], names[1 - i % 2], StandardCopyOption.ATOMIC_MOVE);
             }
         } finally {
