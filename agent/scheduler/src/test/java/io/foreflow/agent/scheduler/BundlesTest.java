@@ -98,6 +98,7 @@ class BundlesTest {
         List<Fetch> abandoned = request(0, outputs);
         host.finishLoads();
         send(abandoned, 1);
+        assertThat(host.scheduler.cachedBytes()).isEqualTo(200 * MB);
 
         List<Fetch> again = request(0, outputs.subList(1, 3));
         assertThat(host.loads).isEmpty();

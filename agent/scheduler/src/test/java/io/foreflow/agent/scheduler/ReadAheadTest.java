@@ -138,6 +138,67 @@ class ReadAheadTest {
     }
 
     @Test
+    void largeBlocksAreLeftAlone() {
+        MapOutput output = host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 10, p -> 100 * MB));
+        host.launch(output, 0, 8);
+
+        assertThat(host.fetchAll(List.of(output), 0, 8)).isZero();
+        assertThat(host.loaded).isEmpty();
+    }
+
+    @Test
+    void aDiskThatDoesNotSeekIsLeftAloneAfterOneLoad() {
+        host.launch(host.find(0, 20, 32, MB).get(0), 0, 32);
+
+        host.nowNanos += 10_000_000;
+        host.scheduler.loadEnded(host.loads.remove(0), Load.Outcome.FROM_DISK, host.nowNanos);
+        host.idle(5);
+
+        assertThat(host.loaded).hasSize(1);
+        assertThat(host.scheduler.disks().get(0).seeks()).isFalse();
+    }
+
+    @Test
+    void theBlocksOfAReducerThatReadsTheFilesItselfAreFreedWithNoRequest() {
+        MapOutput output = host.find(0, 3, 8, MB).get(0);
+        host.scheduler.reducerSeen(output.shuffle(), 0, 1, host.nowNanos);
+        host.scheduler.advance(host.nowNanos);
+        host.finishLoads();
+        assertThat(host.scheduler.cachedBytes()).isEqualTo(24 * MB);
+
+        host.idle(3);
+
+        assertThat(host.scheduler.cachedBytes()).isEqualTo(21 * MB);
+    }
+
+    @Test
+    void reducersThatNeverComeLoseTheirMemoryToThoseThatRun() {
+        host.memoryBytes = 100 * MB;
+        host.write(new ListedOutput(Shuffle.of("job", 1), 0, 0, 1000, p -> MB));
+        host.finishLoads();
+        assertThat(host.scheduler.cachedBytes()).isGreaterThan(50 * MB);
+
+        List<MapOutput> running = host.find(0, 4, 12, MB);
+        host.launch(running.get(0), 0, 12);
+        host.finishLoads();
+
+        assertThat(host.scheduler.cacheCounts().wastedBytes()).isPositive();
+        assertThat(host.fetchAll(running, 0, 12)).isEqualTo(48);
+    }
+
+    @Test
+    void anAbandonedShuffleIsDropped() {
+        MapOutput output = host.find(0, 1, 8, MB).get(0);
+        host.launch(output, 0, 8);
+        host.finishLoads();
+
+        host.idle(62);
+
+        assertThat(host.dropped).containsExactly(new Block(output, 0, 8));
+        assertThat(host.scheduler.cachedBytes()).isZero();
+    }
+
+    @Test
     void aShuffleThatIsReadAgainIsReadAheadAgain() {
         host.memoryBytes = 100 * MB;
         List<MapOutput> outputs = host.find(0, 20, 200, 100_000);

@@ -29,7 +29,7 @@ class RandomNightsTest {
     /** A baseline that hung would flatter the product. */
     @Test
     void soDoTheBaselinesNights() {
-        for (Policy policy : List.of(Policy.LOCAL, Policy.LOCAL_READAHEAD, Policy.VARYS)) {
+        for (Policy policy : List.of(Policy.LOCAL, Policy.LOCAL_READAHEAD, Policy.LOCAL_ADAPTIVE, Policy.VARYS)) {
             check(1, 25, policy);
         }
     }
