@@ -14,7 +14,7 @@ forwarder, which read the same file.
 | A relay in the supervisor, as for Hadoop's `front` | A second copy of every byte, and it could not repeat Spark's calls without parsing them. Not built |
 | `SO_REUSEPORT`, with the new agent bound before the old one leaves | Covers a drain and not a kill, and Linux resets what is queued at a socket that closes. Not built |
 | systemd's socket units | Java 17 inherits one channel, an agent has up to three, and the lab has no systemd. Not built |
-| `spark.shuffle.readHostLocalDisk=false` in the set-up | Works, but sends every same-host block through the service. Kept for a supervisor's own restart |
+| `spark.shuffle.readHostLocalDisk=false` in the set-up | Works, but sends every same-host block through the service. Needed all the same: see below |
 | The supervisor binds, and passes descriptors over a Unix socket | Kept |
 
 The worker asks for each address, so a supervisor need not understand the settings of a newer agent. For the same reason it keeps
@@ -24,6 +24,17 @@ supervisor's own children.
 [Ten kills and drains](../experiments/agent-restarts/README.md) reran 16 maps before, and none in each of four runs after. The
 window that remains is a call that an agent has accepted when it dies. That is a millisecond or so for each pair of executors,
 or the whole second for which an agent hangs.
+
+## The setting is needed after all
+
+The first manual asked for `readHostLocalDisk=false` only around a supervisor's restart, at the price of "some maps". That was a
+wrong guess, made on idle cores. A separate fault check killed supervisors on busy hosts: the port was refused for 5 to 8 s, Spark
+resubmitted the stage at once after each refused call, and four attempts were gone in 3.8 s. The job failed. Nothing of ours
+outlives the supervisor, so the setting is now part of the set-up and `doctor` fails without it. The supervisor also binds its
+ports before it starts a worker, which only narrows the window.
+
+The same check found that on busy cores with TLS a new connection waits 2.7 to 7.3 s in the queue at each restart. A drain could
+start the next agent before the old one leaves. That is not built.
 
 ## Netty's epoll transport lost bytes
 

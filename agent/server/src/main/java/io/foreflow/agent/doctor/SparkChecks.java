@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 /** Checks that Spark's settings lead its fetches through the agent, and let them outlast a hold or a restart. */
 final class SparkChecks {
     private static final String PORT = "spark.shuffle.service.port";
+    private static final String SERVICE = "spark.shuffle.service.enabled";
+    private static final String LOCAL_READS = "spark.shuffle.readHostLocalDisk";
     private static final int USUAL_PORT = 7337;
     /** A hung agent is noticed and replaced well within this. */
     private static final long RETRIES_MIN_MILLIS = 10_000;
@@ -41,6 +43,15 @@ final class SparkChecks {
     /** Returns whether every job is meant to go through the agent. */
     boolean run() {
         boolean whole = checkPort();
+        if (whole
+                && conf.hasSparkDefaults()
+                && spark.isOn(SERVICE)
+                && spark.get(LOCAL_READS).filter("false"::equalsIgnoreCase).isEmpty()) {
+            findings.add(
+                    Level.FAIL,
+                    "Spark does not retry the call that finds same-host files, so a supervisor's restart can fail a job",
+                    "set " + LOCAL_READS + "=false");
+        }
         long retriesMillis = spark.number("spark.shuffle.io.maxRetries").orElse(3L)
                 * millis("spark.shuffle.io.retryWait").orElse(5_000L);
         if (retriesMillis < RETRIES_MIN_MILLIS) {
@@ -62,8 +73,7 @@ final class SparkChecks {
     }
 
     private boolean checkPort() {
-        String enabled = "spark.shuffle.service.enabled";
-        boolean external = spark.isOn(enabled) || !conf.hasSparkDefaults();
+        boolean external = spark.isOn(SERVICE) || !conf.hasSparkDefaults();
         long port = external
                 ? servicePort()
                 : spark.number("spark.blockManager.port").orElse(0L);
@@ -89,7 +99,7 @@ final class SparkChecks {
                 Level.FAIL,
                 "Spark's fetches would go around the agent, which serves ports "
                         + services.stream().map(SparkChecks::clientPort).toList(),
-                "set " + enabled + "=true and " + PORT + " to the agent's");
+                "set " + SERVICE + "=true and " + PORT + " to the agent's");
         return true;
     }
 
@@ -103,7 +113,7 @@ final class SparkChecks {
             findings.add(
                     Level.NOTE,
                     "canary: a Spark job goes through the agent only if it or its defaults set " + optIn,
-                    "to take every job, put that in spark-defaults.conf");
+                    "set " + LOCAL_READS + "=false with it, and put both in spark-defaults.conf to take every job");
             return false;
         }
         findings.add(

@@ -50,7 +50,7 @@ final class Supervisor {
     private final History history;
     private final Runnable workerServes;
     private final Failures failures = new Failures();
-    private final HeldSockets sockets = new HeldSockets();
+    private final HeldSockets sockets;
     private final SupervisorSocket socket;
     /** Loads its classes while the agent is silent, so that a hang does not cost its detection and a whole start. */
     private @Nullable Process standby;
@@ -60,8 +60,9 @@ final class Supervisor {
     private boolean serving;
     private boolean everServed;
 
-    Supervisor(Path configFile, LastSettings last, History history, Runnable workerServes) {
+    Supervisor(Path configFile, HeldSockets sockets, LastSettings last, History history, Runnable workerServes) {
         this.configFile = configFile;
+        this.sockets = sockets;
         this.last = last;
         this.history = history;
         this.workerServes = workerServes;

@@ -52,6 +52,8 @@ public final class SupervisorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         AgentConfig config = firstSettings();
+        HeldSockets sockets = new HeldSockets();
+        sockets.reserve(config.gateway().services().stream().flatMap(service -> service.listen().stream()));
         LastSettings last = new LastSettings(Optional.ofNullable(keep).or(config::state));
         Spool.installForLog();
         ProgramFiles.keepCached(ChildJvm::classPath);
@@ -67,7 +69,8 @@ public final class SupervisorCommand implements Callable<Integer> {
                                 new ProxyFront(config.gateway(), ListeningSockets.bind(address), FRONT_PATIENCE)));
         History history = HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host());
         RelayKeeper relay = new RelayKeeper();
-        return new Supervisor(file, last, history, () -> parse(last).ifPresent(settings -> follow(settings, relay)))
+        return new Supervisor(
+                        file, sockets, last, history, () -> parse(last).ifPresent(settings -> follow(settings, relay)))
                 .run();
     }
 

@@ -183,7 +183,8 @@ class SupervisorIT {
                 serving.add((Long) fields[1]);
             }
         };
-        return new Supervisor(config, new LastSettings(Optional.of(host.directory)), history, () -> {});
+        return new Supervisor(
+                config, new HeldSockets(), new LastSettings(Optional.of(host.directory)), history, () -> {});
     }
 
     /** Waits for a new worker, and checks that it carries bytes which are not Spark's at all. */
