@@ -1,7 +1,7 @@
 # Auditing the promises
 
 **Problem.** The checker, the fault scenarios and the mechanisms could share a blind spot. So the promises were listed
-again from the manual alone, and a second checker was written from `docs/history` before reading the first. It was a
+again from the manual alone, and a second checker was written from [the format of histories](../docs/history.md) before reading the first. It was a
 throwaway script, and is not kept: what it caught that `foreflow check` missed has been moved into `foreflow check`.
 
 ## What was run
@@ -145,7 +145,7 @@ the entry before its own election, so the nonce is older than the election, and 
 
 ### The promises at commit 62ac50a
 
-Eleven nights with 414 faults, [listed with their figures](../docs/performance/faults.md#the-promises), were each run once
+Eleven nights with 414 faults, [listed with their figures](earlier-figures/faults.md#the-promises), were each run once
 on that commit and judged by both checkers.
 
 | Promise | Result |

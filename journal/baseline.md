@@ -1,6 +1,6 @@
 # The baseline commit
 
-`v0.1.0` is commit `763686c25804b0beda4ee843fa9979985941b0b5`. It is the first at which `./foreflow demo` ran real Spark jobs from start to finish under
+The baseline is commit 763686c. It is the first at which `./foreflow demo` ran real Spark jobs from start to finish under
 `stock`, `local` and `foreflow` with right answers. Later versions are measured against it.
 
 It was not yet a good product. One run of its demo gave 34.1 s for `stock`, 19.7 s for `local` and 24.7 s for
@@ -9,4 +9,4 @@ to a server, and the agent offered the gate only the oldest request on it: an un
 13 s.
 
 On `mixed-night`, run alternately, it took 40.3, 39.7 and 39.5 s against d050ea0's 38.4, 38.2 and 38.6. A rule of the planner
-was then corrected on that night, so [the current comparison](../docs/performance/replay.md#against-v010) uses a new one.
+was then corrected on that night, so [the later comparison](earlier-figures/replay.md#against-the-baseline-commit) uses a new one.

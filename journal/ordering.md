@@ -57,7 +57,7 @@ else, the night's lift is the step from the first row of the rivals to the fourt
 
 ## Feeders against small blocks
 
-A new night with both large and small blocks (`mixed-night`) was first run to compare with `v0.1.0`. The makespan was 3%
+A new night with both large and small blocks (`mixed-night`) was first run to compare with [the baseline commit](baseline.md). The makespan was 3%
 better, and the mean job had gone from 10.4 s to 17.5 s. I blamed the lift for reducers that end the night late, since on
 a short night every large reducer looks late. Turning it off changed nothing. Simulated, at the file's seed:
 

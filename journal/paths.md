@@ -24,7 +24,7 @@ the planner must know how old the counters are, or a link that it has just relie
 flees further. So counters carry their age, and the planner keeps 13 s of its ledger's totals.
 
 The rival in `experiments/reactive-paths` weights links by their last queues. On `lab-degraded` it ends the night about
-30% later and moves 50 to 140 times as many running transfers ([the table](../docs/performance/makespan.md#old-counters)).
+30% later and moves 50 to 140 times as many running transfers ([the table](earlier-figures/makespan.md#old-counters)).
 We expected it to be fine with fresh counters and to worsen with age. It is about as bad at 0.1 s as at 5 s. Age sets only how fast
 the load swings, and the swing is as deep, because the policy treats its own last move as news.
 

@@ -2,7 +2,7 @@
 
 The first run on separate machines gained nothing. I blamed three things: one job at a time, small files, and a kernel that
 read 8 MB ahead. The second run changed the first and the last, one at a time, and it was nearly all the kernel:
-[the figures](../docs/performance/real-cluster.md). At 150 operations a second, reads of 128 kB give 19 MB/s. The agent's
+[the figures](earlier-figures/real-cluster.md). At 150 operations a second, reads of 128 kB give 19 MB/s. The agent's
 read-ahead asks for 1 MB at a time, and so needs fewer. A larger `read_ahead_kb` does the same for free, as long
 as memory holds what it reads.
 

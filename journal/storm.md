@@ -3,8 +3,8 @@
 ## The problem
 
 400,000 transfers arrive at one instant from 2,400 agents, and each needs a durable acknowledgement and an assignment
-within 50 ms. `foreflow bench storm` measures it. The final figures are in
-[docs/performance/storm.md](../docs/performance/storm.md). Those below are of earlier commits, on an idle 32-vCPU machine
+within 50 ms. `foreflow bench storm` measures it. The figures that this work ended with are in
+[the earlier figures](earlier-figures/storm.md). Those below are of earlier commits, on an idle 32-vCPU machine
 unless they say otherwise: three runs of 8 to 20 storms, alternating with the commit before.
 
 | Commit | What changed | p99 of a warm storm, ms | First storm's max, ms |

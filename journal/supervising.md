@@ -29,7 +29,7 @@ The same host now lists its outputs in 20 s without a restart.
 
 ## A full disk queue
 
-On [real machines](../docs/performance/real-cluster.md) whose one throttled disk held everything, an agent went silent while
+On [real machines](earlier-figures/real-cluster.md) whose one throttled disk held everything, an agent went silent while
 the job flushed its output. The supervisor killed it, and the replacement took 12 s to start from that same disk. The likely
 cause is a small read or write on the event loop; it was not caught in the act. A loop that Linux shows in uninterruptible
 sleep now gets 15 s. That rule has a unit test, and has not been run on those machines.

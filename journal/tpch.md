@@ -39,13 +39,13 @@ race can still close a connection once, which costs its other fetches one retry 
 
 With the fair method, queries 8, 14 and 20 were still 9-15% slower, by 0.05 to 0.15 s, on the quiet machine. On another
 machine they were level. 28% of what these queries read ahead was never fetched, so a reducer that takes most of each file
-now starts no read-ahead. That took the unused share to 1% and did not close [the gap](../docs/performance/spark.md#tpc-h), so it
+now starts no read-ahead. That took the unused share to 1% and did not close [the gap](earlier-figures/spark.md#tpc-h), so it
 was a wrong guess at the cause.
 
 ## One warm-up query does not warm an agent
 
 Query times were too noisy to compare variants by, so I split them with Spark's event log. A run's fetch wait repeats to a few
-percent, and gave [an answer](../docs/performance/spark.md#where-the-short-queries-lose) in five runs. `foreflow` waits 60% longer than `stock` in
+percent, and gave [an answer](earlier-figures/spark.md#where-the-short-queries-lose) in five runs. `foreflow` waits 60% longer than `stock` in
 the first query, 39% in the next four, and 4% from then on. A pass is only 120 remote blocks over eight agents, so I take their code to
 be still loading and interpreted; I did not profile it. Their compilers use 3.3 s of CPU in a 12 s run, and the forwarders' 0.9 s.
 

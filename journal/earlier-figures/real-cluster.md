@@ -24,7 +24,7 @@ Five workers with 4 vCPUs and 16 GB, and disks also capped at 100 MiB a second. 
 | 3.2 GB in blocks of 4 MB | 57.9, **60.8**, 64.8 | 40.8, 41.4, **41.1** |
 | The last of the three ends | 76.7, **69.5**, 64.8 | 40.8, 41.4, **41.1** |
 
-The first two rows are of commit 22b2b21. Its three jobs at once [went worse](../../journal/real-cluster.md): the smallest
+The first two rows are of commit 22b2b21. Its three jobs at once [went worse](../real-cluster.md): the smallest
 took 41.4, 42.5 and 11.3 s, against 24.0, 38.1 and 27.4 s direct. The last direct run above had the larger read-ahead for
 its final few seconds, which can only have helped it.
 
@@ -39,7 +39,7 @@ its final few seconds, which can only have helped it.
 | Alone: 0.9 GB in blocks of 52 kB | 7.2, 6.9, **7.0** | 6.2, 8.6, **6.6** |
 
 The last two rows are from before 22b2b21, on six workers with 2 vCPUs and 8 GB, and disks capped at 60 MiB a second. Those
-disks also held Java, Foreflow and the logs, and one agent [stalled twice](../../journal/supervising.md) for that reason.
+disks also held Java, Foreflow and the logs, and one agent [stalled twice](../supervising.md) for that reason.
 
 ## What this does and does not show
 
@@ -50,7 +50,7 @@ disks also held Java, Foreflow and the logs, and one agent [stalled twice](../..
   were not tried.
 
 Foreflow has not been measured on real spinning disks. Its gains elsewhere in these pages rest on the
-[disk model](../scenarios.md).
+[disk model](../../docs/scenarios.md).
 
 ## Operating it under load
 

@@ -1,0 +1,17 @@
+# Figures up to commit 32c34be
+
+These pages were `docs/performance` at commit 32c34be. **They are not true of today's product.** Since then one block cache has
+replaced four kinds of reading ahead, the simulator has come to share connections and charge timeouts as Spark does, and relays
+have been added. They are kept because the journal's earlier entries argue from them. [Current figures](../../docs/performance.md)
+are in the manual.
+
+| Page | What it measured |
+|---|---|
+| [Makespan](makespan.md) | Simulated nights, held-out nights, what each part earned, old counters and slow placement |
+| [Read-ahead](read-ahead.md) | Small blocks, by block size and memory |
+| [Replay](replay.md) | Nights on real processes, and forty hosts on separate machines |
+| [Spark](spark.md), [Hadoop](hadoop.md) | The demos, TPC-H and short queries |
+| [Real cluster](real-cluster.md) | Spark on capped virtual disks with ample memory. Its finding that 8 MB of kernel read-ahead does as well does not hold when memory is short |
+| [Job rules](job-rules.md), [traces](traces.md) | Priorities and tenants, and the Facebook trace |
+| [Faults](faults.md), [storms](storm.md) | The promises under faults, and placement with no relays |
+| [Simulator](simulator.md), [commands](commands.md) | Their speed, and the simulator's accuracy |
