@@ -199,6 +199,7 @@ final class BlockCache {
     void refresh(LocalOutput output, int partition, long nowNanos) {
         Blocks blocks = output.blocks;
         if (blocks == null
+                || 2 * inventory.liveBytes() <= capacityBytes()
                 || Math.abs(nowNanos - blocks.refreshedNanos) < REFRESH_INTERVAL_NANOS
                 || !isLoaded(blocks, partition)) {
             return;

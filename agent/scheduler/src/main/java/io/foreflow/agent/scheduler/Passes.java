@@ -216,9 +216,7 @@ final class Passes {
             ReadingFront front = frontOf(output.shuffle, nowNanos);
             if (nowNanos - load.endedNanos >= LINGER_NANOS) {
                 cache.leave(output, load.first, load.end, front::isPresumedRead);
-                if (load.sizeBytes > BLOCK_SEEKS_MAX * seekBytes && load.end == load.first + 1) {
-                    cache.leave(output, load.first, load.end, partition -> isLocal(output.shuffle, partition));
-                }
+                cache.leave(output, load.first, load.end, at -> isLongUnread(load, at, nowNanos));
                 // The server may be seconds behind with what has been released to it.
                 output.forEachAsked(read -> cache.refresh(output, read.block().firstPartition(), nowNanos));
             }
@@ -249,6 +247,21 @@ final class Passes {
             }
         }
         return isOver;
+    }
+
+    /**
+     * Sizeable blocks cannot keep their memory for as long as small ones. Their reducer may read the file itself, or be
+     * one of several that share the partition.
+     */
+    private boolean isLongUnread(CacheRead load, int partition, long nowNanos) {
+        LocalOutput output = load.output;
+        if (output.sizeBytes(partition) < seekBytes) {
+            return false;
+        }
+        Long waitedNanos = localTasks.get(new LocalTask(output.shuffle, partition, partition + 1));
+        boolean isRead = waitedNanos != null
+                && (output.sizeBytes(partition) > BLOCK_SEEKS_MAX * seekBytes || nowNanos - waitedNanos > LINGER_NANOS);
+        return isRead || (output.shuffle.split.containsKey(partition) && nowNanos - load.endedNanos > STALE_NANOS);
     }
 
     private boolean isLocal(LocalShuffle shuffle, int partition) {

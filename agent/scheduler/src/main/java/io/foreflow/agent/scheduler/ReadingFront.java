@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,10 @@ final class ReadingFront {
     /** Launches are taken to be in order where this part of the partitions within this reach has started. */
     private static final double CROWDED_SHARE = 0.3;
 
-    private static final int PASSED_OVER_MAX = 6;
+    /** More gaps than this among the last so many partitions cannot all be reducers on this host. */
+    private static final double PASSED_OVER_SHARE = 0.3;
+
+    private static final int RECENT_PARTITIONS = 48;
 
     private static final int REACH_MIN_PARTITIONS = 8;
 
@@ -57,7 +59,7 @@ final class ReadingFront {
     private final BitSet late = new BitSet();
 
     private int lateLaunches;
-    private int passedOver;
+    private boolean passesOver;
     private int front;
 
     /** The front as of the last {@link #age}, and as of the one before. */
@@ -132,13 +134,14 @@ final class ReadingFront {
     void age() {
         oldFront = youngFront;
         youngFront = front;
-        passedOver =
-                (int) IntStream.range(0, oldFront).filter(this::isPassedOver).count();
+        int first = Math.max(0, oldFront - RECENT_PARTITIONS);
+        int unseen = oldFront - first - shuffle.seen.get(first, oldFront).cardinality();
+        passesOver = unseen > PASSED_OVER_SHARE * RECENT_PARTITIONS;
     }
 
     /** Whether reducers are being launched at several places in the shuffle, which must then share the memory. */
     boolean isDisordered() {
-        return passedOver > PASSED_OVER_MAX || lateLaunches > 0;
+        return passesOver || lateLaunches > 1;
     }
 
     boolean isRunning(int partition) {
@@ -160,11 +163,11 @@ final class ReadingFront {
 
     /** Whether its reducer is thought to run here, and has had time to read the files. */
     boolean isPresumedRead(int partition) {
-        return partition < oldFront && presumed.get(partition) && !shuffle.seen.get(partition);
+        return partition < oldFront && !shuffle.seen.get(partition) && !isDisordered();
     }
 
     boolean isPassedOver(int partition) {
-        return partition < oldFront && !presumed.get(partition) && !shuffle.seen.get(partition);
+        return partition < oldFront && !shuffle.seen.get(partition) && isDisordered();
     }
 
     /** Whether enough of a partition's neighbours have started to expect the others soon. */

@@ -132,6 +132,7 @@ class PassesTest {
 
     @Test
     void blocksThatWaitInTheServerAreKeptInMemory() {
+        host.memoryBytes = 20 * MB;
         MapOutput output = host.find(0, 1, 200, 100_000).get(0);
         Fetch fetch = host.request(output, 0);
         host.finishLoads();

@@ -10,6 +10,7 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataTypes;
 
 /** Makes a row's columns from its number. Payloads do not compress, so a shuffle is as large as was ordered. */
@@ -72,7 +73,8 @@ final class Rows {
     static void table(SparkSession spark, String name, long rows, int maps, Column key, Column payloadId) {
         function(spark, name + "_key", key);
         UDF1<Long, byte[]> payload = id -> payload(payloadId.applyAsLong(id), PAYLOAD_BYTES);
-        spark.udf().register(name + "_payload", payload, DataTypes.BinaryType);
+        // Spark would otherwise shuffle only the row numbers, and make the payloads afterwards.
+        spark.udf().register(name + "_payload", functions.udf(payload, DataTypes.BinaryType).asNondeterministic());
         spark.range(0, rows, 1, maps)
                 .selectExpr("id", name + "_key(id) k", name + "_payload(id) p")
                 .createOrReplaceTempView(name);
