@@ -21,6 +21,9 @@ public interface Cache {
         return false;
     }
 
+    /** Begins a load that nobody waits for. Waiting would read back pages that have been sent and dropped meanwhile. */
+    default void startLoad(Range range) {}
+
     /** Starts to read again whatever has been taken away of a range that was loaded. */
     default void refresh(Range range) {}
 

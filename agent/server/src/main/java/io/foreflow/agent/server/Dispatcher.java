@@ -174,14 +174,14 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     public void loadIndex(MapOutput output) {
         if (isActive() && output instanceof IndexedOutput indexed) {
             indexed.indexPath()
-                    .ifPresent(index -> cache.load(new Cache.Range(index.disk(), index.file(), 0, index.sizeBytes())));
+                    .ifPresent(index -> cache.startLoad(new Cache.Range(index.disk(), index.file(), 0, index.sizeBytes())));
         }
     }
 
     @Override
     public void readOn(MapOutput output, long offset, long lengthBytes) {
         if (isActive()) {
-            cache.load(new Cache.Range(output.disk(), adapter.fileOf(output), offset, lengthBytes));
+            cache.startLoad(new Cache.Range(output.disk(), adapter.fileOf(output), offset, lengthBytes));
         }
     }
 

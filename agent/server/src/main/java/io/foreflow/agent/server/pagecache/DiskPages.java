@@ -48,12 +48,17 @@ final class DiskPages {
     }
 
     CompletableFuture<Load.Outcome> load(Path path, long start, long end) {
-        drops.withdraw(path, start, end);
-        return CompletableFuture.supplyAsync(() -> startReading(path, start, end), starter)
+        return startLoad(path, start, end)
                 .thenCompose(deviceBytes -> deviceBytes > 0
                         ? CompletableFuture.supplyAsync(() -> awaitPages(path, start, end, deviceBytes), waiter)
                         : CompletableFuture.completedFuture(
                                 deviceBytes == 0 ? Load.Outcome.WAS_CACHED : Load.Outcome.FAILED));
+    }
+
+    /** Completes with what {@link #startReading} returns. */
+    CompletableFuture<Long> startLoad(Path path, long start, long end) {
+        drops.withdraw(path, start, end);
+        return CompletableFuture.supplyAsync(() -> startReading(path, start, end), starter);
     }
 
     void refresh(Path path, long start, long end) {

@@ -46,6 +46,11 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public void startLoad(Range range) {
+        diskOf(range).startLoad(range.file(), range.offset(), range.end());
+    }
+
+    @Override
     public void refresh(Range range) {
         diskOf(range).refresh(range.file(), range.offset(), range.end());
     }
