@@ -83,6 +83,11 @@ final class BlockCache {
         return actions.queuesLoads();
     }
 
+    /** Whether all that is being read ahead fits twice over, so that the kernel has no reason to take any of it. */
+    boolean hasRoomToSpare() {
+        return 2 * inventory.liveBytes() <= capacityBytes();
+    }
+
     long heldBytes() {
         return heldBytes;
     }
@@ -199,7 +204,7 @@ final class BlockCache {
     void refresh(LocalOutput output, int partition, long nowNanos) {
         Blocks blocks = output.blocks;
         if (blocks == null
-                || 2 * inventory.liveBytes() <= capacityBytes()
+                || hasRoomToSpare()
                 || Math.abs(nowNanos - blocks.refreshedNanos) < REFRESH_INTERVAL_NANOS
                 || !isLoaded(blocks, partition)) {
             return;

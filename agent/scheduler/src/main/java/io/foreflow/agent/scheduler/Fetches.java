@@ -151,7 +151,7 @@ final class Fetches implements DiskGate.Valve {
             gates.touch(load.output.disk).ended(load, outcome == Load.Outcome.FROM_DISK, nowNanos);
             if (complete) {
                 readAhead.evictions.loaded(load, nowNanos);
-                readAhead.passes.loaded(load);
+                readAhead.passes.memory.loaded(load, outcome);
             } else {
                 gates.of(load.output.disk).loadFailed = true;
             }
@@ -281,7 +281,7 @@ final class Fetches implements DiskGate.Valve {
         if (passes.isIdle()) {
             return;
         }
-        passes.age(nowNanos);
+        passes.memory.age(nowNanos);
         for (int disk = 0; disk < gates.all.size(); disk++) {
             DiskGate gate = gates.of(disk);
             long waitingTier = Long.MAX_VALUE;
@@ -491,6 +491,10 @@ final class Fetches implements DiskGate.Valve {
     }
 
     private BlockCache.State stateOf(Read read) {
+        // The passes go on all the same, and so find out when that stops being true.
+        if (readAhead.passes.memory.seemsAllCached() && readAhead.passes.loadsFirst(read)) {
+            return BlockCache.State.LOADED;
+        }
         return cache.stateOf(
                 read.output, read.block().firstPartition(), read.block().endPartition());
     }

@@ -3,11 +3,9 @@ package io.foreflow.agent.scheduler;
 import io.foreflow.agent.scheduler.ReadingFront.Need;
 import io.foreflow.common.model.Block;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +22,11 @@ final class Passes {
 
     private static final int RUN_SEEKS_MAX = 16;
 
-    /** Runs for running reducers may fill this part of the memory. The rest is for single blocks that are asked for. */
-    private static final double RUNNING_SHARE = 0.9;
-
     /** Runs that only coming reducers need may fill this part. */
     private static final double PREDICTED_SHARE = 0.75;
 
     /** One pass over all files takes this part of the memory. */
     private static final double PASS_SHARE = 0.55;
-
-    /** Blocks whose reducers were passed over keep this part. */
-    private static final double PASSED_OVER_SHARE = 0.35;
 
     /** Long blocks of reducers on this host may fill this part. */
     private static final double LONG_LOCAL_SHARE = 0.6;
@@ -47,21 +39,6 @@ final class Passes {
     /** A stage's first reducers show themselves in any order, so its queue deepens only this fast. */
     private static final long GATHER_NANOS_PER_SEEK = 4_000_000;
 
-    /** How long a reducer that reads a file itself usually takes over a block that is in memory. */
-    private static final long LINGER_NANOS = 500_000_000;
-
-    /** Its end says that it has had its blocks. A join's reducer may come to its second shuffle only after this long. */
-    private static final long LOCAL_LINGER_NANOS = 8_000_000_000L;
-
-    /** Where launches are out of order, a block that has lain unasked this long gives way to running reducers. */
-    private static final long STALE_NANOS = 3_000_000_000L;
-
-    /** A search for memory that has failed is not repeated sooner than this. */
-    private static final long SEARCH_NANOS = 50_000_000;
-
-    /** A reducer that reads the files itself. */
-    private record LocalTask(LocalShuffle shuffle, int first, int end) {}
-
     private final boolean loadsAreQueued;
     private final BlockCache cache;
     private final Guide guide;
@@ -69,17 +46,10 @@ final class Passes {
     private final long seekBytes;
     private final Map<LocalShuffle, ReadingFront> fronts = new LinkedHashMap<>();
 
-    /** When each last waited for a load. */
-    private final Map<LocalTask, Long> localTasks = new LinkedHashMap<>();
+    final PassMemory memory;
 
-    /** Those blocks of theirs that are long enough to be read by themselves. */
+    /** Those blocks of reducers on this host that are long enough to be read by themselves. */
     private final PerDisk<Deque<Need>> localBlocks = new PerDisk<>(disk -> new ArrayDeque<>());
-
-    /** Loads of which some block may still be held, oldest first. */
-    private final List<CacheRead> loads = new ArrayList<>();
-
-    private long agedNanos;
-    private long searchedNanos;
 
     Passes(boolean loadsAreQueued, BlockCache cache, Guide guide, Runs runs) {
         this.loadsAreQueued = loadsAreQueued;
@@ -87,6 +57,7 @@ final class Passes {
         this.guide = guide;
         this.runs = runs;
         this.seekBytes = runs.seekBytes;
+        this.memory = new PassMemory(cache, fronts, seekBytes);
     }
 
     /** Whether this output's shuffle is read in passes, and not by the other policies. */
@@ -110,9 +81,8 @@ final class Passes {
         ReadingFront front = fronts.get(output.shuffle);
         if (front != null) {
             front.add(output);
-        } else if (!loads.isEmpty()) {
-            // The kernel frees the oldest pages first, so what maps write would push out what has been read ahead.
-            cache.dropUnheld(output);
+        } else {
+            memory.writtenBesideReaders(output);
         }
     }
 
@@ -124,7 +94,7 @@ final class Passes {
         if (!frontOf(shuffle, nowNanos).runningHere(first, end)) {
             return;
         }
-        localTasks.put(new LocalTask(shuffle, first, end), nowNanos);
+        memory.startedHere(shuffle, first, end, nowNanos);
         shuffle.outputs.stream()
                 .filter(output -> end <= output.file.partitions())
                 .sorted(Comparator.comparingLong(output -> output.file.attempt()))
@@ -138,26 +108,13 @@ final class Passes {
                 });
     }
 
-    void endedHere(LocalShuffle shuffle, int first, int end) {
-        LocalTask task = new LocalTask(shuffle, first, end);
-        if (localTasks.remove(task) != null) {
-            outputsOf(task).forEach(output -> cache.served(output, first, end));
-        }
-    }
-
     void missed(LocalOutput output, int partition, long nowNanos) {
         frontOf(output.shuffle, nowNanos).missed(output, partition);
     }
 
     void forget(LocalShuffle shuffle) {
         fronts.remove(shuffle);
-        localTasks.keySet().removeIf(task -> task.shuffle == shuffle);
-    }
-
-    void loaded(CacheRead load) {
-        if (fronts.containsKey(load.output.shuffle)) {
-            loads.add(load);
-        }
+        memory.forget(shuffle);
     }
 
     /** Returns what a disk that has this much queued should queue next. A fetch of a higher tier may be waiting for it. */
@@ -169,7 +126,7 @@ final class Passes {
         Block local = nextLocal(disk);
         if (local != null) {
             boolean isLong = local.sizeBytes() > BLOCK_SEEKS_MAX * seekBytes;
-            return fits(local, isLong ? LONG_LOCAL_SHARE : 1) ? local : null;
+            return memory.fits(local, isLong ? LONG_LOCAL_SHARE : 1) ? local : null;
         }
         ReadingFront best = null;
         Need need = null;
@@ -190,89 +147,12 @@ final class Passes {
         }
         Block run = runFrom(best, need, usualBytes(best, need, unreadBytes));
         if (!need.isRunning()) {
-            return queuedBytes < PREDICTED_DEPTH_SEEKS * seekBytes && fits(run, PREDICTED_SHARE) ? run : null;
-        } else if (makeRoom(run, best.shuffle, nowNanos)) {
+            return queuedBytes < PREDICTED_DEPTH_SEEKS * seekBytes && memory.fits(run, PREDICTED_SHARE) ? run : null;
+        } else if (memory.makeRoom(run, best.shuffle, nowNanos)) {
             return run;
         }
         Block shorter = runFrom(best, need, 0);
-        return queuedBytes < 2 * seekBytes && fits(shorter, 1) ? shorter : null;
-    }
-
-    /** Frees the memory of blocks that no request will come for, and sees that those still to be read are there. */
-    void age(long nowNanos) {
-        if (Math.abs(nowNanos - agedNanos) < LINGER_NANOS) {
-            return;
-        }
-        agedNanos = nowNanos;
-        fronts.values().forEach(ReadingFront::age);
-        loads.removeIf(
-                load -> !fronts.containsKey(load.output.shuffle) || !cache.holdsAny(load.output, load.first, load.end));
-        localTasks.entrySet().removeIf(entry -> age(entry, nowNanos));
-        long passedOverBytes = 0;
-        for (CacheRead load : loads.stream()
-                .sorted(Comparator.comparingInt(load -> load.first))
-                .toList()) {
-            LocalOutput output = load.output;
-            ReadingFront front = frontOf(output.shuffle, nowNanos);
-            if (nowNanos - load.endedNanos >= LINGER_NANOS) {
-                cache.leave(output, load.first, load.end, front::isPresumedRead);
-                cache.leave(output, load.first, load.end, at -> isLongUnread(load, at, nowNanos));
-                // The server may be seconds behind with what has been released to it.
-                output.forEachAsked(read -> cache.refresh(output, read.block().firstPartition(), nowNanos));
-            }
-            // Spark comes back for the lowest first.
-            for (int at = load.first; at < load.end; at++) {
-                passedOverBytes += front.isPassedOver(at) && cache.holds(output, at) ? output.sizeBytes(at) : 0;
-            }
-            if (passedOverBytes > PASSED_OVER_SHARE * cache.capacityBytes()) {
-                cache.evict(output, load.first, load.end, front::isPassedOver);
-            }
-        }
-    }
-
-    /** Returns whether the task is taken to have read all of its blocks. */
-    private boolean age(Map.Entry<LocalTask, Long> entry, long nowNanos) {
-        LocalTask task = entry.getKey();
-        List<LocalOutput> outputs = outputsOf(task);
-        if (outputs.stream().anyMatch(output -> cache.isLoadingAny(output, task.first, task.end))) {
-            entry.setValue(nowNanos);
-        }
-        boolean endsUnheard = outputs.stream().anyMatch(output -> output.file.isFetchedUnseen());
-        boolean isOver = nowNanos - entry.getValue() > (endsUnheard ? 2 * LINGER_NANOS : LOCAL_LINGER_NANOS);
-        for (LocalOutput output : outputs) {
-            if (isOver) {
-                cache.leave(output, task.first, task.end, partition -> true);
-            } else {
-                cache.refresh(output, task.first, nowNanos);
-            }
-        }
-        return isOver;
-    }
-
-    /**
-     * Sizeable blocks cannot keep their memory for as long as small ones. Their reducer may read the file itself, or be
-     * one of several that share the partition.
-     */
-    private boolean isLongUnread(CacheRead load, int partition, long nowNanos) {
-        LocalOutput output = load.output;
-        if (output.sizeBytes(partition) < seekBytes) {
-            return false;
-        }
-        Long waitedNanos = localTasks.get(new LocalTask(output.shuffle, partition, partition + 1));
-        boolean isRead = waitedNanos != null
-                && (output.sizeBytes(partition) > BLOCK_SEEKS_MAX * seekBytes || nowNanos - waitedNanos > LINGER_NANOS);
-        return isRead || (output.shuffle.split.containsKey(partition) && nowNanos - load.endedNanos > STALE_NANOS);
-    }
-
-    private boolean isLocal(LocalShuffle shuffle, int partition) {
-        return localTasks.keySet().stream()
-                .anyMatch(task -> task.shuffle == shuffle && task.first <= partition && partition < task.end);
-    }
-
-    private static List<LocalOutput> outputsOf(LocalTask task) {
-        return task.shuffle.outputs.stream()
-                .filter(output -> task.end <= output.file.partitions())
-                .toList();
+        return queuedBytes < 2 * seekBytes && memory.fits(shorter, 1) ? shorter : null;
     }
 
     private ReadingFront frontOf(LocalShuffle shuffle, long nowNanos) {
@@ -306,11 +186,7 @@ final class Passes {
         } else if (guide.tierOf(mine) != guide.tierOf(theirs)) {
             return guide.tierOf(mine) < guide.tierOf(theirs);
         }
-        return heldShareOf(mine) < heldShareOf(theirs);
-    }
-
-    private static double heldShareOf(LocalShuffle shuffle) {
-        return (double) shuffle.heldBytes / (double) shuffle.sizeBytes;
+        return PassMemory.heldShareOf(mine) < PassMemory.heldShareOf(theirs);
     }
 
     /**
@@ -344,44 +220,5 @@ final class Passes {
     private int extend(LocalOutput output, int first, long maxBytes, IntPredicate test) {
         return runs.extend(output, first, first + 1, maxBytes, partition -> partition > first && test.test(partition))
                 .endPartition();
-    }
-
-    private boolean fits(Block range, double share) {
-        return cache.heldBytes() + range.sizeBytes() <= share * cache.capacityBytes();
-    }
-
-    /** Takes blocks that have long lain unasked, and then those of shuffles that hold far more than their share. */
-    private boolean makeRoom(Block run, LocalShuffle shuffle, long nowNanos) {
-        if (fits(run, RUNNING_SHARE) || Math.abs(nowNanos - searchedNanos) < SEARCH_NANOS) {
-            return fits(run, RUNNING_SHARE);
-        }
-        for (int i = 0; i < loads.size() && !fits(run, RUNNING_SHARE); i++) {
-            CacheRead load = loads.get(i);
-            ReadingFront front = fronts.get(load.output.shuffle);
-            if (front != null && front.isDisordered() && nowNanos - load.endedNanos > STALE_NANOS) {
-                cache.evict(
-                        load.output,
-                        load.first,
-                        load.end,
-                        at -> !load.output.isAskedFor(at) && !isLocal(front.shuffle, at));
-            }
-        }
-        double mine = (double) (shuffle.heldBytes + run.sizeBytes()) / (double) shuffle.sizeBytes;
-        for (int i = loads.size() - 1; i >= 0 && !fits(run, RUNNING_SHARE); i--) {
-            CacheRead load = loads.get(i);
-            ReadingFront front = fronts.get(load.output.shuffle);
-            if (front != null
-                    && (front.isDisordered() || heldShareOf(front.shuffle) > 3 * mine)
-                    && cache.evict(
-                                    load.output,
-                                    load.first,
-                                    load.end,
-                                    front.isDisordered() ? front::isFarAhead : front::isComing)
-                            > 0) {
-                front.predictAgain();
-            }
-        }
-        searchedNanos = fits(run, RUNNING_SHARE) ? searchedNanos : nowNanos;
-        return fits(run, RUNNING_SHARE);
     }
 }

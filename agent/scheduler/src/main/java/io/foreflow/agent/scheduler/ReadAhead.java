@@ -106,7 +106,7 @@ final class ReadAhead {
 
     void reducerEnded(LocalShuffle shuffle, int first, int end) {
         localReducers.ended(shuffle, first, end);
-        passes.endedHere(shuffle, first, end);
+        passes.memory.endedHere(shuffle, first, end);
     }
 
     /** A log says that another stage has begun to read it. Requests may have said so already. */

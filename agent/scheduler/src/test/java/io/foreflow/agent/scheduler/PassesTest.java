@@ -152,6 +152,22 @@ class PassesTest {
     }
 
     @Test
+    void noFetchWaitsForALoadWhileLoadsFindEverythingCached() {
+        host.launch(host.find(0, 70, 10, 1000).get(0), 0, 10);
+        host.idle(1);
+        while (!host.loads.isEmpty()) {
+            host.finishLoad(Load.Outcome.WAS_CACHED);
+        }
+        List<MapOutput> next = host.find(1, 2, 10, 1000);
+        Fetch first = host.request(next.get(0), 0);
+        assertThat(host.released).containsExactly(first);
+
+        host.finishLoad(Load.Outcome.FROM_DISK);
+        host.request(host.find(2, 1, 10, 1000).get(0), 0);
+        assertThat(host.released).containsExactly(first);
+    }
+
+    @Test
     void memoryIsGivenBackWithinASecond() {
         host.launch(host.find(0, 80, 200, 100_000).get(0), 0, 24);
         host.idle(1);

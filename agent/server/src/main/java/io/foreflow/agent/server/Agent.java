@@ -103,6 +103,7 @@ public final class Agent implements HostService {
                 .<Cache>map(address -> new RemoteCache(
                         loop, address, config.scheduler().memoryOrUsual().bytes()))
                 .orElseGet(PageCache::new);
+        cache.bindTo(statusServer.metrics());
         this.control = new AgentClient(
                 loop,
                 ControllerAccess.of(network, config.controllers(), topology)

@@ -1,6 +1,7 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.scheduler.Load;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,8 +33,5 @@ public interface Cache {
     /** How much it can hold now. */
     long spareBytes();
 
-    /** How much {@link #refresh} has ever had to read. */
-    default long lostBytes() {
-        return 0;
-    }
+    default void bindTo(MeterRegistry metrics) {}
 }

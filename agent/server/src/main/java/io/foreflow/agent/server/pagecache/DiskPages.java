@@ -35,12 +35,13 @@ final class DiskPages {
     private final ScheduledExecutorService dropper;
     private final PendingDrops drops = new PendingDrops();
     private final AtomicBoolean isDropping = new AtomicBoolean();
-    private final AtomicLong lostBytes = new AtomicLong();
+    private final AtomicLong lostBytes;
 
     /** Set by the first read, since only the disk's own threads may touch it. */
     private volatile long pieceBytes;
 
-    DiskPages(int disk) {
+    DiskPages(int disk, AtomicLong lostBytes) {
+        this.lostBytes = lostBytes;
         starter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("load-" + disk, true));
         waiter = Executors.newSingleThreadExecutor(new DefaultThreadFactory("await-" + disk, true));
         refresher = Executors.newSingleThreadExecutor(new DefaultThreadFactory("refresh-" + disk, true));
@@ -75,10 +76,6 @@ final class DiskPages {
         if (!isDropping.getAndSet(true)) {
             dropper.execute(this::dropRound);
         }
-    }
-
-    long lostBytes() {
-        return lostBytes.get();
     }
 
     /** Returns how many bytes the device was asked for, or -1 if the file does not have the range. */

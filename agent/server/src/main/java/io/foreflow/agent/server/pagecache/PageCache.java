@@ -2,6 +2,9 @@ package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.server.Cache;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -10,6 +13,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +27,7 @@ public final class PageCache implements Cache {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
 
     private final Int2ObjectMap<DiskPages> disks = new Int2ObjectOpenHashMap<>();
+    private final AtomicLong lostBytes = new AtomicLong();
     private final SpareMemory memory = new SpareMemory(Path.of("/"));
 
     private volatile long spareBytes = UNKNOWN_SPARE_BYTES;
@@ -66,12 +71,21 @@ public final class PageCache implements Cache {
     }
 
     @Override
-    public long lostBytes() {
-        return disks.values().stream().mapToLong(DiskPages::lostBytes).sum();
+    public void bindTo(MeterRegistry metrics) {
+        Gauge.builder("foreflow_agent_spare_memory_bytes", this::spareBytes)
+                .description("How much of the page cache reading ahead may use now.")
+                .register(metrics);
+        FunctionCounter.builder("foreflow_agent_read_ahead_lost_bytes", lostBytes, AtomicLong::get)
+                .description("Bytes read ahead that the kernel took away before they were sent, and that were read again.")
+                .register(metrics);
+    }
+
+    long lostBytes() {
+        return lostBytes.get();
     }
 
     private DiskPages diskOf(Range range) {
-        return disks.computeIfAbsent(range.disk(), DiskPages::new);
+        return disks.computeIfAbsent(range.disk(), disk -> new DiskPages(disk, lostBytes));
     }
 
     private void readSpareMemory() {
