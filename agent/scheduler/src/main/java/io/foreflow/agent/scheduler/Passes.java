@@ -133,8 +133,8 @@ final class Passes {
         long unreadBytes = 0;
         for (ReadingFront front : fronts.values()) {
             Need next = front.next(disk);
+            unreadBytes += next != null || front.isBusy(nowNanos) ? front.shuffle.sizeBytes : 0;
             if (next != null) {
-                unreadBytes += front.shuffle.sizeBytes;
                 boolean hasGathered = queuedBytes / seekBytes * GATHER_NANOS_PER_SEEK <= nowNanos - front.begunNanos;
                 if (hasGathered && (need == null || goesBefore(next, need))) {
                     best = front;

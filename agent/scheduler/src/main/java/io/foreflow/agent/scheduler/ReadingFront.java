@@ -41,6 +41,8 @@ final class ReadingFront {
 
     private static final int RECENT_PARTITIONS = 48;
 
+    private static final long BUSY_NANOS = 5_000_000_000L;
+
     private static final int REACH_MIN_PARTITIONS = 8;
 
     final LocalShuffle shuffle;
@@ -52,7 +54,7 @@ final class ReadingFront {
     /** The partitions whose reducers are known to read the files themselves. */
     private final BitSet local = new BitSet();
 
-    /** While none is known, the short gaps between those that were seen. Their reducers most likely run here. */
+    /** The short gaps between partitions that were seen. Their reducers most likely run here, unknown to the logs. */
     private final BitSet presumed = new BitSet();
 
     /** The partitions that were launched long after the front had passed them. */
@@ -96,7 +98,7 @@ final class ReadingFront {
         }
         front = Math.max(front, end);
         want(first, end);
-        if (local.isEmpty() && !isLate) {
+        if (!isLate && !passesOver) {
             int gapMax = Math.max(2 * (end - first), partitionsIn(2 * seekBytes));
             presume(shuffle.seen.previousSetBit(first - 1) + 1, first, gapMax);
             presume(end, shuffle.seen.nextSetBit(end), gapMax);
@@ -105,11 +107,6 @@ final class ReadingFront {
 
     /** Returns whether that is news. */
     boolean runningHere(int first, int end) {
-        if (local.isEmpty()) {
-            presumed.andNot(shuffle.seen);
-            passes.all().forEach(pass -> pass.wanted.andNot(presumed));
-            presumed.clear();
-        }
         boolean isNews = local.nextClearBit(first) < end;
         local.set(first, end);
         late.clear(first, end);
@@ -142,6 +139,11 @@ final class ReadingFront {
     /** Whether reducers are being launched at several places in the shuffle, which must then share the memory. */
     boolean isDisordered() {
         return passesOver || lateLaunches > 1;
+    }
+
+    /** Whether much of it is yet to be read, and reducers have come for it lately. */
+    boolean isBusy(long nowNanos) {
+        return 3 * shuffle.remainingBytes > shuffle.sizeBytes && nowNanos - shuffle.activeNanos < BUSY_NANOS;
     }
 
     boolean isRunning(int partition) {
@@ -211,7 +213,7 @@ final class ReadingFront {
     private @Nullable Need nextWanted(Pass pass, boolean isLate) {
         for (int at = pass.wanted.nextSetBit(0); at >= 0; at = pass.wanted.nextSetBit(at + 1)) {
             if (late.get(at) == isLate) {
-                LocalOutput output = firstLacking(pass, at);
+                LocalOutput output = isRunning(at) ? firstLacking(pass, at) : null;
                 if (output != null) {
                     return new Need(output, at, true);
                 }
