@@ -28,7 +28,9 @@ final class BlockCache {
     private static final long REFRESH_MAX_BYTES = 8_000_000;
 
     /** More than the sockets take of a block before the agent has seen it. */
-    private static final long READ_ON_BYTES = 8_000_000;
+    private static final long READ_ON_MIN_BYTES = 5_000_000;
+
+    private static final long READ_ON_MAX_BYTES = 16_000_000;
 
     /** Where a range's bytes are. */
     enum State {
@@ -225,7 +227,9 @@ final class BlockCache {
 
     /** Has the kernel read on ahead of a fetch that the server is reading from the disk, which it would do in small pieces. */
     void readOn(Read read) {
-        long aheadBytes = Math.min(READ_ON_BYTES, capacityBytes() / 16);
+        // A stream's share of the disk follows its share of the queue, so the largest reducers do not end last.
+        long aheadBytes = Math.min(
+                Math.max(READ_ON_MIN_BYTES, Math.min(READ_ON_MAX_BYTES, read.sizeBytes / 4)), capacityBytes() / 16);
         if (queuesLoads() && read.hintedBytes < Math.min(read.sizeBytes, read.sentBytes + aheadBytes)) {
             long end = Math.min(read.sizeBytes, read.sentBytes + 2 * aheadBytes);
             actions.readOn(read.output.file, read.block().offset() + read.hintedBytes, end - read.hintedBytes);

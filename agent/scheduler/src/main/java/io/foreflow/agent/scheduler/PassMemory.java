@@ -159,7 +159,8 @@ final class PassMemory {
         }
         Long waitedNanos = localTasks.get(new LocalTask(output.shuffle, partition, partition + 1));
         boolean isRead = waitedNanos != null
-                && (output.sizeBytes(partition) > Passes.BLOCK_SEEKS_MAX * seekBytes || nowNanos - waitedNanos > LINGER_NANOS);
+                && (output.sizeBytes(partition) > Passes.BLOCK_SEEKS_MAX * seekBytes
+                        || nowNanos - waitedNanos > LINGER_NANOS);
         return isRead || (output.shuffle.split.containsKey(partition) && nowNanos - load.endedNanos > STALE_NANOS);
     }
 

@@ -185,7 +185,7 @@ class PassesTest {
         assertThat(host.released).containsExactly(fetch);
 
         for (long sent = 0; sent < 200 * MB; sent += MB) {
-            assertThat(host.readOnBytes).isBetween(Math.min(200 * MB, sent + 7 * MB), sent + 16 * MB);
+            assertThat(host.readOnBytes).isBetween(Math.min(200 * MB, sent + 15 * MB), sent + 32 * MB);
             host.scheduler.progressed(fetch, MB, host.nowNanos);
         }
         assertThat(host.readOnBytes).isEqualTo(200 * MB);

@@ -174,7 +174,8 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     public void loadIndex(MapOutput output) {
         if (isActive() && output instanceof IndexedOutput indexed) {
             indexed.indexPath()
-                    .ifPresent(index -> cache.startLoad(new Cache.Range(index.disk(), index.file(), 0, index.sizeBytes())));
+                    .ifPresent(index ->
+                            cache.startLoad(new Cache.Range(index.disk(), index.file(), 0, index.sizeBytes())));
         }
     }
 

@@ -76,7 +76,8 @@ public final class PageCache implements Cache {
                 .description("How much of the page cache reading ahead may use now.")
                 .register(metrics);
         FunctionCounter.builder("foreflow_agent_read_ahead_lost_bytes", lostBytes, AtomicLong::get)
-                .description("Bytes read ahead that the kernel took away before they were sent, and that were read again.")
+                .description(
+                        "Bytes read ahead that the kernel took away before they were sent, and that were read again.")
                 .register(metrics);
     }
 

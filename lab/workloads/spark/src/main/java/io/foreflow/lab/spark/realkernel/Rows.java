@@ -74,7 +74,10 @@ final class Rows {
         function(spark, name + "_key", key);
         UDF1<Long, byte[]> payload = id -> payload(payloadId.applyAsLong(id), PAYLOAD_BYTES);
         // Spark would otherwise shuffle only the row numbers, and make the payloads afterwards.
-        spark.udf().register(name + "_payload", functions.udf(payload, DataTypes.BinaryType).asNondeterministic());
+        spark.udf()
+                .register(
+                        name + "_payload",
+                        functions.udf(payload, DataTypes.BinaryType).asNondeterministic());
         spark.range(0, rows, 1, maps)
                 .selectExpr("id", name + "_key(id) k", name + "_payload(id) p")
                 .createOrReplaceTempView(name);
