@@ -1,0 +1,91 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and why the choice was made. Entries
+are not kept up to date, so their figures and class names are those of their day. [The manual](../README.md#documentation)
+describes today's product, and [experiments](../experiments/README.md) keeps the designs that lost.
+
+Gains below are the entry's own, and are simulated unless they name real processes or machines. They come from different commits
+and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job time, in seconds.
+
+## Disks and memory
+
+| Entry | Decision | What it gained |
+|---|---|---|
+| [Disk gate](disk-gate.md) | Learn each disk's limit, using sockets to tell a slow disk from a slow network | Level with a gate that is told the limit: 95.4 s against 95.8 s on real processes |
+| [Read-ahead](read-ahead.md) | Have all hosts favour the same reducers. This was the first design | Small blocks with 256 MB of memory: 23 s, against 95 s for a fixed read-ahead |
+| [Agent memory](agent-memory.md) | Count bytes in transit against the agent's memory | Stalled reducers can no longer double it |
+| [Real cluster](real-cluster.md) | Recognise a shuffle of small blocks before it has made progress | Mean of three jobs on real machines: from 27-42 s to 22-25 s |
+
+## Order and paths
+
+| Entry | Decision | What it gained |
+|---|---|---|
+| [Ordering](ordering.md) | Order by slack, and brake shuffles that pile up at one disk | 578 / 96, against 696 / 101 for smallest first |
+| [Foresight](foresight.md) | Learn the graph of jobs from earlier nights | 7.4% off the makespan of twelve nights, for 10% more mean job time |
+| [Job rules](job-rules.md) | Make priorities and tenants tiers that no heuristic crosses | A job beside another tenant's burst ended at 56 s instead of 129 s |
+| [Paths](paths.md) | Split traffic by estimated capacity, with rules for whole racks | Reacting to queues ended 30% later. A rule for each announced transfer took 652 s against 307 s |
+| [Steering real TCP](steering-real-tcp.md) | Choose the spine with a DSCP mark | A real Spark stage over weak uplinks: from 48.5 s to 26.6 s in the prototype |
+
+## Seeing fetches coming
+
+| Entry | Decision | What it gained |
+|---|---|---|
+| [Who announces](who-announces.md) | The map's host joins sizes with destinations | The controller holds totals, and no matrix of maps by partitions |
+| [Watching Spark](watching-spark.md) | Find a file's application from registrations, logs and requests | Prediction with no change to Spark. The next three entries replace parts of it |
+| [Split partitions](split-partitions.md) | Predict a skewed partition only between maps that were asked for | Precision on two real joins: from 0.27 to 1.00 |
+| [Adaptive ranges](adaptive-ranges.md) | Infer adaptive execution's target size from other tasks' requests | Bytes predicted on real YARN, over four waves of tasks: from 4-10% to 60-71% |
+| [Untrusted files](untrusted-files.md) | Give each disk its own threads, and bound what jobs' files can cost | Real fetches beside a hung disk: from 2.9 s to under 0.05 s |
+| [Spark on YARN](spark-on-yarn.md) | Serve both frameworks from one agent | One gate for each disk |
+| [Hadoop](hadoop.md) | Read a request for many maps into the cache before releasing it | A real sort: 58 s, against 71 s for reserving its disks and 151 s for Hadoop alone |
+| [Reading the sources](reading-the-sources.md) | Check each belief about Spark, Hadoop and MicroRaft against their code | Found a wrong answer in fetches to disk |
+
+## The data path and its supervisor
+
+| Entry | Decision | What it gained |
+|---|---|---|
+| [Shared connections](shared-connections.md) | Schedule each request on an executor's connection, and pin the demo's maps | Real Spark: from 24.7 s to 11.4 s, for both changes together |
+| [Data path speed](data-path-speed.md) | Pool buffers, and turn the optimising compiler off | A real fetch's p99: from 4.2-5.1 ms to 0.8-1.0 ms |
+| [Splicing](splicing.md) | Pass large blocks on inside the kernel | Real 8 MB blocks: from 2.50 to 3.32 GB/s |
+| [Awkward clients](awkward-clients.md) | Bound memory in every mode, and refuse nothing on a guess | Crowds no longer kill an agent. Encrypted fetches had taken 20.2 s against 2.0 s direct |
+| [Supervising](supervising.md) | Load a replacement while a silent agent is still being judged | A hung agent is back in 1.2-1.5 s instead of 1.8-2.1 s |
+| [Holding the ports](holding-the-ports.md) | The supervisor owns the listening sockets | Maps rerun in ten restarts under real Spark: from 16 to none |
+| [Hadoop's proxy](hadoop-proxy.md) | Let nothing fail through the proxy that succeeds without it | A dead NodeManager no longer fails the job |
+| [Short queries](tpch.md) | Rotate policies, and time fetch wait instead of queries | Found a failed fetch, and traced most of the loss to newly started agents |
+
+## The controller
+
+| Entry | Decision | What it gained |
+|---|---|---|
+| [Raft library](raft-library.md) | MicroRaft, with a log of our own | A spread storm commits in 1.2-1.6 ms at the median, against 5.8 ms with Ratis |
+| [Vote floor](vote-floor.md) | A restarted replica asks its peers before it votes | An old or empty disk loses no acknowledged transfer |
+| [Knowing the cluster](knowing-the-cluster.md) | A directory records its cluster | A misconfigured replica, which had lost 1,040 transfers, can no longer lead |
+| [Sessions and leases](sessions-and-leases.md) | Every fault ends the session, and a new one starts from nothing | One way to recover, and nothing stored on agents or switches |
+| [Storm](storm.md) | Assign on the I/O threads, and acknowledge at the commit | A real storm's p99: from 100-490 ms to 29-70 ms |
+| [Fewer packets](fewer-packets.md) | Renew leases with reports, and less often in large clusters | 10,000 agents on one machine had a p99 of 2,812 ms, and then [25 to 107 ms](earlier-figures/storm.md#latency) |
+| [Relays](relays.md) | Carry each rack's connections over one, and pack transfers | Across machines, a p99 of 1,100-2,900 ms became 50-61 ms in undisturbed storms |
+
+## Operating it
+
+| Entry | Decision | What it gained |
+|---|---|---|
+| [Fleet](fleet.md) | Install beside the shuffle service, and let hosts keep their numbers | Adoption, growth and removal with no downtime |
+| [Changing certificates](changing-certificates.md) | Read certificates again while running | Renewal and revocation with no restart |
+| [Saying only what was measured](saying-only-what-was-measured.md) | Explain jobs from agents' timings, and not from the plan | `explain` gave 17.9 s of waiting where real Spark counted 17.4 s |
+| [Importing logs](importing-logs.md) | Identify a shuffle by the RDDs on both sides | Reused shuffles import correctly. 17,000 batches take 15 s instead of over 200 s |
+
+## The lab, and checking the promises
+
+| Entry | Decision | What it gained |
+|---|---|---|
+| [Baseline](baseline.md) | Measure against commit 763686c | A fixed point of comparison |
+| [Simulator](simulator.md) | Solve disks exactly and links lazily | Errors of about 3 ms a flow, at a speed that allows 45 million fetches |
+| [Simulating the framework](simulating-the-framework.md) | Share connections and charge timeouts, and play random nights | No policy can hold a fetch for minutes at no cost |
+| [Emulated fabric](emulated-fabric.md) | Account for lateness, and keep meters outside the nodes | A run says when the machine set its pace |
+| [Tunnel](tunnel.md) | Prove a loss with a probe on the same route | A flow that waits 45 s sends no byte twice |
+| [Replay](replay.md) | Use Spark's own server and client | Found that rate caps were fragile: 181.5 s became 95.1 s on a crowded machine |
+| [Leaving nothing behind](leaving-nothing-behind.md) | A janitor finds a run's processes by their environment | Nothing survives even `kill -9` of the launcher |
+| [Injecting faults](injecting-faults.md) | Cut links silently, without root | Found a late fallback, and a file that a power loss emptied |
+| [Checking histories](checking-histories.md) | Judge runs by records, sharing no logic with the nodes | A history without evidence fails |
+| [Protocol simulation](protocol-simulation.md) | Run the production protocols on one seeded clock | Found five faults, among them a term with two leaders |
+| [Auditing the promises](auditing-the-promises.md) | List the promises afresh, and write a second checker | Found holds with no limit |
+| [Earlier figures](earlier-figures/README.md) | | The manual's measurements up to commit 32c34be |
