@@ -38,13 +38,11 @@ class ExplainIT {
             Ended observed = cluster.run(1, BYTES);
             Measured watched = measured(cluster, observed, "0");
             assertThat(explain(cluster, "observed", observed))
-                    .contains("Not managed: agents only observed")
+                    .contains("Not managed: agents only observed", "0.0 s held by Foreflow")
                     .doesNotContain("scheduled");
             assertThat(watched.traffic()).isEqualTo(new Traffic(0, observed.remoteBytes(), 0, 0, 0));
-            // On a busy machine even passing a request on takes a moment.
-            assertThat(watched.waits().heldS()).isLessThan(1);
-            assertThat(watched.waits().totalS()).isGreaterThan(observed.fetchWaitS() - UNSEEN_SECONDS);
-            assertThat(watched.waits().readingS()).isLessThan(observed.fetchWaitS() + UNSEEN_SECONDS);
+            assertThat(watched.waits().totalS())
+                    .isBetween(observed.fetchWaitS() - UNSEEN_SECONDS, observed.fetchWaitS() + UNSEEN_SECONDS);
 
             cluster.setMode("active");
             cluster.slowDisk.setRate(SLOW_BYTES_PER_SECOND);

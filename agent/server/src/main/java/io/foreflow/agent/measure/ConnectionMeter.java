@@ -31,6 +31,10 @@ public final class ConnectionMeter {
         }
         FetchTiming fetch = new FetchTiming(reducer, block.output().disk(), managed, nowNanos);
         reducer.add(fetch, nowNanos);
+        if (!managed) {
+            // It is passed on in this turn of the loop, which is no hold however busy the machine is.
+            fetch.sent(nowNanos);
+        }
         return fetch;
     }
 
