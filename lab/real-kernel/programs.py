@@ -118,7 +118,10 @@ class Programs:
 
     def driver(self, job, run):
         port = SERVICE_PORT if run.contender.kind == "direct" else AGENT_PORT
-        conf = [f"--conf={key}={value}" for key, value in (run.work.conf | {"spark.shuffle.service.port": port}).items()]
+        settings = run.work.conf | {"spark.shuffle.service.port": port}
+        if run.contender.kind != "direct":
+            settings["spark.shuffle.readHostLocalDisk"] = "false"  # Part of Foreflow's documented set-up.
+        conf = [f"--conf={key}={value}" for key, value in settings.items()]
         main = ["--class", "io.foreflow.lab.spark.realkernel.BenchmarkDriver", KIT / "foreflow-spark.jar"]
         arguments = ["org.apache.spark.deploy.SparkSubmit", *conf, *main, job, self.options.limit]
         return self.spark("driver", arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
