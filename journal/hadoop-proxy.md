@@ -35,7 +35,7 @@ also reads the older `proxyHost`, which the SDK does not, so the manual gives th
 need no other option. The cost is that clients built on Java's own HTTPS, such as older ABFS, now come through the supervisor.
 
 Link-local addresses are refused. Sites keep jobs from a cloud's credentials with firewall rules by user, and the proxy runs as
-another user than the job.
+another user than the job. So the set-up lists them in `http.nonProxyHosts`, and `doctor` fails without that.
 
 ## Names, addresses and ports
 

@@ -12,6 +12,8 @@ final class HadoopChecks {
     /** The gate lets a request go only just before this. */
     private static final long TIMEOUT_MIN_MILLIS = 180_000;
 
+    private static final String NOT_PROXIED = "'-Dhttp.nonProxyHosts=169.254.*|metadata.google.internal'";
+
     private final FrameworkConf conf;
     private final GatewayConfig gateway;
     private final Findings findings;
@@ -38,10 +40,18 @@ final class HadoopChecks {
         if (!needed && gateway.proxy().isEmpty()) {
             return false;
         }
+        if (whole && conf.hadoopValues().noneMatch(value -> value.matches("(?s).*nonProxyHosts=\\S*169\\.254\\..*"))) {
+            findings.add(
+                    Level.FAIL,
+                    "reducers would ask the proxy for a cloud's credentials, which it refuses",
+                    "add " + NOT_PROXIED + " to the proxy's options");
+        }
         String retry = "mapreduce.reduce.shuffle.fetch.retry.enabled";
         if (!hadoop.isOn(hadoop.get(retry).isPresent() ? retry : "yarn.nodemanager.recovery.enabled")) {
             findings.add(
-                    Level.WARN, "an agent's restart will stall reducers for 13 s or more", "set " + retry + "=true");
+                    whole ? Level.FAIL : Level.WARN,
+                    "a reply that an agent's restart cuts would count against its reducer and its map",
+                    "set " + retry + "=true");
         }
         String timeout = "mapreduce.reduce.shuffle.read.timeout";
         hadoop.checkTimeout(timeout, hadoop.number(timeout).orElse(TIMEOUT_MIN_MILLIS), TIMEOUT_MIN_MILLIS, "180000");
@@ -75,7 +85,7 @@ final class HadoopChecks {
         findings.add(
                 level,
                 "Hadoop's reducers would go around the agent, unless their job opts in",
-                "add -DproxyHost=127.0.0.1 -DproxyPort=" + proxy.get().port()
+                "add -DproxyHost=127.0.0.1 -DproxyPort=" + proxy.get().port() + " " + NOT_PROXIED
                         + " to mapreduce.admin.reduce.child.java.opts");
         return false;
     }

@@ -2,7 +2,9 @@ package io.foreflow.agent.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostFiles;
 import io.foreflow.common.model.NodeId;
@@ -152,6 +154,38 @@ class DoctorTest {
                 "conf/spark-defaults.conf",
                 "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + host.port);
         assertProblems("", "set spark.shuffle.readHostLocalDisk=false");
+    }
+
+    @Test
+    void failsForEachSettingThatReducersNeedBesideTheProxy() throws IOException {
+        String site = """
+                <configuration>
+                  <property name="mapreduce.admin.reduce.child.java.opts" value="-DproxyHost=127.0.0.1 -DproxyPort=1 %s"/>
+                  <property name="mapreduce.shuffle.ssl.enabled" value="true"/>
+                  <property name="mapreduce.reduce.shuffle.fetch.retry.enabled" value="%s"/>
+                  <property name="mapreduce.reduce.shuffle.maxfetchfailures" value="%d"/>
+                </configuration>""";
+        host.write("hadoop/mapred-site.xml", site.formatted("", false, 10));
+        assertThat(hadoopFailures())
+                .satisfiesExactly(
+                        failure -> assertThat(failure).contains("nonProxyHosts"),
+                        failure -> assertThat(failure).contains("fetch.retry.enabled=true"),
+                        failure -> assertThat(failure).contains("maxfetchfailures=1"));
+        host.write("hadoop/mapred-site.xml", site.formatted("'-Dhttp.nonProxyHosts=169.254.*'", true, 1));
+        assertThat(hadoopFailures()).isEmpty();
+    }
+
+    private List<String> hadoopFailures() {
+        Findings findings = new Findings();
+        new HadoopChecks(
+                        FrameworkConf.read(host.directory.resolve("hadoop"), Optional.empty()),
+                        SettingsFile.parse("proxy: {listen: 1, ports: [13562], agent_port: 2}", GatewayConfig.class),
+                        findings)
+                .run(true);
+        return findings.all().stream()
+                .filter(finding -> finding.level() == Level.FAIL)
+                .map(Findings.Finding::text)
+                .toList();
     }
 
     @Test
