@@ -63,6 +63,11 @@ block. By then a suspected deletion only delayed a request, and my change brough
 Pairing had a flaw at the limit, which a test of the limit showed. Once an application's share was full, the second files of outputs that
 it had begun were turned away too. After a restart, most outputs would have stayed half seen.
 
+The wide indexes passed, and failed again once the block cache had landed. Its policies go through blocks one by one, and with blocks of
+100 bytes the loop stood still until the supervisor killed the agent. Bounding a run to 1,024 blocks each way was not enough, since ageing
+and the search for the next block loop too. So a shuffle of over 4 million blocks on a host is not read ahead. The slowest fetch then took
+1.1 s, and 1.2 s in shuffles just under that limit.
+
 ## Left as it is
 
 - A first search after a start can wait up to 1.5 s for a hung disk, since that disk might hold a file of the same name.

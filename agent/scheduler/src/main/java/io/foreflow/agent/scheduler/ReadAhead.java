@@ -20,6 +20,9 @@ final class ReadAhead {
     /** With memory for fewer seeks' worth of bytes, runs are too short to pay. */
     private static final int MEMORY_SEEKS_MIN = 4;
 
+    /** Of one shuffle on this host. The policies go through blocks one by one, and more would stall the loop. */
+    private static final long BLOCKS_MAX = 4_000_000;
+
     private final BlockCache cache;
     private final Inventory inventory;
     private final Gates gates;
@@ -68,7 +71,11 @@ final class ReadAhead {
 
     void outputWritten(LocalOutput output, long nowNanos) {
         LocalShuffle shuffle = output.shuffle;
-        if (followed.contains(shuffle)) {
+        if (hasTooManyBlocks(shuffle)) {
+            if (followed.contains(shuffle)) {
+                unfollow(shuffle);
+            }
+        } else if (followed.contains(shuffle)) {
             shuffle.activeNanos = nowNanos;
             if (passes.takes(output)) {
                 passes.outputWritten(output);
@@ -94,7 +101,7 @@ final class ReadAhead {
     void reducerSeen(LocalShuffle shuffle, int first, int end, boolean readsFilesItself, long nowNanos) {
         boolean ours =
                 followed.contains(shuffle) || shuffle.outputs.first().file.isFetchedThroughAgent();
-        if (enabled && ours && first >= 0 && first < end && end <= shuffle.partitions()) {
+        if (enabled && ours && !hasTooManyBlocks(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
             see(shuffle, first, end, nowNanos);
             if (readsFilesItself && passes.takes(shuffle.outputs.first())) {
                 passes.runningHere(shuffle, first, end, nowNanos);
@@ -121,7 +128,7 @@ final class ReadAhead {
     }
 
     void requested(Read read, long nowNanos) {
-        if (!enabled || read.output.removed) {
+        if (!enabled || read.output.removed || hasTooManyBlocks(read.output.shuffle)) {
             return;
         }
         LocalOutput output = read.output;
@@ -181,6 +188,10 @@ final class ReadAhead {
             shuffle.outputs.forEach(this::workAheadOn);
             gates.touchAll();
         }
+    }
+
+    private static boolean hasTooManyBlocks(LocalShuffle shuffle) {
+        return (long) shuffle.outputs.size() * shuffle.partitions() > BLOCKS_MAX;
     }
 
     private void unfollow(LocalShuffle shuffle) {

@@ -9,6 +9,9 @@ final class Runs {
     /** A run of this many seeks' worth of bytes loses 3% to its seek, and holds nobody up for long. */
     private static final int USUAL_SEEKS = 32;
 
+    /** Each block costs the loop time, so a run of blocks of a few bytes grows only this far each way. */
+    private static final int BLOCKS_MAX = 1024;
+
     private final BlockCache cache;
     /** About what a spinning disk could read in the time of one seek. */
     final long seekBytes;
@@ -28,14 +31,16 @@ final class Runs {
     Block extend(LocalOutput output, int first, int end, long maxBytes, IntPredicate test) {
         MapOutput file = output.file;
         int to = end;
-        for (int next = end; next < file.partitions() && file.sizeBytes(first, next + 1) <= maxBytes; next++) {
+        int endMax = Math.min(file.partitions(), end + BLOCKS_MAX);
+        for (int next = end; next < endMax && file.sizeBytes(first, next + 1) <= maxBytes; next++) {
             if (cache.holds(output, next) || file.sizeBytes(to, next) > seekBytes) {
                 break;
             }
             to = cache.lacks(output, next) && test.test(next) ? next + 1 : to;
         }
         int from = first;
-        for (int next = first - 1; next >= 0 && file.sizeBytes(next, to) <= maxBytes; next--) {
+        int firstMin = Math.max(0, first - BLOCKS_MAX);
+        for (int next = first - 1; next >= firstMin && file.sizeBytes(next, to) <= maxBytes; next--) {
             if (cache.holds(output, next) || file.sizeBytes(next + 1, from) > seekBytes) {
                 break;
             }

@@ -33,6 +33,14 @@ class ReadAheadTest {
     }
 
     @Test
+    void aShuffleOfTooManyBlocksIsServedWithoutReadingAhead() {
+        List<MapOutput> outputs = host.find(0, 30, 200_000, 100);
+
+        assertThat(host.fetchAll(outputs, 0, 4)).isZero();
+        assertThat(host.loaded).isEmpty();
+    }
+
+    @Test
     void aDiskReadsWholeGangsInTheOrderInWhichTheyBegan() {
         List<MapOutput> first = host.find(0, 3, 8, 4 * MB);
         List<MapOutput> second = host.find(1, 3, 8, 4 * MB);
