@@ -14,6 +14,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Disk gate](disk-gate.md) | Learn each disk's limit, using sockets to tell a slow disk from a slow network | Level with a gate that is told the limit: 95.4 s against 95.8 s on real processes |
 | [Read-ahead](read-ahead.md) | Have all hosts favour the same reducers. This was the first design | Small blocks with 256 MB of memory: 23 s, against 95 s for a fixed read-ahead |
 | [Agent memory](agent-memory.md) | Count bytes in transit against the agent's memory | Stalled reducers can no longer double it |
+| [Page cache](page-cache.md) | Hold blocks in the page cache, and queue long runs before tasks come to them | A reduce stage of 100 kB blocks on real machines: 15 s, against 70 s for well-tuned Spark |
 | [Real cluster](real-cluster.md) | Recognise a shuffle of small blocks before it has made progress | Mean of three jobs on real machines: from 27-42 s to 22-25 s |
 
 ## Order and paths

@@ -58,11 +58,11 @@ def lead(options, stack):
     workers = Chair(socket.gethostbyname(options.name), len(options.workers))
     for run in options.runs:
         with ExitStack() as running:
-            if run.contender.kind == "foreflow":
+            if run.contender.has_controller:
                 running.enter_context(programs.controller(run.contender))
             workers.meet()
             drivers = [running.enter_context(programs.driver(job, run)) for job in run.work.jobs]
-            if run.contender.kind == "foreflow":
+            if run.contender.has_controller:
                 await_true(lambda: programs.status("/health"), "the controller")
             jobs = race(drivers, run.work)
             workers.meet()

@@ -119,7 +119,7 @@ class Programs:
     def driver(self, job, run):
         port = SERVICE_PORT if run.contender.kind == "direct" else AGENT_PORT
         settings = run.work.conf | {"spark.shuffle.service.port": port}
-        if run.contender.kind != "direct":
+        if run.contender.kind in ("foreflow", "alone"):
             settings["spark.shuffle.readHostLocalDisk"] = "false"  # Part of Foreflow's documented set-up.
         conf = [f"--conf={key}={value}" for key, value in settings.items()]
         main = ["--class", "io.foreflow.lab.spark.realkernel.BenchmarkDriver", KIT / "foreflow-spark.jar"]
@@ -138,7 +138,7 @@ class Programs:
             "host": host,
             "framework_conf": "spark/conf",
             "gateway": {"services": [{"port": AGENT_PORT, "listen": f"0.0.0.0:{AGENT_PORT}", "server": SERVICE_PORT}]},
-            "controllers": [f"{self.options.master}:7600"] if contender.kind == "foreflow" else [],
+            "controllers": [f"{self.options.master}:7600"] if contender.has_controller else [],
             "state": f"tmp/agent-{time.time_ns()}",
         }
         user = AS_ANOTHER_USER if self.options.another_user else AS_SPARK

@@ -45,15 +45,19 @@ WORKS = {
 @dataclass(frozen=True)
 class Contender:
     name: str
-    kind: str  # direct: Spark by itself. foreflow: agents and a controller. alone: agents only.
+    kind: str  # See the table in README.md.
     read_ahead_kb: int
     build: str  # The directory in the kit that holds Foreflow.
 
+    @property
+    def has_controller(self):
+        return self.kind in ("foreflow", "unset")
+
     @staticmethod
     def parse(name):
-        match = re.fullmatch(r"(direct|foreflow|alone)(?:-(\d+))?(?:@([\w.-]+))?", name)
+        match = re.fullmatch(r"(direct|foreflow|alone|unset)(?:-(\d+))?(?:@([\w.-]+))?", name)
         if not match:
-            raise ValueError(f"{name}: a contender is direct, foreflow or alone, with an optional -READ_AHEAD_KB")
+            raise ValueError(f"{name}: a contender is direct, foreflow, alone or unset, with an optional -READ_AHEAD_KB")
         return Contender(name, match[1], int(match[2] or 128), match[3] or "foreflow")
 
 
