@@ -510,7 +510,8 @@ final class Fetches implements DiskGate.Valve {
                 || !read.connection.mayGo(read, nowNanos)) {
             return false;
         }
-        boolean waitsForDisks = read.stage == Read.Stage.WAITING || read.bundle != null;
+        boolean waitsForDisks =
+                read.stage == Read.Stage.WAITING || read.stage == Read.Stage.LOADING || read.bundle != null;
         return !waitsForDisks
                 || (!toldLimit
                         && (file.isKeptAliveByTrickle()

@@ -33,6 +33,9 @@ final class GangReads implements ReadPolicy {
 
     private static final double GATHERED_SHARE = 0.75;
 
+    /** With memory for fewer gangs, one that was begun and then passed would block the rest, so none is put off. */
+    private static final int GANGS_IN_MEMORY_MIN = 2;
+
     private record GangId(LocalShuffle shuffle, int first, int end) {}
 
     /** A gang with runs that wait to be read. */
@@ -128,7 +131,7 @@ final class GangReads implements ReadPolicy {
     /** The controller has said when this reducer is to be read. A gang goes by the member that makes it full enough. */
     void assign(LocalShuffle shuffle, int partition, long turnNanos) {
         Gang gang = shuffle.gangs == null ? null : waiting.get(idOf(shuffle, partition));
-        if (gang == null || gang.gathered) {
+        if (gang == null || gang.gathered || (long) GANGS_IN_MEMORY_MIN * gangBytes(shuffle) > cache.capacityBytes()) {
             return;
         }
         int members = shuffle.seen.get(gang.id.first, gang.id.end).cardinality();
@@ -138,6 +141,10 @@ final class GangReads implements ReadPolicy {
             move(gang, gang.gathered ? Math.min(turnNanos, latestNanos) : latestNanos);
         }
         gang.assigned = true;
+    }
+
+    private long gangBytes(LocalShuffle shuffle) {
+        return shuffle.sizeBytes / shuffle.partitions() * gangsOf(shuffle).width;
     }
 
     /** The controller's word has lapsed. */

@@ -108,6 +108,7 @@ final class Predictor {
         if (read.large) {
             arrivedBytes += read.sizeBytes;
         }
+        servesOwnHost |= destination == host;
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
             return false;
         }
@@ -123,7 +124,6 @@ final class Predictor {
         if (read.large || read.output.shuffle.rangeMaxPartitions > 1) {
             read.output.markFetched(first, end);
         }
-        servesOwnHost |= destination == host;
         return matters && readers.requested(read.output, first, end, destination, nowNanos);
     }
 
