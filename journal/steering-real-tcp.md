@@ -83,6 +83,13 @@ Even perfect knowledge gains about 4% at most, so we built none of it. The last 
 reducers' open fetches pile up on a few connections, and one connection can go no faster than one uplink. Only spreading a
 connection over several spines at once would help, and TCP takes that for loss.
 
+## A night that we had not tuned on
+
+`lab-degraded` gained 2.9 times over `local` on 32 cores. We first ran it on 8 cores at `scale: 128`, where it gained only 1.5 and
+2.4 times: 112 against 167 s, and 98 against 231 s. The load average was up to 90, agents lost their leases about 2,100 times in a
+run, and under 40% of the bytes were marked. Steering needs an agent that gets a core within its lease. `emulation_valid` stayed
+true through that, because it judges only the emulated disks when the kernel carries the packets.
+
 ## Counters that stand still
 
 Switches and `snmpd` refresh their counters every few seconds and repeat them meanwhile. Read four times a second, a full link
