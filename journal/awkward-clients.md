@@ -107,3 +107,11 @@ night took 425 and 395 s, against 363 and 325 s under the first rule. Places wer
 
 So the makespan is back, but the mean job on this link-bound night is still 16% longer than under the first rule, for a reason not yet
 found. And readers in a lower class that crawl without stopping are not suspected.
+
+## A fetch behind a frozen one
+
+On 200 machines, with a rack cut off for 12 s, one disk idled for 13.5 s behind four fetches to that rack. Reading the code gave a
+cause, which a unit test then showed: only the fetch that was streaming on a connection was reported as held back. The next is
+released once the connection owes little, and if the reader stops just then, it has a place at its own disk, gets no byte and is
+never suspected. One such fetch was enough to protect the disk's other stalled streams too. Every fetch that the server has is now
+reported. The 200 machines were not run again.

@@ -66,6 +66,10 @@ final class OpenRequests {
         return sent.peekLast();
     }
 
+    Stream<ServedFetch> sentFetches() {
+        return sent.stream().flatMap(open -> open.fetches.stream());
+    }
+
     /** Answers come in order, so it is nearly always the first. */
     @Nullable
     OpenRequest findSent(Request request) {

@@ -52,6 +52,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     private long heardNanos;
     private boolean opaque;
     private boolean paused;
+    private boolean wasHeldBack;
 
     ServedConnection(Duplex client, int clientHost, Duplex server, Dispatcher dispatcher) {
         super(client, server);
@@ -238,14 +239,17 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     /** Call it every few tens of milliseconds. */
     void tick() {
         long nowNanos = dispatcher.nowNanos();
-        boolean full = backPressure.sample(nowNanos);
-        OpenRequest last = requests.lastSent();
-        ServedFetch fetch = streaming != null || last == null ? streaming : last.first();
-        boolean heldBack = full || outbox.isBlocked();
-        if (fetch != null && fetch.stage == Stage.RUNNING && fetch.heldBack != heldBack) {
-            fetch.heldBack = heldBack;
-            scheduler.heldBack(fetch, heldBack, nowNanos);
+        boolean heldBack = backPressure.sample(nowNanos) || outbox.isBlocked();
+        if (heldBack || wasHeldBack) {
+            // Answers come in order, so a client with no room holds back every fetch that the server has.
+            requests.sentFetches()
+                    .filter(fetch -> fetch.stage == Stage.RUNNING && fetch.heldBack != heldBack)
+                    .forEach(fetch -> {
+                        fetch.heldBack = heldBack;
+                        scheduler.heldBack(fetch, heldBack, nowNanos);
+                    });
         }
+        wasHeldBack = heldBack;
         for (OpenRequest open = requests.oldestHeld();
                 open != null && nowNanos - deadlineOf(open) >= 0;
                 open = requests.oldestHeld()) {

@@ -148,6 +148,17 @@ class DispatcherTest {
     }
 
     @Test
+    void aFetchBehindOneWhoseClientHasNoRoomIsHeldBackToo() {
+        Link link = new Link().ask("get a 5000").ask("get b 5000").answer(4990);
+        assertThat(link.server.written).hasSize(2);
+        link.client.writable = false;
+        link.answer(1);
+        timers.passMillis(60);
+
+        assertThat(heldBack).containsExactly(true, true);
+    }
+
+    @Test
     void aRateCapPacesReads() {
         Link link = steered().answer(500);
         timers.passMillis(490);
