@@ -97,3 +97,16 @@ announcements wait for the answer to the last. Two in flight should bring a quie
 refusal would then have to cancel the report behind it, or the ledger would skip transfers that it later acknowledges.
 It would also not cure the worst storms, of 300 ms and more, which decide a run's p99. Those came with stolen processor time, or looked like
 one TCP retransmission timeout. A trunk makes a whole rack share such a stall, so lapses come forty at a time.
+
+## The night on 200 hosts
+
+It showed that the pieces work together at that size: ten racks found their relays with no setting, a rack moved to its standby
+after a power cut, and no acknowledged transfer was lost across the failover. As a measure of makespan it failed. We sized
+the emulated switches by bytes, and they too are limited by packets: each machine's tunnel stopped at about 40,000 a second. A
+higher `scale` would have needed a third of the packets.
+
+It also found something that no smaller run had: on one host, four small fetches to a rack that was cut off held a disk's four
+slots for the whole cut. The gate takes slots from readers that have stopped, and why it did not here was not found then.
+
+Lapses were frequent, one for each agent every 14 s. Half of the hosts had one core for their tasks, disks, agent and
+sometimes a relay, and a relay that waits for its core costs the whole rack its leases. That is the likely cause, and was not proved.
