@@ -13,6 +13,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 |---|---|---|
 | [Disk gate](disk-gate.md) | Learn each disk's limit, using sockets to tell a slow disk from a slow network | Level with a gate that is told the limit: 95.4 s against 95.8 s on real processes |
 | [Read-ahead](read-ahead.md) | Have all hosts favour the same reducers. This was the first design | Small blocks with 256 MB of memory: 23 s, against 95 s for a fixed read-ahead |
+| [Block cache](block-cache.md) | Keep one cache, and have all disks read the same gangs of partitions | Cured a hang, and took 16% off the makespan with 1 GB of memory and 31% with 16 GB |
 | [Agent memory](agent-memory.md) | Count bytes in transit against the agent's memory | Stalled reducers can no longer double it |
 | [Page cache](page-cache.md) | Hold blocks in the page cache, and queue long runs before tasks come to them | A reduce stage of 100 kB blocks on real machines: 15 s, against 70 s for well-tuned Spark |
 | [Real cluster](real-cluster.md) | Recognise a shuffle of small blocks before it has made progress | Mean of three jobs on real machines: from 27-42 s to 22-25 s |
@@ -81,7 +82,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Baseline](baseline.md) | Measure against commit 763686c | A fixed point of comparison |
 | [Simulator](simulator.md) | Solve disks exactly and links lazily | Errors of about 3 ms a flow, at a speed that allows 45 million fetches |
 | [Simulating the framework](simulating-the-framework.md) | Share connections and charge timeouts, and play random nights | No policy can hold a fetch for minutes at no cost |
-| [Emulated fabric](emulated-fabric.md) | Account for lateness, and keep meters outside the nodes | A run says when the machine set its pace |
+| [Emulated fabric](emulated-fabric.md) | Let a late link catch up, and an idle one earn nothing | Links and disks keep their rates on a busy machine |
 | [Tunnel](tunnel.md) | Prove a loss with a probe on the same route | A flow that waits 45 s sends no byte twice |
 | [Replay](replay.md) | Use Spark's own server and client | Found that rate caps were fragile: 181.5 s became 95.1 s on a crowded machine |
 | [Leaving nothing behind](leaving-nothing-behind.md) | A janitor finds a run's processes by their environment | Nothing survives even `kill -9` of the launcher |
