@@ -26,7 +26,7 @@ final class ExplainCommand implements Callable<Integer> {
     private LeaderOptions leader;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         List<ShuffleStory> stories = leader.get(
                 "/api/shuffles?name=" + URLEncoder.encode(job, StandardCharsets.UTF_8), new TypeReference<>() {});
         if (stories.isEmpty()) {

@@ -18,7 +18,7 @@ final class ForecastCommand implements Callable<Integer> {
     private LeaderOptions leader;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         System.out.print(tell(leader.get("/api/forecast", new TypeReference<>() {})));
         return 0;
     }

@@ -38,7 +38,7 @@ final class JobsCommand implements Callable<Integer> {
     private LeaderOptions leader;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (forget != null) {
             System.out.print(leader.post(
                     "/api/jobs/forget?name=" + URLEncoder.encode(forget, StandardCharsets.UTF_8),

@@ -10,9 +10,12 @@ import io.foreflow.common.status.StatusClient;
 import io.foreflow.lab.harness.framework.LabDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -21,6 +24,8 @@ import picocli.CommandLine.Option;
 /** How an operator's command finds the leading controller, as a picocli mixin. */
 final class LeaderOptions {
     private static final int UNAVAILABLE = 503;
+    /** A busy leader may need seconds to work out the report of a night of thousands of jobs. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /** Nothing is wrong with the command, so it exits with 1. */
     private static final class NoLeaderException extends BadInputException {
@@ -52,28 +57,31 @@ final class LeaderOptions {
     @Mixin
     private LabDirectory lab;
 
-    <T> T get(String uri, TypeReference<T> type) throws IOException {
+    <T> T get(String uri, TypeReference<T> type) throws IOException, InterruptedException {
         return Json.MAPPER.readValue(ask((client, address) -> client.get(address, uri)), type);
     }
 
-    String post(String uri, Optional<Path> adminToken) throws IOException {
+    String post(String uri, Optional<Path> adminToken) throws IOException, InterruptedException {
         return ask((client, address) -> client.post(address, uri, adminToken));
     }
 
-    /** Asks every replica at once, since only the leader answers. */
-    private String ask(BiFunction<StatusClient, Address, CompletableFuture<Reply>> request) throws IOException {
+    /** Asks every replica at once, since only the leader answers, and then waits for no other. */
+    private String ask(BiFunction<StatusClient, Address, CompletableFuture<Reply>> request)
+            throws IOException, InterruptedException {
         List<Address> addresses = controllers.isEmpty() ? lab.controllers() : controllers;
         if (addresses.isEmpty()) {
             throw new BadInputException("no lab cluster with controllers is up; name yours with --controllers");
         }
-        try (StatusClient client = new StatusClient(Network.asOperator(Optional.ofNullable(certificates)))) {
-            List<CompletableFuture<Reply>> replies = addresses.stream()
-                    .map(address -> request.apply(client, address)
-                            .exceptionally(failure -> Reply.text(UNAVAILABLE, "unreachable")))
-                    .toList();
+        try (StatusClient client = new StatusClient(Network.asOperator(Optional.ofNullable(certificates)), TIMEOUT)) {
+            BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+            for (Address address : addresses) {
+                request.apply(client, address)
+                        .exceptionally(failure -> Reply.text(UNAVAILABLE, "unreachable"))
+                        .thenAccept(replies::add);
+            }
             Reply refusal = null;
-            for (CompletableFuture<Reply> pending : replies) {
-                Reply reply = pending.join();
+            for (int i = 0; i < addresses.size(); i++) {
+                Reply reply = replies.take();
                 if (reply.code() == Reply.OK) {
                     return reply.body();
                 } else if (reply.code() != UNAVAILABLE) {

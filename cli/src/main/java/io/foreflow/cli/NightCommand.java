@@ -30,7 +30,7 @@ final class NightCommand implements Callable<Integer> {
     private LeaderOptions leader;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         System.out.print(tell(leader.get("/api/night?back=" + back, new TypeReference<>() {}), all));
         return 0;
     }

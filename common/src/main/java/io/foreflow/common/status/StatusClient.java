@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,13 +26,19 @@ import java.util.concurrent.TimeUnit;
 /** Asks nodes' {@link StatusServer}s. A future fails if its node cannot be reached or stays silent. */
 public final class StatusClient implements AutoCloseable {
     private static final int BODY_MAX_BYTES = 1 << 26;
-    private static final int ANSWER_SECONDS = 3;
+    private static final Duration USUAL_TIMEOUT = Duration.ofSeconds(3);
 
     private final Network network;
+    private final Duration timeout;
     private final EventLoopGroup loop = Network.eventLoops("status-client", 1);
 
     public StatusClient(Network network) {
+        this(network, USUAL_TIMEOUT);
+    }
+
+    public StatusClient(Network network, Duration timeout) {
         this.network = network;
+        this.timeout = timeout;
     }
 
     public CompletableFuture<Reply> get(Address node, String uri) {
@@ -67,7 +74,7 @@ public final class StatusClient implements AutoCloseable {
                 reply.completeExceptionally(attempt.cause());
             }
         });
-        return reply.orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS)
+        return reply.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((answer, failure) -> connected.channel().close());
     }
 
