@@ -25,8 +25,10 @@ public final class Transcript implements Conversation.Listener {
 
     @Override
     public void requested(Request request) {
-        Block block = request.blocks().get(0);
-        events.add("asked " + block.firstPartition() + "-" + block.endPartition() + " of " + block.sizeBytes());
+        // A request for a deleted output names no block.
+        for (Block block : request.blocks().stream().limit(1).toList()) {
+            events.add("asked " + block.firstPartition() + "-" + block.endPartition() + " of " + block.sizeBytes());
+        }
         requests.add(request);
         take(request.bytes(), toServer);
     }

@@ -258,6 +258,7 @@ class SparkAdapterTest implements Observer {
         await().until(() -> outputs.size() == 1);
         OddFiles.FIFO.putAt(adapter.fileOf(outputs.get(1L)));
         await().until(outputs::isEmpty);
+        assertThat(fetch(1)).isEmpty();
     }
 
     @ParameterizedTest
