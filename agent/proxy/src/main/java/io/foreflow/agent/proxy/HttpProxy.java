@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client that takes this host for its HTTP proxy, made to look like one that called the server directly. Its first
  * request chooses the server. Java sends a proxy all of a reducer's HTTP, and not only its fetches, so any other request
- * from this machine goes straight to its server.
+ * goes straight to its server. Clients on other machines are refused.
  */
 final class HttpProxy extends Layer {
     /** Carries a connection whose first request is a fetch. */
@@ -40,10 +40,10 @@ final class HttpProxy extends Layer {
 
     private static final String CONNECTED = "HTTP/1.1 200 Connection established\r\n\r\n";
     private static final String MALFORMED = reply("400 Bad Request", "This is not a request for an HTTP proxy.");
+    private static final String FOREIGN = reply("403 Forbidden", "Foreflow's proxy serves only its own machine.");
     private static final String FORBIDDEN = reply(
             "403 Forbidden",
-            "Foreflow's proxy carries only fetches for other machines, and nothing to link-local addresses."
-                    + " List this server in -Dhttp.nonProxyHosts.");
+            "Foreflow's proxy carries nothing to link-local addresses. List this server in -Dhttp.nonProxyHosts.");
 
     private final Sockets sockets;
     private final List<Integer> shufflePorts;
@@ -138,10 +138,14 @@ final class HttpProxy extends Layer {
     }
 
     private void pass(ProxyRequest request) {
+        if (!fromThisMachine) {
+            refuse(FOREIGN);
+            return;
+        }
         boolean fetch = request.isFetch(shufflePorts);
         if (first != null) {
             if (fetch && !request.isTunnel() && request.server().equals(first.server())) {
-                unsent.append(request.direct());
+                unsent.append(fetches.goToProxy() ? request.head() : request.direct());
             } else {
                 // It cannot be answered, since the server may be in mid-reply. Clients then reconnect.
                 fail();
@@ -150,7 +154,8 @@ final class HttpProxy extends Layer {
         }
         first = request;
         if (fetch && fetches.goToProxy()) {
-            opaque = true;
+            // Later requests are checked here, so that only fetches reach the next proxy and are ever made again.
+            opaque = request.isTunnel();
             unsent.append(request.head());
         } else if (request.isTunnel()) {
             opaque = true;
@@ -162,10 +167,8 @@ final class HttpProxy extends Layer {
         setReading(false);
         if (fetch) {
             fetches.carry(this, request);
-        } else if (fromThisMachine) {
-            bypass(request);
         } else {
-            refuse(FORBIDDEN);
+            bypass(request);
         }
     }
 

@@ -9,11 +9,15 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsFile;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Host 0 has the proxy. Host 1 has the server, as shuffle port 1 and as port 2, which the proxy does not list. */
@@ -76,6 +81,34 @@ class HttpProxyTest {
     void refusesWhatNamesNoServer(String request) throws IOException {
         start(true);
         expectRefusal(request);
+    }
+
+    /** The addresses are only pretended, so nothing is sent anywhere. */
+    @ParameterizedTest
+    @CsvSource({"192.0.2.1, true", "192.0.2.2, false"})
+    void carriesFetchesOnlyForThisMachine(String peer, boolean carried) {
+        EmbeddedChannel channel = new EmbeddedChannel() {
+            @Override
+            protected SocketAddress localAddress0() {
+                return new InetSocketAddress("192.0.2.1", 1);
+            }
+
+            @Override
+            protected SocketAddress remoteAddress0() {
+                return new InetSocketAddress(peer, 2);
+            }
+        };
+        Layer client = new Layer() {
+            @Override
+            public void start(Listener proxy) {
+                proxy.received(Unpooled.copiedBuffer("GET http://h1:1" + REST, ISO_8859_1));
+            }
+        };
+        Sockets sockets = new Sockets(SettingsFile.parse("{}", GatewayConfig.class), BytesInTransit.unlimited(), loop);
+        List<ProxyRequest> fetches = new ArrayList<>();
+
+        HttpProxy.serve(channel, client, sockets, List.of(1), (from, first) -> fetches.add(first));
+        assertThat(fetches).hasSize(carried ? 1 : 0);
     }
 
     @Test

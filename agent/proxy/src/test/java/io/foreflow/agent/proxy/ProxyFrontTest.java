@@ -69,6 +69,24 @@ class ProxyFrontTest {
         }
     }
 
+    /** Made again, it would be the first request of a new connection, which the agent takes to any server. */
+    @Test
+    void whatIsNoFetchDoesNotReachTheAgentBehindAFetch() throws IOException {
+        byte[] reply = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8);
+        try (ServerSocket proxy = listen(0);
+                ProxyFront front = start(proxy.getLocalPort(), Duration.ofSeconds(20));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream().write(FETCH);
+            try (Socket agent = proxy.accept()) {
+                assertThat(agent.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
+                agent.getOutputStream().write(reply);
+                assertThat(client.getInputStream().readNBytes(reply.length)).isEqualTo(reply);
+                client.getOutputStream().write("GET http://h1:2/ HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+                assertThatThrownBy(() -> agent.getInputStream().read()).isInstanceOf(SocketException.class);
+            }
+        }
+    }
+
     @Test
     void theTimeThatARequestIsHeldDoesNotUseUpItsPatience() throws IOException, InterruptedException {
         try (ServerSocket proxy = listen(0);
