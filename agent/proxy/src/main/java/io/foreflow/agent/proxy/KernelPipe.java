@@ -9,6 +9,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /**
  * Moves bytes between two sockets with {@code splice(2)}, which passes references to pages and copies nothing. One
@@ -33,6 +34,7 @@ public final class KernelPipe {
     }
 
     private final FileDescriptor[] ends;
+    private final ByteBuffer discarded = ByteBuffer.allocateDirect(4096);
     private int heldBytes;
 
     public KernelPipe() {
@@ -60,24 +62,36 @@ public final class KernelPipe {
         return moved != FAILED;
     }
 
-    /** Copies out what a socket would not take. */
+    /** Copies out what a socket would not take. If there is no memory for that, the bytes are lost. */
     ByteBuf takeRest(ByteBufAllocator allocator) {
         if (heldBytes == 0) {
             return Unpooled.EMPTY_BUFFER;
         }
-        ByteBuf rest = allocator.directBuffer(heldBytes);
+        ByteBuf rest = Unpooled.EMPTY_BUFFER;
         try {
+            rest = allocator.directBuffer(heldBytes);
             while (heldBytes > 0) {
-                int count = ends[0].read(
-                        rest.nioBuffer(rest.writerIndex(), heldBytes).slice(), 0, heldBytes);
+                int count = readInto(rest.nioBuffer(rest.writerIndex(), heldBytes).slice());
                 rest.writerIndex(rest.writerIndex() + count);
-                heldBytes -= count;
             }
-        } catch (IOException e) {
+            return rest;
+        } catch (RuntimeException | OutOfMemoryError e) {
             rest.release();
+            while (heldBytes > 0) {
+                readInto(discarded);
+            }
+            throw e;
+        }
+    }
+
+    private int readInto(ByteBuffer buffer) {
+        try {
+            int count = ends[0].read(buffer, 0, buffer.capacity());
+            heldBytes -= count;
+            return count;
+        } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return rest;
     }
 
     private static int move(FileDescriptor from, FileDescriptor to, int maxBytes) {

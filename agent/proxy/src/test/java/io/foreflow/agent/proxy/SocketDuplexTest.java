@@ -1,7 +1,10 @@
 package io.foreflow.agent.proxy;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foreflow.common.model.CodePoints;
+import io.foreflow.common.model.Steering;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsFile;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +13,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -20,12 +24,38 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SocketDuplexTest {
-    private static final ByteBufAllocator EXHAUSTED = new PooledByteBufAllocator(true) {
+    static final ByteBufAllocator EXHAUSTED = new PooledByteBufAllocator(true) {
         @Override
         protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
             throw new OutOfMemoryError("Cannot reserve direct buffer memory");
         }
     };
+
+    @Test
+    void clearingTakesTheMarkOffARealSocket() throws Exception {
+        EventLoop loop = Network.nativeLoop("test");
+        Sockets sockets = new Sockets(SettingsFile.parse("{}", GatewayConfig.class), BytesInTransit.unlimited(), loop);
+        SocketMarks marks = new SocketMarks(new CodePoints(4, 5), nanos -> true, nanos -> {});
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            SocketChannel channel = (SocketChannel) sockets.connector()
+                    .connect(server.getLocalSocketAddress())
+                    .sync()
+                    .channel();
+            loop.submit(() -> {
+                        SocketDuplex duplex = sockets.on(channel);
+                        duplex.markWith(marks, 1024);
+                        duplex.steer(new Steering(Steering.Basis.ASSIGNMENT, 2, 0, 0), true);
+                        assertThat(channel.config().getTrafficClass()).isEqualTo(3 << 2);
+
+                        marks.clearAll();
+                        marks.review(System.nanoTime());
+                        assertThat(channel.config().getTrafficClass()).isZero();
+                    })
+                    .get();
+        } finally {
+            Network.stop(loop);
+        }
+    }
 
     @Test
     void aWriteThatFailsResetsTheSocketAndLeavesNoHole() throws IOException, InterruptedException {

@@ -121,6 +121,7 @@ public final class Agent implements HostService {
                         config.scheduler().memory().map(Size::bytes).orElse(Long.MAX_VALUE)),
                 transit,
                 cache,
+                () -> marks.ifPresent(SocketMarks::clearAll),
                 actions -> Schedulers.create(config.scheduler(), topology, config.host(), actions, control, history),
                 observer -> Adapters.open(framework, timers::afterIo, observer));
         this.service = new ServiceHealth(
@@ -204,11 +205,7 @@ public final class Agent implements HostService {
     /** Not on the loop, because saving waits for a disk. */
     private Reply setMode(Mode mode) {
         LOG.info("An operator has set the mode to {}", Scalars.format(mode));
-        loop.submit(() -> {
-                    dispatcher.setMode(mode);
-                    marks.ifPresent(SocketMarks::clearAll);
-                })
-                .syncUninterruptibly();
+        loop.submit(() -> dispatcher.setMode(mode)).syncUninterruptibly();
         state.ifPresent(directory -> directory.saveMode(mode));
         return Reply.text(Reply.OK, Scalars.format(mode));
     }
@@ -351,7 +348,6 @@ public final class Agent implements HostService {
         @Override
         public void lapsed(long nowNanos) {
             gateway.fabric().ifPresent(Fabric::unsteer);
-            marks.ifPresent(SocketMarks::clearAll);
             dispatcher.lapsed(nowNanos);
             LOG.info("The lease has lapsed: on default routing");
             recordSteered();

@@ -55,6 +55,8 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     private final ProvenReaders provenReaders = new ProvenReaders();
     private final BytesInTransit transit;
     private final Cache cache;
+    /** Takes the DSCP marks off all sockets at once. Steering alone does not, and misses those that are between fetches. */
+    private final Runnable clearMarks;
     private final Deferred settle;
     private final FetchCounts counts = new FetchCounts();
     private final Set<ServedConnection> connections = new ReferenceLinkedOpenHashSet<>();
@@ -72,12 +74,14 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
             Limits limits,
             BytesInTransit transit,
             Cache cache,
+            Runnable clearMarks,
             Function<HostScheduler.Actions, HostScheduler> newScheduler,
             Function<Observer, Adapter> newAdapter) {
         this.timers = timers;
         this.limits = limits;
         this.transit = transit;
         this.cache = cache;
+        this.clearMarks = clearMarks;
         this.settle = new Deferred(timers, this::settle);
         this.meter = new FetchMeter(() -> mode == Mode.PASS_THROUGH, timers.nanoTime());
         this.scheduler = newScheduler.apply(this);
@@ -102,6 +106,7 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
         this.mode = mode;
         readClock();
         connections.forEach(ServedConnection::applySteering);
+        clearMarks.run();
         connections.forEach(this::wantsTurn);
     }
 
@@ -240,6 +245,7 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
 
     @Override
     public void lapsed(long nowNanos) {
+        clearMarks.run();
         heard(nowNanos);
         // The promise to fall back does not rest on the scheduler remembering every fetch that it steered.
         connections.forEach(ServedConnection::unsteer);

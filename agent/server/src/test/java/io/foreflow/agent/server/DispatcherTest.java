@@ -33,11 +33,13 @@ class DispatcherTest {
     private final List<Boolean> heldBack = new ArrayList<>();
     private final List<Relay> relays = new ArrayList<>();
     private boolean deaf;
+    private int clearingsOfMarks;
     private final Dispatcher dispatcher = new Dispatcher(
             timers,
             new Dispatcher.Limits(1000, 0),
             BytesInTransit.unlimited(),
             new PageCache(),
+            () -> clearingsOfMarks++,
             this::overheard,
             ToyAdapter::new);
 
@@ -202,6 +204,19 @@ class DispatcherTest {
             assertThat(new Link().ask("get c 500").answer(1).server.written).hasSize(1);
         }
         assertThat(disk().streams()).isEqualTo(4);
+    }
+
+    @Test
+    void marksAreClearedWhenTheModeChangesAndWhenTheLeaseLapses() {
+        steered().answer(1_000_000);
+        assertThat(clearingsOfMarks).isZero();
+
+        dispatcher.setMode(Mode.OBSERVE);
+        assertThat(clearingsOfMarks).isOne();
+        dispatcher.setMode(Mode.PASS_THROUGH);
+        assertThat(clearingsOfMarks).isEqualTo(2);
+        dispatcher.lapsed(timers.nanoTime());
+        assertThat(clearingsOfMarks).isEqualTo(3);
     }
 
     @Test
