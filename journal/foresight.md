@@ -87,3 +87,18 @@ The worst error from half way to the end, on the same nights.
 
 Four hosts, a large job with a 20 s successor beside three smaller ones, the leader killed at 30 s of each night, at 0d51d86:
 61.6 s on the first night, then 47.3 and 49.5 s. These are single runs on a busy machine.
+
+## Learning must not hold the planner's lock
+
+At dd908664 the routine was worked out under the lock that each plan takes, and every forecast matched each rule against every
+run under it too. We timed 10,000 jobs in chains of ten, on five nights and half of a sixth, with one thread asking for forecasts
+and another for outlooks. The JVM was cold, and the machine had four to five times more work than cores, so these are single, slow runs.
+
+| Design | Longest outlook, no rules | With 20 rules whose names have a `#` |
+|---|---|---|
+| Everything under one lock | 6.5 s | 14.4 s, and over 5 s for each later forecast |
+| `Learner` has its own lock, rules are matched outside, and a name is masked only if its ends fit the pattern | 0.88 s | 0.66 s |
+| **The same, and no names are masked while there is no routine** | 0.39 s | 0.23 s |
+
+Learning itself still takes 4 to 7 s there. Meanwhile the planner uses the last routine, or none after a start. The simulator
+learns at once, so that its results do not depend on threads.

@@ -96,7 +96,7 @@ public final class JobWatch implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    /** On followers too, so that one that is elected has already worked out the routine. */
+    /** This also works out the routine for the planner. Followers do it too, so that one that is elected has it ready. */
     private void updateForecast() {
         Optional<Forecast> next =
                 Optional.of(foresight.forecast()).filter(now -> leader.leads() && now.nightsLearnt() > 0);

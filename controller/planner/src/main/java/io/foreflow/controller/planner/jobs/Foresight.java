@@ -34,11 +34,21 @@ public final class Foresight {
     /** Keeps a change far below the largest entry of the replicated log. */
     private static final int RUNS_PER_CHANGE_MAX = 1000;
 
+    /** Which calls work out the routine afresh, when a night has ended or the rules have changed. That can take seconds. */
+    public enum Learning {
+        /** Every call that uses it, so that the results depend on no thread's timing. */
+        AT_ONCE,
+        /** All but the planner's, which goes on with the last routine. Another thread must ask for forecasts. */
+        APART_FROM_PLANNING
+    }
+
     private final RunLog log;
     private final Nights nights;
     private final Supplier<List<JobRule>> rules;
     private final LongSupplier wallMillis;
 
+    private final Learning learning;
+    private final Learner learner;
     private final Map<String, Long> listedMillisById = new HashMap<>();
     private ShuffleTimes times;
     private List<ShuffleProgress> shuffles = List.of();
@@ -48,25 +58,26 @@ public final class Foresight {
     private List<JobRun> runs = List.of();
     private List<JobRule> rulesInForce = List.of();
     private long night;
-    private List<JobRun> earlier = List.of();
     private Routine routine;
     private Map<Identity, JobRun> tonightsRuns = Map.of();
     private final Map<String, JobRun> runsById = new HashMap<>();
     private final IdentityHashMap<JobRun, JobRule> rulesByRun = new IdentityHashMap<>();
 
     /** The rules are asked for before each plan. */
-    public Foresight(RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis) {
+    public Foresight(RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis, Learning learning) {
         this.log = log;
+        this.learning = learning;
         this.nights = nights;
         this.rules = rules;
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(wallMillis.getAsLong());
-        routine = new Routine(earlier, rulesInForce, nights);
+        learner = new Learner(log, nights, rules);
+        routine = learner.routine();
     }
 
     /** With no source of jobs' names and times, so that rules match only ids. */
     public static Foresight ofRules(Supplier<List<JobRule>> rules) {
-        return new Foresight(new RunLog(), Nights.DAYS, rules, () -> 0);
+        return new Foresight(new RunLog(), Nights.DAYS, rules, () -> 0, Learning.AT_ONCE);
     }
 
     /** A new planner has missed part of every job that is running. */
@@ -103,8 +114,15 @@ public final class Foresight {
     }
 
     /** For the planner, once a round. */
-    public synchronized Outlook outlook(List<ShuffleProgress> active) {
+    public Outlook outlook(List<ShuffleProgress> active) {
         long nowMillis = wallMillis.getAsLong();
+        if (learning == Learning.AT_ONCE) {
+            learner.learn(nowMillis);
+        }
+        return outlookAt(active, nowMillis);
+    }
+
+    private synchronized Outlook outlookAt(List<ShuffleProgress> active, long nowMillis) {
         shuffles = active;
         active.forEach(shuffle -> times.note(shuffle, nowMillis));
         Tonight tonight = tonight(nowMillis);
@@ -122,12 +140,21 @@ public final class Foresight {
         leastSeconds = seconds;
     }
 
-    public synchronized Forecast forecast() {
+    public Forecast forecast() {
         long nowMillis = wallMillis.getAsLong();
+        learner.learn(nowMillis);
+        List<JobRun> all = log.runs();
+        return forecastAt(
+                rules.get().stream()
+                        .filter(rule -> all.stream().noneMatch(rule::matches))
+                        .toList(),
+                nowMillis);
+    }
+
+    private synchronized Forecast forecastAt(List<JobRule> rulesWithoutRuns, long nowMillis) {
         Tonight tonight = tonight(nowMillis);
-        List<String> unmatched = rulesInForce.stream()
-                .filter(rule -> runs.stream().noneMatch(rule::matches)
-                        && shuffles.stream().noneMatch(shuffle -> rule.matches(runOf(shuffle.jobId()))))
+        List<String> unmatched = rulesWithoutRuns.stream()
+                .filter(rule -> shuffles.stream().noneMatch(shuffle -> rule.matches(runOf(shuffle.jobId()))))
                 .map(JobRule::match)
                 .toList();
         return Forecast.of(
@@ -140,10 +167,11 @@ public final class Foresight {
     }
 
     /** Each after those that it waits for. */
-    public synchronized List<LearntJob> learnt() {
-        refresh(nights.numberAt(wallMillis.getAsLong()));
-        return routine.jobs.stream()
-                .map(job -> LearntJob.of(job, routine.expects(job)))
+    public List<LearntJob> learnt() {
+        learner.learn(wallMillis.getAsLong());
+        Routine newest = learner.routine();
+        return newest.jobs.stream()
+                .map(job -> LearntJob.of(job, newest.expects(job)))
                 .toList();
     }
 
@@ -233,23 +261,18 @@ public final class Foresight {
     private void refresh(long nowNight) {
         List<JobRun> nowRuns = log.runs();
         List<JobRule> nowRules = rules.get();
-        boolean rulesChanged = !nowRules.equals(rulesInForce);
-        if (nowRuns == runs && nowNight == night && !rulesChanged) {
+        Routine nowRoutine = learner.routine();
+        if (nowRoutine != routine || !nowRules.equals(rulesInForce)) {
+            rulesByRun.clear();
+        } else if (nowRuns == runs && nowNight == night) {
             return;
         }
         runs = nowRuns;
         night = nowNight;
         rulesInForce = nowRules;
-        int firstTonight = runs.size();
-        while (firstTonight > 0 && nights.numberAt(runs.get(firstTonight - 1).getStartMillis()) >= night) {
-            firstTonight--;
-        }
-        if (rulesChanged || !earlier.equals(runs.subList(0, firstTonight))) {
-            earlier = runs.subList(0, firstTonight);
-            routine = new Routine(earlier, rulesInForce, nights);
-            rulesByRun.clear();
-        }
-        tonightsRuns = routine.names.identify(runs.subList(firstTonight, runs.size()));
+        routine = nowRoutine;
+        // Masking names for the first time is slow, and of no use until there is a routine to look them up in.
+        tonightsRuns = routine.jobs.isEmpty() ? Map.of() : routine.names.identify(runs.subList(nights.countBefore(night, runs), runs.size()));
         runsById.clear();
         runs.forEach(run -> runsById.put(run.getId(), run));
     }

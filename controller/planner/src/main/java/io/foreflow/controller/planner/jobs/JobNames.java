@@ -68,8 +68,16 @@ final class JobNames {
         }
         return pattern.equals(run.getName())
                 || listedId(pattern).equals(run.getId())
-                || (pattern.contains(MASK)
-                        && (pattern.equals(undated(run.getName())) || pattern.equals(bare(undated(run.getName())))));
+                || matchesMasked(pattern, run.getName());
+    }
+
+    private static boolean matchesMasked(String pattern, String name) {
+        // Masking is slow, and leaves alone what comes before the first mask and after the last.
+        int first = pattern.indexOf(MASK);
+        return first >= 0
+                && name.regionMatches(0, pattern, 0, first)
+                && name.endsWith(pattern.substring(pattern.lastIndexOf(MASK) + 1))
+                && (pattern.equals(undated(name)) || pattern.equals(bare(undated(name))));
     }
 
     /** Takes one night's runs in the order of their starts. A run that follows a failed one takes its place. */

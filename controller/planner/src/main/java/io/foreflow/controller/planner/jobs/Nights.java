@@ -41,6 +41,15 @@ public record Nights(
         return Math.floorDiv(localMillis(millis), period.toMillis());
     }
 
+    /** How many of the runs, which are in the order of their starts, began before this night. */
+    int countBefore(long night, List<JobRun> runs) {
+        int count = runs.size();
+        while (count > 0 && numberAt(runs.get(count - 1).getStartMillis()) >= night) {
+            count--;
+        }
+        return count;
+    }
+
     /** By night, each in the order given. */
     NavigableMap<Long, List<JobRun>> split(List<JobRun> runs) {
         return runs.stream()

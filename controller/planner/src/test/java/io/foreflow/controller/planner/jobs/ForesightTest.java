@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.within;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.wire.JobRun;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +26,7 @@ class ForesightTest {
     private final Map<String, JobRun> listing = new HashMap<>();
     private long nightMillis;
     private long nowMillis;
-    private final Foresight foresight = new Foresight(log, Nights.DAYS, () -> rules, () -> nowMillis);
+    private final Foresight foresight = new Foresight(log, Nights.DAYS, () -> rules, () -> nowMillis, Foresight.Learning.AT_ONCE);
 
     @ParameterizedTest
     @CsvSource({"0", "40"})
@@ -50,6 +53,36 @@ class ForesightTest {
         // Extract computes for 100 s after its shuffle. Join takes 600 s, and report 300 s.
         assertThat(outlook.byShuffle().get(0).tailSeconds()).isCloseTo(1000, within(2.0));
         assertThat(outlook.byShuffle().get(1).tailSeconds()).isLessThan(1000);
+    }
+
+    @Test
+    void aPlanDoesNotWaitWhileTheRoutineIsWorkedOut() throws InterruptedException {
+        usualNights(0);
+        start("extract", 0);
+        Semaphore begun = new Semaphore(0);
+        Semaphore mayEnd = new Semaphore(0);
+        Foresight apart = new Foresight(
+                log,
+                Nights.DAYS,
+                () -> {
+                    if (Thread.currentThread().getName().equals("slow")) {
+                        begun.release();
+                        mayEnd.acquireUninterruptibly();
+                    }
+                    return rules;
+                },
+                () -> nowMillis,
+                Foresight.Learning.APART_FROM_PLANNING);
+        Thread slow = new Thread(apart::forecast, "slow");
+        slow.start();
+        begun.acquire();
+
+        assertThat(CompletableFuture.supplyAsync(() -> apart.outlook(List.of()).isInformed()))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo(false);
+        mayEnd.release(Integer.MAX_VALUE);
+        slow.join();
+        assertThat(apart.outlook(List.of()).isInformed()).isTrue();
     }
 
     @Test
