@@ -71,7 +71,8 @@ public final class KernelPipe {
         try {
             rest = allocator.directBuffer(heldBytes);
             while (heldBytes > 0) {
-                int count = readInto(rest.nioBuffer(rest.writerIndex(), heldBytes).slice());
+                int count =
+                        readInto(rest.nioBuffer(rest.writerIndex(), heldBytes).slice());
                 rest.writerIndex(rest.writerIndex() + count);
             }
             return rest;

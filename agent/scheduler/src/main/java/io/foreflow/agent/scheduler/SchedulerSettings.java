@@ -71,41 +71,29 @@ public record SchedulerSettings(
 
     /** A first-come gate that is told the disks' knee. */
     public static SchedulerSettings local(Size memory, int knee) {
-        return new SchedulerSettings(
-                Optional.of(memory),
-                LARGE_FETCH,
-                Optional.of(knee),
-                true,
-                Announce.NOTHING,
-                Alone.PLAIN,
-                false,
-                Optional.empty());
+        return gate(memory, knee, Alone.PLAIN, Optional.empty());
     }
 
     /** {@link #local} with the fixed read-ahead that did best on small blocks: a 256th of the memory. */
     public static SchedulerSettings localReadAhead(Size memory, int knee) {
-        return new SchedulerSettings(
-                Optional.of(memory),
-                LARGE_FETCH,
-                Optional.of(knee),
-                true,
-                Announce.NOTHING,
-                Alone.PLAIN,
-                false,
-                Optional.of(divide(memory, FIXED_READS_IN_MEMORY)));
+        return gate(memory, knee, Alone.PLAIN, Optional.of(divide(memory, FIXED_READS_IN_MEMORY)));
     }
 
     /** The best that a host can do with no controller, told the disks' knee. */
     public static SchedulerSettings localAdaptive(Size memory, int knee) {
+        return gate(memory, knee, Alone.REHASHING, Optional.empty());
+    }
+
+    private static SchedulerSettings gate(Size memory, int knee, Alone alone, Optional<Size> fixedReadAhead) {
         return new SchedulerSettings(
                 Optional.of(memory),
                 LARGE_FETCH,
                 Optional.of(knee),
                 true,
                 Announce.NOTHING,
-                Alone.REHASHING,
+                alone,
                 false,
-                Optional.empty());
+                fixedReadAhead);
     }
 
     /** For a cache that is emulated, and so has no host whose spare memory it could follow. */

@@ -57,6 +57,7 @@ final class Dispatcher implements HostScheduler.Actions, Observer, Guidance {
     private final Cache cache;
     /** Takes the DSCP marks off all sockets at once. Steering alone does not, and misses those that are between fetches. */
     private final Runnable clearMarks;
+
     private final Deferred settle;
     private final FetchCounts counts = new FetchCounts();
     private final Set<ServedConnection> connections = new ReferenceLinkedOpenHashSet<>();

@@ -60,7 +60,11 @@ public final class ControllerNode implements AutoCloseable {
                 HistoryFiles.open(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
                 status.metrics());
         foresight = new Foresight(
-                server.controller().ledger().runs(), config.jobs().nights(), jobRules, System::currentTimeMillis, Foresight.Learning.APART_FROM_PLANNING);
+                server.controller().ledger().runs(),
+                config.jobs().nights(),
+                jobRules,
+                System::currentTimeMillis,
+                Foresight.Learning.APART_FROM_PLANNING);
         watch = new Watch(
                 status,
                 topology,

@@ -64,7 +64,8 @@ public final class Foresight {
     private final IdentityHashMap<JobRun, JobRule> rulesByRun = new IdentityHashMap<>();
 
     /** The rules are asked for before each plan. */
-    public Foresight(RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis, Learning learning) {
+    public Foresight(
+            RunLog log, Nights nights, Supplier<List<JobRule>> rules, LongSupplier wallMillis, Learning learning) {
         this.log = log;
         this.learning = learning;
         this.nights = nights;
@@ -272,7 +273,9 @@ public final class Foresight {
         rulesInForce = nowRules;
         routine = nowRoutine;
         // Masking names for the first time is slow, and of no use until there is a routine to look them up in.
-        tonightsRuns = routine.jobs.isEmpty() ? Map.of() : routine.names.identify(runs.subList(nights.countBefore(night, runs), runs.size()));
+        tonightsRuns = routine.jobs.isEmpty()
+                ? Map.of()
+                : routine.names.identify(runs.subList(nights.countBefore(night, runs), runs.size()));
         runsById.clear();
         runs.forEach(run -> runsById.put(run.getId(), run));
     }

@@ -26,7 +26,8 @@ class ForesightTest {
     private final Map<String, JobRun> listing = new HashMap<>();
     private long nightMillis;
     private long nowMillis;
-    private final Foresight foresight = new Foresight(log, Nights.DAYS, () -> rules, () -> nowMillis, Foresight.Learning.AT_ONCE);
+    private final Foresight foresight =
+            new Foresight(log, Nights.DAYS, () -> rules, () -> nowMillis, Foresight.Learning.AT_ONCE);
 
     @ParameterizedTest
     @CsvSource({"0", "40"})

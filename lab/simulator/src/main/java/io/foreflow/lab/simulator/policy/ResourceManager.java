@@ -41,7 +41,8 @@ public final class ResourceManager {
         this.log = log;
         this.world = world;
         Clock clock = world.controllerZone().clock();
-        foresight = new Foresight(log, Nights.DAYS, () -> rules, () -> millisAt(clock.nowSeconds()), Foresight.Learning.AT_ONCE);
+        foresight = new Foresight(
+                log, Nights.DAYS, () -> rules, () -> millisAt(clock.nowSeconds()), Foresight.Learning.AT_ONCE);
     }
 
     /** The hub asks for the jobs as often as a leader does. One that is still running has an infinite end. */
