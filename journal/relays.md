@@ -110,3 +110,50 @@ slots for the whole cut. The gate takes slots from readers that have stopped, an
 
 Lapses were frequent, one for each agent every 14 s. Half of the hosts had one core for their tasks, disks, agent and
 sometimes a relay, and a relay that waits for its core costs the whole rack its leases. That is the likely cause, and was not proved.
+
+## One machine got worse
+
+With relays in the benchmark, 10,000 hosts on one machine went from a p99 of 25 to 107 ms to one of 3 to 12 s. That machine was
+already using 20 of its 32 vCPUs for renewals. A relay adds a hop to each, TLS or not, and relayed agents renew every 64 ms at that
+size, where direct ones wait 80. The host was also busier than before, and the planner had changed. These causes were not separated.
+
+The figures on one machine before relays were:
+
+| Options | p50 | p99 | Max | First storm's max | Lapses | Target |
+|---|---|---|---|---|---|---|
+| `--spread 1s` | 4.4 | 12 | 36 | 32 | 0 | p99 25, max 50: met |
+| `--spread 1s --sizes-first` | 4.1 | 10 | 37 | 21 | 0 | The same: met |
+| none: one instant | 32, 29, 27 | 62, 43, 40 | 68, 47, 47 | 68, 39, 42 | 0 | p99 50: **met in two runs of three**. First storm 100: met |
+| `--live 10000000 --repeat 45 --sizes-first` | 29 | 41 | 49 | 45 | 0 | Max 50, with snapshots: met |
+| `--hosts 10000 --fetches 2000000 --spread 2s` | 8.0, 7.6, 8.1 | 107, 25, 32 | 2,086, 439, 401 | 2,086, 49, 47 | 12,867, 603, 112 | p99 50: **met in two runs of three**. No lapse: **missed** |
+
+Both runs that missed were their commit's first on a newly started machine, and in both the first storm was the slowest.
+The cause may be memory that the machine had never touched.
+
+With 10,000 hosts the benchmark keeps about 20 of the 32 vCPUs busy, most of them with renewals, and a stall of 70 ms at
+either end is a lapse. In a storm of one instant, the load generator hands a fetch to the agent's client 12 to 27 ms late
+at the 99th percentile. That is counted.
+
+The busiest link held at most 1.010 times the least possible in any storm of the runs that were repeated, where hashing would
+have left up to 1.035. The fullest leaf held 236 rules, or 996 with 10,000 hosts, and none was refused.
+
+Against commit 22b2b21:
+
+The repeated runs above, of c278812 with `--seed 7`, alternated with these. The others are of 2954ccc, with `--seed 8`.
+Some of the gain is the load generator's, whose garbage collection no longer falls in a storm.
+
+| 22b2b21 | p50 | p99 | First storm's max | Lapses |
+|---|---|---|---|---|
+| One instant | 29, 28, 28 | 94, 55, 54 | 97, 66, 65 | 0 |
+| 10,000 hosts, 3 storms | 984, 73, 39 | 6,033, 3,490, 3,439 | 3,727, 2,163, 1,950 | 70,730, 25,819, 18,600 |
+
+Losing the leader, and overload:
+
+One run each.
+
+| Options | Result |
+|---|---|
+| `--repeat 3 --fault kill` | Nothing lost. All had fallen back after 159 ms, and all 800,000 live transfers were placed again after 718 ms |
+| `--repeat 3 --fault pause` | Nothing lost. 164 ms and 693 ms |
+| `--fetches 4000000 --repeat 2` | No election, 3,429 refusals, and all placed within 414 ms. The leader's heap was 847 MB with 8,000,000 live. There were 56 lapses |
+
