@@ -115,7 +115,8 @@ sometimes a relay, and a relay that waits for its core costs the whole rack its 
 
 With relays in the benchmark, 10,000 hosts on one machine went from a p99 of 25 to 107 ms to one of 3 to 12 s. That machine was
 already using 20 of its 32 vCPUs for renewals. A relay adds a hop to each, TLS or not, and relayed agents renew every 64 ms at that
-size, where direct ones wait 80. The host was also busier than before, and the planner had changed. These causes were not separated.
+size, where direct ones wait 80. The host was also busier than before, and the planner had changed. With `--direct`, on a quiet host, the same commit (f66fd41) gave
+54, 35 and 21 ms, which clears the planner. Relays on a quiet host were not tried, nor an 80 ms period behind them.
 
 The figures on one machine before relays were:
 
