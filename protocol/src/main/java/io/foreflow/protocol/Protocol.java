@@ -27,7 +27,9 @@ public final class Protocol {
     public static boolean isUrgent(ToController message) {
         return switch (message.getBodyCase()) {
             case NONCE -> message.getIndex() == 0;
-            case OBSERVATION -> message.getObservation().getReducersCount() > 0;
+            case OBSERVATION ->
+                message.getObservation().getReducersCount() > 0
+                        || message.getObservation().getStartedCount() > 0;
             case HELLO, COUNTERS, CLOSE -> false;
             default -> true;
         };

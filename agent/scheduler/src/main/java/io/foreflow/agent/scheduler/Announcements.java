@@ -6,12 +6,13 @@ import io.foreflow.common.plan.SequenceTable;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
 import io.foreflow.wire.Transfers;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** This host's live transfers with their assignments, and the batches that announce and end them. */
+/** This host's live transfers with their assignments, and the batches that announce, start and end them. */
 final class Announcements {
     // A row's words. The first is: live (1 bit), partitions (31), destination (16), assigned (1), class (7), label (8).
     private static final int SHAPE = 0;
@@ -28,6 +29,7 @@ final class Announcements {
     private final SequenceTable rows = new SequenceTable(3);
     private final Map<Cause, Endings.Builder> endings = new EnumMap<>(Cause.class);
     private Transfers.@Nullable Builder batch;
+    private Observation.@Nullable Builder starts;
     private long nextSequence;
 
     Announcements(Reports reports) {
@@ -66,6 +68,13 @@ final class Announcements {
 
     long announcedNanos(long sequence) {
         return rows.get(sequence, ANNOUNCED_NANOS);
+    }
+
+    void start(long sequence) {
+        if (starts == null) {
+            starts = Observation.newBuilder();
+        }
+        starts.addStarted(sequence);
     }
 
     void end(long sequence, Cause cause) {
@@ -109,7 +118,7 @@ final class Announcements {
         rows.forEach(sequence -> rows.set(sequence, SHAPE, rows.get(sequence, SHAPE) & ~ASSIGNMENT_MASK));
     }
 
-    /** Announcements go first, so that no transfer ends before it is announced. */
+    /** Announcements go first, so that no transfer ends before it is announced. Starts find the ended ones gone. */
     void flush() {
         if (batch != null) {
             reports.announce(batch.build());
@@ -118,6 +127,10 @@ final class Announcements {
         if (!endings.isEmpty()) {
             endings.values().forEach(ended -> reports.ended(ended.build()));
             endings.clear();
+        }
+        if (starts != null) {
+            reports.observed(starts.build());
+            starts = null;
         }
     }
 

@@ -420,6 +420,7 @@ final class Fetches implements DiskGate.Valve {
         if (read.stage != Read.Stage.WAITING) {
             guide.apply(read);
         }
+        guide.started(read, gates.of(read.output.disk).profile);
         moveTo(read, hit ? Read.Stage.CACHED : Read.Stage.RUNNING);
         addOwed(read.connection, read.remainingBytes());
         if (!hit) {

@@ -12,13 +12,20 @@ final class Guide {
     /** Successive multiples of it spread evenly over [0, 1). */
     private static final double GOLDEN_RATIO = 0.6180339887498949;
 
+    /** Weights spread flows well enough if it takes more than this many of them to fill an uplink. */
+    private static final int FAST_FLOWS_MAX = 3;
+    /** A shorter transfer would be nearly over when the controller's answer came. */
+    private static final double LONG_SECONDS = 0.05;
+
     private final Announcements announcements;
     private Topology topology;
     private final int rack;
+    private final boolean followsAssignments;
     private @Nullable StandingPlan plan;
     private double draw;
 
-    Guide(Announcements announcements, Topology topology, int host) {
+    Guide(Announcements announcements, Topology topology, int host, boolean followsAssignments) {
+        this.followsAssignments = followsAssignments;
         this.announcements = announcements;
         this.topology = topology;
         this.rack = topology.rackOf(host);
@@ -78,6 +85,23 @@ final class Guide {
             read.rank = 0;
         }
         order(read);
+    }
+
+    /** Tells the controller that a read has started, if it is fast and long enough to be worth a second choice of path. */
+    void started(Read read, DiskProfile disk) {
+        long uplink = topology.uplink().bytesPerSecond();
+        double fastest = (double) Math.min(uplink, topology.nic().bytesPerSecond());
+        if (disk.seeks() && disk.bytesPerSecond() > 0) {
+            fastest = Math.min(fastest, disk.bytesPerSecond());
+        }
+        if (followsAssignments
+                && plan != null
+                && read.sequence != Read.UNANNOUNCED
+                && crossesRacks(read)
+                && fastest * FAST_FLOWS_MAX >= (double) uplink
+                && (double) read.sizeBytes >= LONG_SECONDS * fastest) {
+            announcements.start(read.sequence);
+        }
     }
 
     /** All that a new standing plan changes of a read that has had one. */

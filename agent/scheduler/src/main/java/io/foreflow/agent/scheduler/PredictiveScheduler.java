@@ -52,7 +52,7 @@ public final class PredictiveScheduler implements HostScheduler {
         inventory = new Inventory(settings.announce() == Announce.PREDICTIONS);
         announcements = new Announcements(reports);
         predictor = new Predictor(settings, host, announcements, history);
-        guide = new Guide(announcements, topology, host);
+        guide = new Guide(announcements, topology, host, settings.assignments());
         cache = new BlockCache(actions, inventory);
         fetches = new Fetches(settings, (double) topology.nic().bytesPerSecond(), actions, cache, inventory, guide);
         gates = fetches.gates;

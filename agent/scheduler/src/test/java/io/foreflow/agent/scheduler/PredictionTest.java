@@ -180,6 +180,22 @@ class PredictionTest {
     }
 
     @Test
+    void theControllerHearsOfTheStartOfLongFetchesToOtherRacksOnly() {
+        MapOutput big = host.write(2, 100 * TestHost.MB);
+        host.order(output, big);
+        host.request(big, 1);
+        long sequence = host.announced.get(0).getFirstSequence();
+        host.request(new Block(big, 2, 3), 1);
+        host.request(host.write(3, 2 * TestHost.MB), 1);
+        host.run(5);
+
+        assertThat(host.running).isEmpty();
+        assertThat(host.released).hasSize(3);
+        assertThat(host.observations.stream().flatMap(observation -> observation.getStartedList().stream()))
+                .containsExactly(sequence);
+    }
+
+    @Test
     void aNewLeaderHearsTheDemandAndTheRecentReducersAgain() {
         host.scheduler.reducerSeen(output.shuffle(), 7, 8, 0);
         host.request(output, 1);

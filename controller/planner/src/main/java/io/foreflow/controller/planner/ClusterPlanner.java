@@ -47,6 +47,7 @@ public final class ClusterPlanner implements Planner {
     private final Paths paths;
     private final Placer placer;
     private final Mover mover;
+    private final FastFlows fastFlows;
     private final BitSet agents = new BitSet();
     private final BitSet agentsWithoutPlan = new BitSet();
     private final BitSet leaves = new BitSet();
@@ -84,6 +85,7 @@ public final class ClusterPlanner implements Planner {
         paths = new Paths(layout, ledger);
         placer = new Placer(layout, paths, settings.order() ? Ranks.FIRST_CLASS : 0);
         mover = new Mover(layout, ledger, paths, placer::assign);
+        fastFlows = new FastFlows(layout, ledger, links, paths, placer::assign);
         rules = new Rules[layout.racks];
         accuracy = new Accuracy[layout.hosts];
         Arrays.fill(accuracy, Accuracy.getDefaultInstance());
@@ -127,6 +129,7 @@ public final class ClusterPlanner implements Planner {
     private void forget(int host, long nowNanos) {
         shuffles.forget(host);
         ledger.forget(host, nowNanos);
+        fastFlows.forget(host);
     }
 
     @Override
@@ -136,6 +139,9 @@ public final class ClusterPlanner implements Planner {
         }
         for (int i = 0; i < observation.getReducersCount(); i++) {
             shuffles.hinted(observation.getReducers(i), nowNanos);
+        }
+        for (int i = 0; i < observation.getStartedCount(); i++) {
+            fastFlows.started(host, observation.getStarted(i));
         }
         if (observation.getDisksCount() > 0) {
             disks.observed(host, observation.getDisksList());
@@ -210,13 +216,19 @@ public final class ClusterPlanner implements Planner {
             agentsWithoutPlan.clear();
         }
 
+        fastFlows.send(output);
         mover.advance(output);
     }
 
     @Override
     public PlanView view(long nowNanos) {
         return new Viewer(layout, links, disks, weights, rules, accuracy)
-                .view(shuffles.active(nowNanos), ledger.transfers(), mover.moves(), agents, switches);
+                .view(
+                        shuffles.active(nowNanos),
+                        ledger.transfers(),
+                        mover.moves() + fastFlows.moves(),
+                        agents,
+                        switches);
     }
 
     private void rankIfNew(ShuffleState shuffle) {

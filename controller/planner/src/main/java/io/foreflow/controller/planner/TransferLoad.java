@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner;
 
+import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.SequenceTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every live transfer, charged to its reducer and its path the moment that it is placed. A transfer is one long: its
- * reducer's index (24 bits), its label (8) and its size as a float (32).
+ * reducer's index (24 bits), its label (8), whether it is known to have started (1) and its size as a float without its
+ * sign (31).
  */
 final class TransferLoad {
     static final int REDUCERS_MAX = 1 << 24;
 
+    private static final long STARTED = 1L << 31;
     private static final int LABEL_SHIFT = 32;
     private static final int REDUCER_SHIFT = 40;
 
@@ -28,6 +31,10 @@ final class TransferLoad {
     final long[] completedUpBytes;
 
     final long[] completedDownBytes;
+    /** Live transfers that are known to have started, by port. */
+    final int[] startedUp;
+
+    final int[] startedDown;
     private long transfers;
 
     TransferLoad(FlatTopology layout) {
@@ -39,6 +46,8 @@ final class TransferLoad {
         pathBytes = new long[layout.racks * layout.racks * (layout.spines + 1)];
         completedUpBytes = new long[layout.ports()];
         completedDownBytes = new long[layout.ports()];
+        startedUp = new int[layout.ports()];
+        startedDown = new int[layout.ports()];
     }
 
     /** Null when the ledger is full. */
@@ -92,8 +101,17 @@ final class TransferLoad {
     }
 
     void relabel(int host, long sequence, int label) {
+        rewrite(host, sequence, (long) label << LABEL_SHIFT);
+    }
+
+    /** The transfer counts as running on the links of whichever label it has, until it ends. */
+    void start(int host, long sequence, int label) {
+        rewrite(host, sequence, (long) label << LABEL_SHIFT | STARTED);
+    }
+
+    private void rewrite(int host, long sequence, long labelAndFlags) {
         long row = row(host, sequence);
-        long moved = (row & ~(0xffL << LABEL_SHIFT)) | (long) label << LABEL_SHIFT;
+        long moved = (row & ~(0xffL << LABEL_SHIFT)) | labelAndFlags;
         charge(host, reducerOf(row), row, -1);
         charge(host, reducerOf(row), moved, 1);
         byHost[host].set(sequence, 0, moved);
@@ -142,7 +160,11 @@ final class TransferLoad {
     }
 
     static long sizeOf(long row) {
-        return (long) Float.intBitsToFloat((int) row);
+        return (long) Float.intBitsToFloat((int) (row & ~STARTED));
+    }
+
+    static boolean hasStarted(long row) {
+        return (row & STARTED) != 0;
     }
 
     private void charge(int host, ReducerState reducer, long row, int sign) {
@@ -154,6 +176,10 @@ final class TransferLoad {
         int destination = layout.rackOf(reducer.host);
         if (source != destination) {
             pathBytes[layout.pair(source, destination) * (layout.spines + 1) + labelOf(row)] += bytes;
+        }
+        if (hasStarted(row) && labelOf(row) != Steering.HASHED) {
+            startedUp[layout.port(source, labelOf(row) - 1)] += sign;
+            startedDown[layout.port(destination, labelOf(row) - 1)] += sign;
         }
     }
 }
