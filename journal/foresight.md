@@ -102,3 +102,14 @@ and another for outlooks. The JVM was cold, and the machine had four to five tim
 
 Learning itself still takes 4 to 7 s there. Meanwhile the planner uses the last routine, or none after a start. The simulator
 learns at once, so that its results do not depend on threads.
+
+## Nights that nothing was tuned on
+
+At 88db6e7, on nights 300 to 314, the order held: 7.4% sooner, as on the tuning set. The forecast did not. It stayed within 10%
+on 7 nights of 15, against 10 of the 12 that it was fitted on, and the aim was four of five. Its large errors there are early, where
+on the tuning set they were late, so moving towards the best rate was partly a fit to those twelve. We did not examine the worst
+nights. One suspect is that an overdue job is taken to be absent together with every job that waits for it alone, which is wrong when a
+renamed job has taken its place.
+
+Harrow gained 3.3% where we aimed for 4%, but with one night of history and not three. We did not try hurrying the reducers that hold
+a critical job's slots, which the prototype had.
