@@ -47,7 +47,9 @@ record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
         Map<Long, HistoryEvent> first = new HashMap<>();
         for (HistoryEvent took : recording.all("took_office")) {
             HistoryEvent other = first.putIfAbsent(took.term(), took);
-            if (other != null) {
+            // A leader starts afresh within its term when the topology changes. Each process has a file of its own.
+            if (other != null
+                    && !(other.file().equals(took.file()) && other.node().equals(took.node()))) {
                 findings.violation(Promise.EPOCHS, took, "term " + took.term() + " was used before, at " + other);
             }
         }
