@@ -42,10 +42,12 @@ has arrived by reading a byte of it, and whether advice caused any reading from 
 | Drop the pages at the edges of blocks too, and use runs of 1 MB when launches are out of order | Leftover pages broke later runs into many small reads. Reducers out of order | Over 50 | 29.5 |
 | Judge disorder by how densely reducers run, together with better prediction of a join's second side | A skewed join, whole | 48 to 61 | 40 to 55 |
 | Never wait for advice that only runs ahead of a long block | The waiting thread read again the pages that had just been sent and dropped. 30 MB blocks on a spindle | 44.6 to 45.3 | 35.1 |
+| Run further ahead of longer blocks | No gain was shown, and the final runs were no better | 35.1 | 33.4 to 43.3 |
 
 Passes are a second policy beside gangs, used only for Spark over the page cache. That is a cost: the simulator and the lab do not
 run them. They were tuned with Spark's default of reading same-host blocks from the files. The final table has
-`spark.shuffle.readHostLocalDisk=false`, which had meanwhile become part of Foreflow's set-up.
+`spark.shuffle.readHostLocalDisk=false`, which had meanwhile become part of Foreflow's set-up. Gangs were not tried again with
+that setting. The table is of commit 461718b7.
 
 ## What did not help
 
@@ -88,6 +90,7 @@ run once before, in 26.3, but Spark had pruned its payload, so the job was corre
 | `window` | 66.4 | 30.7 | 11.1 |
 | `two-joins` | About 126 | 54.3 | 17.6 |
 | `read-twice` | Cut off at 200 | 53.3 | 29.9 |
+| `tiny-blocks`, with Kryo and blocks of 11 kB | 126.7 | 83.2 | 10.9 |
 | `mixed` | Stopped unfinished | Cut off at 150 | |
 
 In `mixed`, the worker that was looked at read nearly nothing before the cut: the time went into the map stages.
