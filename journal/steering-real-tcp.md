@@ -81,7 +81,7 @@ for three seeds.
 
 Even perfect knowledge gains about 4% at most, so we built none of it. The last row shows where the time is. We infer that
 reducers' open fetches pile up on a few connections, and one connection can go no faster than one uplink. Only spreading a
-connection over several spines at once would help, and TCP takes that for loss.
+connection over several spines at once would help, and TCP takes that for loss. A [later design](paths-of-fast-flows.md) proved that wrong.
 
 ## A night that we had not tuned on
 
