@@ -26,6 +26,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Foresight](foresight.md) | Learn the graph of jobs from earlier nights | 7.4% off the makespan of twelve nights, for 10% more mean job time |
 | [Job rules](job-rules.md) | Make priorities and tenants tiers that no heuristic crosses | A job beside another tenant's burst ended at 56 s instead of 129 s |
 | [Paths](paths.md) | Split traffic by estimated capacity, with rules for whole racks | Reacting to queues ended 30% later. A rule for each announced transfer took 652 s against 307 s |
+| [Paths of fast flows](paths-of-fast-flows.md) | Choose a fast transfer's spine again when it starts | Simulated nights of few, fast flows end 5 to 6% sooner. Choosing by live bytes at the announcement gained nothing |
 | [Steering real TCP](steering-real-tcp.md) | Choose the spine with a DSCP mark | A real Spark stage over weak uplinks: from 48.5 s to 26.6 s in the prototype |
 
 ## Seeing fetches coming

@@ -57,11 +57,15 @@ Seeds 4 to 6. "Chosen at the start" is from just before the bar rose from a quar
 | `fast-100g` | 53.7 | 54.4 | 51.1 | 5% |
 | `fast-40g-weak` | 65.3 | 56.5 | 56.3 | 14% |
 
+On seeds 1 to 3, at commit 7c98e6c3, the same comparison gives 7%, 8% and 21%. On weak links part of the gap is not about paths:
+`assignments=false` also stops reading ahead for critical reducers, and `read_ahead=false` alone takes seed 1 of `sim-240-degraded` from 308 to 345 s,
+where `assignments=false` takes it to 382 s.
+
 We wanted 10% on each. The healthy nights miss it, and on the weak one the earlier code had the gain already. Even one wide uplink
 gained only 16% on `tune-a` and 10% on `tune-b`, so little more can come from paths alone.
 
 We ran seed 1 of the 47 scenarios whose racks are small enough to be affected, before and after. The five `routers-*` nights without dead links
-end 11 to 19% sooner, and `fresh-night` 7%. Only `small-rule-table` lost 1%. Over five seeds it loses 0.9%, and some on each. We did not find
+end 11 to 19% sooner, and `fresh-night` 7%. We had looked at two of those five while tuning. Only `small-rule-table` lost 1%. Over five seeds it loses 0.9%, and some on each. We did not find
 out why. `lab-night` loses 0.4% over 16 seeds, which is within its noise.
 
 [An earlier trial](steering-real-tcp.md#why-the-night-stays-far-from-the-bound) gained 4% on `routers-healthy` with perfect knowledge of the
