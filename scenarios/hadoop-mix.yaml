@@ -1,4 +1,4 @@
-# Skewed jobs of three sizes that share the disks, with early reducers. See docs/performance/hadoop.md.
+# Skewed jobs of three sizes that share the disks, with early reducers.
 name: hadoop-mix
 seed: 7
 scale: 96
