@@ -91,4 +91,5 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Checking histories](checking-histories.md) | Judge runs by records, sharing no logic with the nodes | A history without evidence fails |
 | [Protocol simulation](protocol-simulation.md) | Run the production protocols on one seeded clock | Found five faults, among them a term with two leaders |
 | [Auditing the promises](auditing-the-promises.md) | List the promises afresh, and write a second checker | Found holds with no limit |
+| [A third audit](a-third-audit.md) | Check the shipped set-up in front of real Spark, from outside | Found that a supervisor's restart could fail a job |
 | [Earlier figures](earlier-figures/README.md) | | The manual's measurements up to commit 32c34be |
