@@ -21,12 +21,12 @@ The last column is for the final pass, 16 runs of commit 5dd93a23, which are [in
 | Epochs only rise, no nonce is taken late, and a deposed leader installs nothing | Every accepted message | Held: 432,074 messages |
 | Bytes are exact, once and in order | Reducers' records against maps' | Held: 508,491 blocks and 50 SQL answers |
 | Default routing within 200 ms of a fault, a lapsed lease or an unanswered announcement | Agents' records, and marks on the wire | Held: at most 158 ms after a fault, in 137 cases, and 173 ms after a nonce |
-| A job is never blocked, and no map is rerun | Every job's and task's end, in one night with the controllers gone for good | Held: 480 jobs, under 797 faults |
+| A job is never blocked, and no map is rerun | Every job's and task's end. In one night the controllers go for good | Held: 480 jobs, under 797 faults |
 | No hold lasts a minute on a healthy disk | Agents' records | Held, narrowly: 58 s under Hadoop, and 29 s otherwise |
 | No fetch waits 5 s at an idle disk | `foreflow check` alone | Held: 2.9 s |
 | Placement resumes within 1 s, given a quorum and spare cores | Leases after a lone failure of the leader | Held in 64 of 65. One took 1,037 ms on busy cores |
 | An agent is back within 2 s | The outside client | **Broken**, and withdrawn: see below |
-| An agent's restart refuses no client; a paused supervisor or a change of mode breaks no connection | The outside client, 67,496 times | Held |
+| No new client is refused while an agent restarts or changes mode, or its supervisor is paused | The outside client, 67,496 times | Held |
 | A relay's failure costs only leases; hosts join and retire with no restart | The checks above, under those events | Held |
 | A rolling upgrade fails no fetch for good, and stored state opens whole | See below | Held |
 | Jobs' runs survive failovers and restarts, and `--forget` is for good | Leaders' answers against the applications that ran | Held: 76 runs compared in each quiet run |
