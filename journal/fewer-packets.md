@@ -5,7 +5,7 @@
 With 10,000 hosts and 2,000,000 transfers over 2 s, the p99 was 2,812 ms and 53,755 leases lapsed. [storm.md](storm.md)
 guessed at the planning thread. That was a small part of it.
 
-A profile of the leader, at 2,400 hosts, gave 72% of its samples to the lanes and 8% to planning. Of the lanes' share, 63%
+A profile of the leader, at 2,400 hosts, gave 72% of its samples to the shards and 8% to planning. Of the shards' share, 63%
 was system calls, and placing was 5%. With no storm at all, a renewal cost the leader 28 µs and the agents' process 42 µs.
 (That is on a shared virtual machine, where each socket has left the cache before its next turn.) At 20 a second for 10,000
 agents, that is 14 cores before any work is done. What costs is the packet, and not what is in it.
@@ -51,9 +51,9 @@ All on 14 cores beside other work, so differences under 10 ms mean nothing.
 
 | Idea | Result |
 |---|---|
-| Netty's native epoll | The leader's lanes used 2.59 cores against 2.65. The load saved a fifth, which turned out to be the spin |
+| Netty's native epoll | The leader's shards used 2.59 cores against 2.65. The load saved a fifth, which turned out to be the spin |
 | Yielding the processor after each report, since commits stalled in steps of 4 ms | p99 68 ms against 62 |
-| Fewer threads: 4 lanes and 6 for the load, in place of 7 and 7 | p99 59 ms against 62. On 32 cores, 8 and 10 in place of 12 and 16 gave 47 to 78 against 51 to 55 |
+| Fewer threads: 4 shards and 6 for the load, in place of 7 and 7 | p99 59 ms against 62. On 32 cores, 8 and 10 in place of 12 and 16 gave 47 to 78 against 51 to 55 |
 
 ## The heap
 

@@ -31,7 +31,7 @@ answers were a faster leader ([storm.md](storm.md)) and a backoff between failin
 
 ## What a nonce costs
 
-A quorum for each nonce would be 48,000 quorums a second at 2,400 agents. Instead rounds are numbered. A lane notes which
+A quorum for each nonce would be 48,000 quorums a second at 2,400 agents. Instead rounds are numbered. A shard notes which
 round will be the first to start after a nonce arrived, and answers when that round is confirmed. That is 100 quorums a
 second for any number of agents, and adds up to 10 ms to a renewal.
 

@@ -55,7 +55,7 @@ into a rack are shared, and the lazy scheme needs little from the senders: each 
 the load may move in. Reducers and shared links run serially between windows of 5 ms.
 
 - The first version ran the planner, the reducers and the shared links on one thread, and gained only two times, with
-  helpers idle for four fifths of the time. The planner now runs beside both.
+  the other threads idle for four fifths of the time. The planner now runs beside both.
 - A loop to prefetch each mailbox showed no gain, and was removed.
 - On the busy machine both versions made 6% of the night in 45 s, and I could not tell them apart. On a quiet one the
   second makes 9% to 10% in 30 s, and the whole night took 383 s on lightly shared cores. Threads that meet 200 times a simulated second need cores of their own.

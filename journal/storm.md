@@ -11,7 +11,7 @@ unless they say otherwise: three runs of 8 to 20 storms, alternating with the co
 |---|---|---|---|
 | 7f77a1f | One thread plans, proposes and acknowledges | 100 to 490 | 445 to 676 |
 | 635e9b0 | Placements go before observations, endings and advice | 60 to 120 | 439 to 474 |
-| b94d3e4 | Lanes place; the planner is told afterwards | 48 to 98 | 222 to 403 |
+| b94d3e4 | Shards place; the planner is told afterwards | 48 to 98 | 222 to 403 |
 | 04f17b6 | Acknowledge at the commit; a varied rehearsal; memory touched early | 29 to 70 | 52 to 71 |
 
 ## Following the bottleneck
@@ -26,7 +26,7 @@ endings and 44 to making plans and sending advice. Putting placements first halv
 The profile was flat: a fifth in choosing the spine, a fifth in Protobuf's builders, a quarter in the planner's ledger.
 Tuning might have won a third. Worse, one round of planning took 30 to 70 ms on that same thread, so any storm could meet
 one. But choosing a spine needs only the weights and a counter for each rack pair, and a rank needs only the last plan. So
-`place` was split. Lanes run `choose` in parallel, under a lock for each source rack, and the planner is told after the
+`place` was split. Shards run `choose` in parallel, under a lock for each source rack, and the planner is told after the
 acknowledgement. The price is that a stuck planner no longer stops answers, so the office watches it, with a limit of 1 s.
 
 **Applying.** Decoding a storm into the ledger took about 20 ms, after the commit and before the acknowledgement. An
@@ -36,7 +36,7 @@ next reads a book.
 **The first storm.** A rehearsal was there from the start and did nothing: 450 ms. The first guess was page faults, and
 touching the heap beforehand left it at 307 to 532. A compile log gave the answer. The placing loop was thrown away 1 ms
 into the storm, because the rehearsal's shuffle keys had all been small enough for `Long.valueOf`'s cache, and it was back
-76 ms later. Meanwhile every lane ran the profiling version, probably fighting over its shared counters. The rehearsal now
+76 ms later. Meanwhile every shard ran the profiling version, probably fighting over its shared counters. The rehearsal now
 varies everything that it can, fails over, and runs three times so that its own teardown is in the profile too.
 
 **Plans.** With 10,000,000 live transfers, most storms took 45 ms and every fourth or so took 100 to 2,500. Snapshots were
