@@ -63,8 +63,8 @@ two kills each on an idle machine, from the agent's death until its successor se
 | 70dde54b | 1.47, 1.41 | 2.68, 2.47 |
 
 Under load, a new client waited up to 7.3 s. No task failed for it, since Spark's connection only waits in the kernel's queue. This was
-not mended. The manual now gives the measured times and promises only to stay within Spark's 15 s of retries, and the checker's limit was
-changed from 2 s to that. Starting the next agent before a drain, and setting up TLS after the shuffle port is served, are the obvious cures.
+not mended. The manual now gives the measured times and promises only to stay within Spark's 15 s of retries. The checker's limit was
+raised from 2 s to that for the final pass, which hid a failure without mending it. The 2 s check is back, and **still fails**. Starting the next agent before a drain, and setting up TLS after the shuffle port is served, are the obvious cures.
 
 ### Smaller things
 

@@ -231,7 +231,7 @@ class Audit:
                 self.require(gap <= 1000 * MS, f"recovery: placement resumed {gap // MS} ms after fault {fault['fault']}")
 
     def ports(self):
-        """A new client is refused only while a supervisor restarts. It never waits out Spark's 15 s of retries."""
+        """A new client is refused only while a supervisor restarts. It waits 2 s at most for an agent, and never out Spark's 15 s of retries."""
         idle = min((event["at_us"] for event in self.events["idle"]), default=FOREVER)
         for probe in self.events["direct_probe"]:
             self.worst("service_silent_ms", probe["at_us"] - probe["from_us"])
@@ -246,6 +246,7 @@ class Audit:
                 self.worst(("idle_" if since > idle else "") + ("port_closed_ms" if closed else "port_silent_ms"), probe["at_us"] - since)
                 self.require(closed or probe["outcome"] == "answered" or kinds and probe["outcome"] != "ConnectionRefusedError",
                              f"ports: {host} gave {probe['outcome']} at {probe['at_us']}")
+                self.require(closed or probe["at_us"] - since <= 2000 * MS, f"restart: {host} was not back within 2 s of {since}, {kinds}")
                 self.require(probe["at_us"] - since <= 15_000 * MS, f"ports: {host} was silent for {(probe['at_us'] - since) // MS} ms from {since}, {kinds}")
 
     def runs(self):
