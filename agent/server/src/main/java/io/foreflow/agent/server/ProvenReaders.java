@@ -9,25 +9,37 @@ import java.util.Set;
 
 /**
  * Says whose requests may be scheduled before the server has checked them. Only Hadoop's server can check a request's
- * signature, and it starts to read as it does so. So a shuffle's first requests go straight to it, and so does the next
- * one from any host whose last request it did not accept. Those cause no reading ahead unless they are accepted.
+ * signature, and it starts to read as it does so. So a shuffle's first request goes straight to it, as a trial, and so
+ * does the next one from any host whose last request it did not accept. Those cause no reading ahead unless they are
+ * accepted. A shuffle has one trial at a time, because its reducers start together and would all pass the gate.
  */
 final class ProvenReaders {
+    /** The longest that a request waits for the verdict on another. */
+    static final long TRIAL_NANOS = 5_000_000_000L;
+
     private static final int SHUFFLES_MAX = 4096;
 
     private final Set<Long> acceptedShuffles = Collections.newSetFromMap(new Recent<>(SHUFFLES_MAX));
+    private final Set<Long> shufflesOnTrial = Collections.newSetFromMap(new Recent<>(SHUFFLES_MAX));
     private final IntSet doubtedHosts = new IntOpenHashSet();
 
     boolean believes(int host, Shuffle shuffle) {
         return acceptedShuffles.contains(shuffle.key()) && !doubtedHosts.contains(host);
     }
 
+    /** Returns false if one is under way. */
+    boolean startTrial(Shuffle shuffle) {
+        return shufflesOnTrial.add(shuffle.key());
+    }
+
     void accepted(int host, Shuffle shuffle) {
+        shufflesOnTrial.remove(shuffle.key());
         acceptedShuffles.add(shuffle.key());
         doubtedHosts.remove(host);
     }
 
-    void notAccepted(int host) {
+    void notAccepted(int host, Shuffle shuffle) {
+        shufflesOnTrial.remove(shuffle.key());
         doubtedHosts.add(host);
     }
 }

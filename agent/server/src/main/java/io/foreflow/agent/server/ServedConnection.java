@@ -14,6 +14,7 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     private String application = "";
     private long heardNanos;
     private boolean opaque;
+    /** Held until the server has judged another request for their shuffle. */
+    private final List<OpenRequest> unproven = new ArrayList<>(0);
+
     private boolean paused;
     private boolean wasHeldBack;
 
@@ -96,11 +100,8 @@ final class ServedConnection extends Relay implements Conversation.Listener {
                     block, clientHost, this, open, meter.arrived(block, dispatcher.isActive(), nowNanos)));
         }
         requests.hold(open);
-        if (!open.fetches.isEmpty()
-                && (request.isAuthorized() || dispatcher.provenReaders().believes(clientHost, shuffleOf(open)))) {
-            report(open);
-        } else {
-            requests.release(open);
+        if (!admit(open, nowNanos)) {
+            unproven.add(open);
         }
         applyCap();
         dispatcher.wantsTurn(this);
@@ -250,6 +251,9 @@ final class ServedConnection extends Relay implements Conversation.Listener {
                     });
         }
         wasHeldBack = heldBack;
+        if (unproven.removeIf(open -> open.released || admit(open, nowNanos))) {
+            dispatcher.wantsTurn(this);
+        }
         for (OpenRequest open = requests.oldestHeld();
                 open != null && nowNanos - deadlineOf(open) >= 0;
                 open = requests.oldestHeld()) {
@@ -360,6 +364,23 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         }
     }
 
+    /** Gives a held request to the scheduler, or releases it unscheduled. Returns false if it must wait for a trial. */
+    private boolean admit(OpenRequest open, long nowNanos) {
+        ProvenReaders proven = dispatcher.provenReaders();
+        if (open.fetches.isEmpty()) {
+            requests.release(open);
+        } else if (open.request.isAuthorized() || proven.believes(clientHost, shuffleOf(open))) {
+            report(open);
+        } else if (!dispatcher.isActive()
+                || proven.startTrial(shuffleOf(open))
+                || nowNanos - open.arrivalNanos >= ProvenReaders.TRIAL_NANOS) {
+            requests.release(open);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
     private void report(OpenRequest open) {
         for (ServedFetch fetch : open.fetches) {
             if (fetch.stage == Stage.UNREPORTED) {
@@ -399,8 +420,8 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     }
 
     private void end(OpenRequest open, boolean complete) {
-        if (!open.accepted && !open.request.isAuthorized()) {
-            dispatcher.provenReaders().notAccepted(clientHost);
+        if (!open.accepted && !open.request.isAuthorized() && !open.fetches.isEmpty()) {
+            dispatcher.provenReaders().notAccepted(clientHost, shuffleOf(open));
         }
         for (ServedFetch fetch : open.fetches) {
             end(fetch, complete);

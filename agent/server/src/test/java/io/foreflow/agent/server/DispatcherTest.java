@@ -324,6 +324,28 @@ class DispatcherTest {
     }
 
     @Test
+    void uncheckedRequestsThatComeTogetherPassTheGateOnceOneIsAccepted() {
+        Link trial = new Link().ask("unchecked a 500");
+        Link second = new Link().ask("unchecked b 500");
+        Link third = new Link().ask("unchecked c 500");
+        timers.passMillis(60);
+        assertThat(second.server.written).isEmpty();
+
+        trial.answer(100);
+        timers.passMillis(60);
+        assertThat(fetches).hasSize(3);
+        assertThat(second.server.written.size() + third.server.written.size()).isOne();
+    }
+
+    @Test
+    void aTrialThatIsNeverAnsweredDelaysOthersByFiveSecondsAtMost() {
+        new Link().ask("unchecked a 500");
+        Link second = new Link().ask("unchecked b 500");
+        timers.passMillis(5060);
+        assertThat(second.server.written).hasSize(1);
+    }
+
+    @Test
     void aDrainWaitsForEveryKindOfConnectionButNotPastItsLimit() {
         Link parsed = new Link().ask("get a 500");
         Link opaque = new Link().ask("encrypt");
