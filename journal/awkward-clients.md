@@ -115,3 +115,14 @@ cause, which a unit test then showed: only the fetch that was streaming on a con
 released once the connection owes little, and if the reader stops just then, it has a place at its own disk, gets no byte and is
 never suspected. One such fetch was enough to protect the disk's other stalled streams too. Every fetch that the server has is now
 reported. The 200 machines were not run again.
+
+## Unchecked requests that come together
+
+To keep unsigned Hadoop requests from causing reads, a job's requests went straight to the server until it had accepted one. That was
+meant to let one through. But reducers start together, so a dozen passed the gate before the first answer, and the disk collapsed. No test
+saw it. The demo did: 46, 66 and 80 s where 32c34be took 32 and 35, and `local` was slower too. Our first guess was YARN's placement of
+maps, but every host had served the same bytes. The history showed 12 to 15 fetches ending together on one disk.
+
+Now a shuffle has one such trial at a time, and its other requests wait for the verdict, for 5 s at most. The demo takes 32 to 36 s on a quiet
+machine, and took 44 and 51 s beside four other labs. `faults.yaml` and `hadoop-faults.yaml` were run once after this change. The four
+promises held, and in the first of them placement once took 2.5 s to resume, on that crowded machine.
