@@ -5,6 +5,7 @@ import io.foreflow.common.model.Shuffle;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,7 +21,9 @@ final class ProvenReaders {
     private static final int SHUFFLES_MAX = 4096;
 
     private final Set<Long> acceptedShuffles = Collections.newSetFromMap(new Recent<>(SHUFFLES_MAX));
-    private final Set<Long> shufflesOnTrial = Collections.newSetFromMap(new Recent<>(SHUFFLES_MAX));
+    /** Only a trial's own verdict ends it. */
+    private final Map<Long, OpenRequest> trialsByShuffle = new Recent<>(SHUFFLES_MAX);
+
     private final IntSet doubtedHosts = new IntOpenHashSet();
 
     boolean believes(int host, Shuffle shuffle) {
@@ -28,18 +31,18 @@ final class ProvenReaders {
     }
 
     /** Returns false if one is under way. */
-    boolean startTrial(Shuffle shuffle) {
-        return shufflesOnTrial.add(shuffle.key());
+    boolean startTrial(Shuffle shuffle, OpenRequest request) {
+        return trialsByShuffle.putIfAbsent(shuffle.key(), request) == null;
     }
 
-    void accepted(int host, Shuffle shuffle) {
-        shufflesOnTrial.remove(shuffle.key());
+    void accepted(int host, Shuffle shuffle, OpenRequest request) {
+        trialsByShuffle.remove(shuffle.key(), request);
         acceptedShuffles.add(shuffle.key());
         doubtedHosts.remove(host);
     }
 
-    void notAccepted(int host, Shuffle shuffle) {
-        shufflesOnTrial.remove(shuffle.key());
+    void notAccepted(int host, Shuffle shuffle, OpenRequest request) {
+        trialsByShuffle.remove(shuffle.key(), request);
         doubtedHosts.add(host);
     }
 }

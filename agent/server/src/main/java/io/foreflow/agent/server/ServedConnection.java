@@ -129,7 +129,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
             return;
         }
         if (!open.accepted && !request.isAuthorized()) {
-            dispatcher.provenReaders().accepted(clientHost, shuffleOf(open));
+            dispatcher.provenReaders().accepted(clientHost, shuffleOf(open), open);
             report(open);
         }
         open.accepted = true;
@@ -372,7 +372,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         } else if (open.request.isAuthorized() || proven.believes(clientHost, shuffleOf(open))) {
             report(open);
         } else if (!dispatcher.isActive()
-                || proven.startTrial(shuffleOf(open))
+                || proven.startTrial(shuffleOf(open), open)
                 || nowNanos - open.arrivalNanos >= ProvenReaders.TRIAL_NANOS) {
             requests.release(open);
         } else {
@@ -421,7 +421,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
 
     private void end(OpenRequest open, boolean complete) {
         if (!open.accepted && !open.request.isAuthorized() && !open.fetches.isEmpty()) {
-            dispatcher.provenReaders().notAccepted(clientHost, shuffleOf(open));
+            dispatcher.provenReaders().notAccepted(clientHost, shuffleOf(open), open);
         }
         for (ServedFetch fetch : open.fetches) {
             end(fetch, complete);

@@ -338,6 +338,16 @@ class DispatcherTest {
     }
 
     @Test
+    void aRequestThatClosesWhileItWaitsDoesNotEndAnothersTrial() {
+        new Link().ask("unchecked a 500");
+        Link leaving = new Link().ask("unchecked b 500");
+        Link waiting = new Link().ask("unchecked c 500");
+        leaving.client.listener.closed();
+        timers.passMillis(1000);
+        assertThat(waiting.server.written).isEmpty();
+    }
+
+    @Test
     void aTrialThatIsNeverAnsweredDelaysOthersByFiveSecondsAtMost() {
         new Link().ask("unchecked a 500");
         Link second = new Link().ask("unchecked b 500");
