@@ -23,11 +23,9 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 import java.nio.file.Path;
@@ -109,11 +107,6 @@ public final class Network {
                 .channel(isNative(loops) ? EpollSocketChannel.class : NioSocketChannel.class)
                 .resolver(BackgroundResolver.FIRST)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-    }
-
-    /** Looks a name up without blocking the loop, which hears the result. */
-    public static Future<InetSocketAddress> resolve(EventLoop loop, String host, int port) {
-        return BackgroundResolver.FIRST.getResolver(loop).resolve(InetSocketAddress.createUnresolved(host, port));
     }
 
     /** Whether this machine has the address. */

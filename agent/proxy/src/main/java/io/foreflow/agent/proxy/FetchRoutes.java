@@ -37,8 +37,7 @@ final class FetchRoutes {
         this.outages = new Outages(patience);
         this.hosts = topology.hosts();
         this.source = new InetSocketAddress(hosts.get(host).address(), 0);
-        this.connector = sockets.connector()
-                .clone()
+        this.connector = sockets.guardedConnector()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 // Otherwise a local port serves one connection in all, and not one for each remote host.
                 .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);

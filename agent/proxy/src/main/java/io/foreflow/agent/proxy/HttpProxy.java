@@ -3,12 +3,11 @@ package io.foreflow.agent.proxy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.foreflow.common.net.HttpHeadReader;
-import io.foreflow.common.net.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.util.concurrent.Future;
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -71,11 +70,6 @@ final class HttpProxy extends Layer {
 
     static void serve(Channel channel, Duplex socket, Sockets sockets, List<Integer> shufflePorts, Fetches fetches) {
         socket.start(new HttpProxy(channel, socket, sockets, shufflePorts, fetches));
-    }
-
-    /** Clouds hand out credentials on link-local addresses, and firewalls there tell users apart, as a proxy does not. */
-    static boolean mayReach(InetAddress server) {
-        return !server.isLinkLocalAddress();
     }
 
     @Override
@@ -152,6 +146,12 @@ final class HttpProxy extends Layer {
             }
             return;
         }
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(request.host());
+        if (literal != null && literal.isLinkLocalAddress()) {
+            // The guard would stop a fetch too, but only as a server that stays down.
+            refuse(FORBIDDEN);
+            return;
+        }
         first = request;
         if (fetch && fetches.goToProxy()) {
             // Later requests are checked here, so that only fetches reach the next proxy and are ever made again.
@@ -173,21 +173,12 @@ final class HttpProxy extends Layer {
     }
 
     private void bypass(ProxyRequest request) {
-        Future<InetSocketAddress> lookup = Network.resolve(sockets.loop(), request.host(), request.port());
-        lookup.addListener(resolved -> {
-            if (!resolved.isSuccess()) {
-                refuse(SERVER_DOWN);
-            } else if (!mayReach(lookup.getNow().getAddress())) {
-                refuse(FORBIDDEN);
+        ChannelFuture connecting = sockets.guardedConnector().connect(request.host(), request.port());
+        connecting.addListener(connected -> {
+            if (connected.isSuccess()) {
+                new Relay(this, sockets.on(connecting.channel())).start(() -> {});
             } else {
-                ChannelFuture connecting = sockets.connector().connect(lookup.getNow());
-                connecting.addListener(connected -> {
-                    if (connected.isSuccess()) {
-                        new Relay(this, sockets.on(connecting.channel())).start(() -> {});
-                    } else {
-                        refuse(SERVER_DOWN);
-                    }
-                });
+                refuse(connected.cause() instanceof LinkLocalGuard.Forbidden ? FORBIDDEN : SERVER_DOWN);
             }
         });
     }

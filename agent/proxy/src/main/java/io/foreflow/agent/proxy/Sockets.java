@@ -70,6 +70,11 @@ final class Sockets {
         return connector;
     }
 
+    /** For servers that a client has named, and not the operator. */
+    Bootstrap guardedConnector() {
+        return connector.clone().handler(LinkLocalGuard.INSTANCE);
+    }
+
     ChannelFuture connectToServer(InetSocketAddress server) {
         return connector
                 .clone()

@@ -85,8 +85,13 @@ class HttpProxyTest {
 
     /** The addresses are only pretended, so nothing is sent anywhere. */
     @ParameterizedTest
-    @CsvSource({"192.0.2.1, true", "192.0.2.2, false"})
-    void carriesFetchesOnlyForThisMachine(String peer, boolean carried) {
+    @CsvSource({
+        "192.0.2.1, h1, true",
+        "192.0.2.2, h1, false",
+        "192.0.2.1, 169.254.0.1, false",
+        "192.0.2.1, [fe80::1], false"
+    })
+    void carriesFetchesOnlyForThisMachineAndToNoLinkLocalAddress(String peer, String host, boolean carried) {
         EmbeddedChannel channel = new EmbeddedChannel() {
             @Override
             protected SocketAddress localAddress0() {
@@ -101,7 +106,7 @@ class HttpProxyTest {
         Layer client = new Layer() {
             @Override
             public void start(Listener proxy) {
-                proxy.received(Unpooled.copiedBuffer("GET http://h1:1" + REST, ISO_8859_1));
+                proxy.received(Unpooled.copiedBuffer("GET http://" + host + ":1" + REST, ISO_8859_1));
             }
         };
         Sockets sockets = new Sockets(SettingsFile.parse("{}", GatewayConfig.class), BytesInTransit.unlimited(), loop);
@@ -111,10 +116,13 @@ class HttpProxyTest {
         assertThat(fetches).hasSize(carried ? 1 : 0);
     }
 
-    @Test
-    void keepsOffLinkLocalAddresses() throws IOException {
-        assertThat(HttpProxy.mayReach(InetAddress.getByName("169.254.0.1"))).isFalse();
-        assertThat(HttpProxy.mayReach(InetAddress.getByName("192.0.2.1"))).isTrue();
+    /** An embedded channel has no socket. */
+    @ParameterizedTest
+    @CsvSource({"169.254.0.1, false", "fe80::1, false", "::ffff:169.254.0.1, false", "192.0.2.1, true"})
+    void theGuardKeepsOffWhateverResolvesToALinkLocalAddress(String resolved, boolean connects) {
+        EmbeddedChannel channel = new EmbeddedChannel(LinkLocalGuard.INSTANCE);
+        assertThat(channel.connect(new InetSocketAddress(resolved, 1)).isSuccess())
+                .isEqualTo(connects);
     }
 
     @Test
