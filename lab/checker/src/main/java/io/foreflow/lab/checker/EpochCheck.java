@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /** Follows each receiver's epochs across its restarts, and looks for a leader that acts after its successor has. */
 record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
@@ -43,14 +44,21 @@ record EpochCheck(Recording recording, long skewUs, VerdictBuilder findings) {
         }
     }
 
+    /** A term is won once. Its winner takes office again whenever the topology changes, and nobody else does. */
     private void checkOneLeaderEachTerm() {
-        Map<Long, HistoryEvent> first = new HashMap<>();
-        for (HistoryEvent took : recording.all("took_office")) {
-            HistoryEvent other = first.putIfAbsent(took.term(), took);
-            // A leader starts afresh within its term when the topology changes. Each process has a file of its own.
-            if (other != null
-                    && !(other.file().equals(took.file()) && other.node().equals(took.node()))) {
-                findings.violation(Promise.EPOCHS, took, "term " + took.term() + " was used before, at " + other);
+        checkOnceEachTerm("leader_knows", (first, again) -> false);
+        checkOnceEachTerm(
+                "took_office",
+                (first, again) ->
+                        first.file().equals(again.file()) && first.node().equals(again.node()));
+    }
+
+    private void checkOnceEachTerm(String name, BiPredicate<HistoryEvent, HistoryEvent> mayRepeat) {
+        Map<Long, HistoryEvent> firstByTerm = new HashMap<>();
+        for (HistoryEvent event : recording.all(name)) {
+            HistoryEvent first = firstByTerm.putIfAbsent(event.term(), event);
+            if (first != null && !mayRepeat.test(first, event)) {
+                findings.violation(Promise.EPOCHS, event, "term " + event.term() + " was used before, at " + first);
             }
         }
     }

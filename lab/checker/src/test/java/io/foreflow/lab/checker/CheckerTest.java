@@ -151,6 +151,17 @@ class CheckerTest {
         assertThat(judge(CLEAN + wait + other).breaks(Promise.FALLBACK)).isEqualTo(broken);
     }
 
+    /** A replica that restarts in a container has the same process id, and so writes on in the same file. */
+    @Test
+    void aLeaderMayTakeOfficeAgainInItsTermButMayNotWinItAgain() throws IOException {
+        String again = CLEAN + "2300 controller1 took_office 'term':2\n";
+
+        assertThat(judge(again).violations()).isEmpty();
+        assertThat(judge(again + "2200 controller1 leader_knows 'term':2,'books':[]\n")
+                        .violations())
+                .anyMatch(found -> found.startsWith("epochs: term 2 was used before"));
+    }
+
     @Test
     void aNightOfRealJobsMustHaveFinishedOne() throws IOException {
         String night = "1 lab night_began 'policy':'stock'\n9 lab night_ended 'jobs':2,'jobs_failed':%d\n";
