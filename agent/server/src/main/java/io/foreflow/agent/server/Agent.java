@@ -332,23 +332,23 @@ public final class Agent implements HostService {
             term = control.status().session().term();
             LOG.info("Guided by the leader of term {}", term);
             leaderReports.resumed();
-            dispatcher.resumed(nowNanos);
+            dispatcher.guidance().resumed(nowNanos);
         }
 
         @Override
         public void advised(Advice advice, long nowNanos) {
-            dispatcher.advised(advice, nowNanos);
+            dispatcher.guidance().advised(advice, nowNanos);
         }
 
         @Override
         public void assigned(Assignments assignments, long nowNanos) {
-            dispatcher.assigned(assignments, nowNanos);
+            dispatcher.guidance().assigned(assignments, nowNanos);
         }
 
         @Override
         public void lapsed(long nowNanos) {
             gateway.fabric().ifPresent(Fabric::unsteer);
-            dispatcher.lapsed(nowNanos);
+            dispatcher.guidance().lapsed(nowNanos);
             LOG.info("The lease has lapsed: on default routing");
             recordSteered();
         }

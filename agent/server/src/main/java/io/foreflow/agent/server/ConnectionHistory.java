@@ -17,9 +17,9 @@ final class ConnectionHistory {
 
     private final History history;
     private final Collection<ServedConnection> connections;
-    private final Obedience capped = new Obedience("capped", ServedConnection::isCapped);
-    private final Obedience ordered = new Obedience(
-            "ordered", connection -> connection.requests().fetches().anyMatch(Fetch::waitsOnLeadersWord));
+    private final Obedience capped = new Obedience("capped", connection -> connection.answers.isCapped());
+    private final Obedience ordered =
+            new Obedience("ordered", connection -> connection.open.fetches().anyMatch(Fetch::waitsOnLeadersWord));
     private Map<ServedConnection, Wait> waits = Map.of();
     private long recordedWaitsNanos = System.nanoTime();
 
@@ -45,7 +45,7 @@ final class ConnectionHistory {
     private void followWaits(long nowNanos) {
         Map<ServedConnection, Wait> next = new HashMap<>();
         for (ServedConnection connection : connections) {
-            OpenRequest oldest = connection.requests().oldestHeld();
+            OpenRequest oldest = connection.open.oldestHeld();
             if (oldest != null
                     && connection.isFree()
                     && !oldest.fetches.isEmpty()

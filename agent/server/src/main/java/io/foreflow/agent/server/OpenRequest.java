@@ -1,6 +1,7 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Request;
+import io.foreflow.common.model.Shuffle;
 import java.util.List;
 
 /** A request from its arrival to its answer, with one fetch for each of its blocks. */
@@ -26,5 +27,9 @@ final class OpenRequest {
 
     ServedFetch first() {
         return fetches.get(0);
+    }
+
+    Shuffle shuffle() {
+        return first().block().output().shuffle();
     }
 }

@@ -26,15 +26,50 @@ final class ServedFetch extends Fetch {
 
     Stage stage = Stage.UNREPORTED;
     Steering steering = Steering.DEFAULT;
-    long receivedBytes;
     boolean heldBack;
+    private long receivedBytes;
 
-    ServedFetch(Block block, int destination, ServedConnection owner, OpenRequest open, FetchTiming timing) {
-        super(block, destination);
+    ServedFetch(Block block, ServedConnection owner, OpenRequest open, FetchTiming timing) {
+        super(block, owner.clientHost);
         this.owner = owner;
         this.open = open;
         this.timing = timing;
         this.sizeBytes = block.sizeBytes();
+    }
+
+    void report(Dispatcher dispatcher) {
+        if (stage == Stage.UNREPORTED) {
+            stage = Stage.REQUESTED;
+            dispatcher.scheduler().requested(this, dispatcher.nowNanos());
+        }
+    }
+
+    /** It runs though the scheduler has not released it, as a request's later blocks do. */
+    void runUnreleased(Dispatcher dispatcher) {
+        if (stage == Stage.REQUESTED) {
+            stage = Stage.RUNNING;
+            dispatcher.scheduler().started(this, dispatcher.nowNanos());
+        }
+    }
+
+    void progressed(int bytes, Dispatcher dispatcher) {
+        // A job may have rewritten its index, so the server can send more than was expected.
+        long expectedBytes = Math.max(0, Math.min(bytes, sizeBytes - receivedBytes));
+        receivedBytes += bytes;
+        dispatcher.scheduler().progressed(this, expectedBytes, dispatcher.nowNanos());
+    }
+
+    /** Only the first call counts. */
+    void end(boolean complete, Dispatcher dispatcher) {
+        Stage before = stage;
+        stage = Stage.ENDED;
+        if (before != Stage.ENDED) {
+            timing.ended(receivedBytes, wasReadAhead(), dispatcher.nowNanos());
+            dispatcher.counts().ended(complete);
+        }
+        if (before == Stage.REQUESTED || before == Stage.RUNNING) {
+            dispatcher.scheduler().ended(this, complete, dispatcher.nowNanos());
+        }
     }
 
     @Override

@@ -180,10 +180,10 @@ class DispatcherTest {
     void aLapseClearsPathClassAndPacingAtOnceForRunningAndWaitingFetches() {
         Link running = steered().answer(5000);
         Link waiting = new Link().ask("get b 500");
-        dispatcher.steer(fetches.get(1), CAPPED);
+        dispatcher.actions().steer(fetches.get(1), CAPPED);
         assertThat(running.client.steering).isEqualTo(CAPPED);
 
-        dispatcher.lapsed(timers.nanoTime());
+        dispatcher.guidance().lapsed(timers.nanoTime());
         timers.passMillis(0);
 
         assertThat(running.client.steering).isEqualTo(Steering.DEFAULT);
@@ -215,7 +215,7 @@ class DispatcherTest {
         assertThat(clearingsOfMarks).isOne();
         dispatcher.setMode(Mode.PASS_THROUGH);
         assertThat(clearingsOfMarks).isEqualTo(2);
-        dispatcher.lapsed(timers.nanoTime());
+        dispatcher.guidance().lapsed(timers.nanoTime());
         assertThat(clearingsOfMarks).isEqualTo(3);
     }
 
@@ -248,7 +248,7 @@ class DispatcherTest {
         timers.passMillis(10_000);
         link.ask("get c 500");
 
-        timers.passMillis(ServedConnection.LAST_RESORT_NANOS / 1_000_000 - 10_100);
+        timers.passMillis(HeldRequests.LAST_RESORT_NANOS / 1_000_000 - 10_100);
         assertThat(link.server.written).isEmpty();
         timers.passMillis(200);
         assertThat(link.server.written).containsExactly("get a 500", "get b 500");
@@ -262,10 +262,10 @@ class DispatcherTest {
         deaf = true;
         Link link = new Link().ask("get a 500").ask("get b 500");
 
-        dispatcher.release(fetches.get(1));
+        dispatcher.actions().release(fetches.get(1));
         timers.passMillis(0);
         assertThat(link.server.written).isEmpty();
-        dispatcher.release(fetches.get(0));
+        dispatcher.actions().release(fetches.get(0));
         timers.passMillis(0);
         assertThat(link.server.written).containsExactly("get a 500", "get b 500");
     }
@@ -283,7 +283,7 @@ class DispatcherTest {
         deaf = true;
         Link link = new Link().ask("get a 500").ask("push");
 
-        dispatcher.release(fetches.get(0));
+        dispatcher.actions().release(fetches.get(0));
         timers.passMillis(0);
         assertThat(link.ask("pushed").server.written).containsExactly("push", "pushed", "get a 500");
     }
@@ -389,7 +389,7 @@ class DispatcherTest {
 
     private Link steered() {
         Link link = new Link().ask("get a 1000000");
-        dispatcher.steer(fetches.get(0), CAPPED);
+        dispatcher.actions().steer(fetches.get(0), CAPPED);
         return link;
     }
 

@@ -1,0 +1,145 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.frameworks.Request;
+import io.foreflow.agent.server.ServedFetch.Stage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes one connection's requests from their arrival to the server. It tells the scheduler of each, and holds it until it
+ * is released or its last-resort deadline passes.
+ */
+final class HeldRequests {
+    /**
+     * The scheduler has shorter deadlines, so these matter only if it errs or is swamped. Spark gives up on a connection
+     * after 120 s without a whole block, and Hadoop after 180 s without a byte.
+     */
+    static final long LAST_RESORT_NANOS = 100_000_000_000L;
+
+    static final long LAST_RESORT_IF_ANY_BYTE_COUNTS_NANOS = 170_000_000_000L;
+
+    private final ServedConnection connection;
+    private final Dispatcher dispatcher;
+    private final OpenRequests open;
+    private final ServerOutbox outbox;
+    private final DoomedRequests doomed = new DoomedRequests();
+
+    /** Held until the server has judged another request for their shuffle. */
+    private final List<OpenRequest> unproven = new ArrayList<>(0);
+
+    HeldRequests(ServedConnection connection, Dispatcher dispatcher, OpenRequests open, ServerOutbox outbox) {
+        this.connection = connection;
+        this.dispatcher = dispatcher;
+        this.open = open;
+        this.outbox = outbox;
+    }
+
+    void add(OpenRequest request) {
+        open.hold(request);
+        if (!admit(request)) {
+            unproven.add(request);
+        }
+        dispatcher.wantsTurn(connection);
+    }
+
+    void release(ServedFetch fetch) {
+        if (fetch.stage == Stage.REQUESTED && fetch == fetch.open.first()) {
+            fetch.stage = Stage.RUNNING;
+            open.release(fetch.open);
+            dispatcher.wantsTurn(connection);
+        }
+    }
+
+    /** Sends what has been released, or everything unless the agent is active. */
+    void sendReleased() {
+        if (!dispatcher.isActive()) {
+            sendDoomed();
+            open.releaseAll();
+        }
+        sendDue();
+    }
+
+    /** Sends all but the requests for deleted files. */
+    void sendLive() {
+        open.releaseAll();
+        sendDue();
+    }
+
+    void sendAll() {
+        sendLive();
+        sendDoomed();
+    }
+
+    /** {@code quietNanos} is the time since either side last spoke. */
+    void tick(long quietNanos) {
+        long nowNanos = dispatcher.nowNanos();
+        if (unproven.removeIf(request -> request.released || admit(request))) {
+            dispatcher.wantsTurn(connection);
+        }
+        for (OpenRequest request = open.oldestHeld();
+                request != null && nowNanos - deadlineOf(request) >= 0;
+                request = open.oldestHeld()) {
+            dispatcher.heldTooLong(request);
+            open.release(request);
+            request.fetches.stream().limit(1).forEach(fetch -> fetch.runUnreleased(dispatcher));
+            dispatcher.wantsTurn(connection);
+        }
+        if (doomed.areDue(open.count() == 0 ? quietNanos : 0, nowNanos)) {
+            sendDoomed();
+        }
+    }
+
+    int count() {
+        return open.countHeld() + doomed.count();
+    }
+
+    /** Those that are held, and those that the server has yet to answer. */
+    int countUnanswered() {
+        return open.count() + doomed.count();
+    }
+
+    /** Gives a held request to the scheduler, or releases it unscheduled. Returns false if it must wait for a trial. */
+    private boolean admit(OpenRequest request) {
+        ProvenReaders proven = dispatcher.provenReaders();
+        if (request.fetches.isEmpty()) {
+            open.release(request);
+        } else if (request.request.isAuthorized() || proven.believes(connection.clientHost, request.shuffle())) {
+            request.fetches.forEach(fetch -> fetch.report(dispatcher));
+        } else if (!dispatcher.isActive()
+                || proven.startTrial(request.shuffle(), request)
+                || dispatcher.nowNanos() - request.arrivalNanos >= ProvenReaders.TRIAL_NANOS) {
+            open.release(request);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void sendDue() {
+        for (OpenRequest due = open.takeDue(); due != null; due = open.takeDue()) {
+            Request request = due.request;
+            if (doomed.claims(request) && (dispatcher.isActive() || doomed.count() > 0)) {
+                doomed.add(request, deadlineOf(due));
+                connection.answers.end(due, false);
+            } else {
+                if (!due.fetches.isEmpty()) {
+                    open.sent(due);
+                }
+                for (ServedFetch fetch : due.fetches) {
+                    fetch.timing.sent(dispatcher.nowNanos());
+                }
+                outbox.write(request.bytes());
+            }
+        }
+    }
+
+    private void sendDoomed() {
+        doomed.takeAll().forEach(request -> outbox.write(request.bytes()));
+    }
+
+    private static long deadlineOf(OpenRequest request) {
+        boolean anyByteCounts =
+                !request.fetches.isEmpty() && request.first().block().output().isKeptAliveByTrickle();
+        return request.arrivalNanos + (anyByteCounts ? LAST_RESORT_IF_ANY_BYTE_COUNTS_NANOS : LAST_RESORT_NANOS);
+    }
+}
