@@ -1,6 +1,8 @@
 package io.foreflow.agent.scheduler;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** A request for several blocks, such as Hadoop's. Once its first block is released, the server sends the rest unasked. */
 final class Bundle {
@@ -18,9 +20,21 @@ final class Bundle {
     final long sizeBytes;
     Stage stage = Stage.WAITING;
 
-    Bundle(List<Read> reads) {
+    private Bundle(List<Read> reads) {
         this.reads = reads;
         this.sizeBytes = reads.stream().mapToLong(read -> read.sizeBytes).sum();
+    }
+
+    /** Binds a fetch and its followers together. */
+    static Bundle ledBy(Read first) {
+        List<Read> reads = new ArrayList<>(List.of(first));
+        first.fetch.followers().stream()
+                .map(follower -> follower.read)
+                .filter(Objects::nonNull)
+                .forEach(reads::add);
+        Bundle bundle = new Bundle(reads);
+        reads.forEach(read -> read.bundle = bundle);
+        return bundle;
     }
 
     Read first() {

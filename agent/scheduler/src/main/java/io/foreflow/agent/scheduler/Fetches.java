@@ -1,45 +1,27 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
-import io.foreflow.common.model.Steering;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each fetch along its one way: it waits for its turn on its connection, is then a cache hit or goes to its disk's
  * gate, and is released. Whenever something changes that a held fetch depends on, {@link #route} works out afresh where
  * it belongs.
  */
-final class Fetches implements DiskGate.Valve {
-    /** A disk is given another load while it has less than this many seeks' worth in flight, so that it never runs dry. */
-    private static final int DEPTH_SEEKS = 8;
-
-    /** The next gang waits for the memory that a gang holds, so its blocks go in the first class of large fetches. */
-    private static final int GANG_PRIORITY = 1;
-
-    /** Passes let the disk's queue drain for a fetch that they cannot read, once it has waited this long. */
-    private static final long SHUT_OUT_NANOS = 1_000_000_000;
-
-    private static final int LONG_STREAMS_MAX = 12;
-
+final class Fetches {
     private final HostScheduler.Actions actions;
     private final BlockCache cache;
     private final Guide guide;
-    private final Inventory inventory;
-    final Gates gates;
-    final ReadAhead readAhead;
+    private final Gates gates;
+    private final ReadAhead readAhead;
+    private final Steerer steerer;
     private final BundleAdmission bundles;
     private final boolean toldLimit;
-    private final long seekBytes;
-    private final long depthBytes;
     /** While a connection owes more, a disk would wait for it. */
     private final long owedForMissBytes;
     /** While it owes more, hits would only delay what else comes on it. */
@@ -50,32 +32,28 @@ final class Fetches implements DiskGate.Valve {
 
     private final List<Read> arrived = new ArrayList<>();
     private final Deque<Read> unrouted = new ArrayDeque<>();
-    /** Large fetches that have been released and are at no gate. */
-    private final Set<Read> sending = new ReferenceLinkedOpenHashSet<>();
 
     private int open;
-    private long cacheVersion;
-    long moves;
     long holdMaxNanos;
     long deadlinesExpired;
 
     Fetches(
             SchedulerSettings settings,
-            double nicBytesPerSecond,
             HostScheduler.Actions actions,
             BlockCache cache,
-            Inventory inventory,
-            Guide guide) {
+            Guide guide,
+            Gates gates,
+            ReadAhead readAhead,
+            Steerer steerer) {
         this.actions = actions;
         this.cache = cache;
         this.guide = guide;
-        this.inventory = inventory;
-        gates = new Gates(settings, nicBytesPerSecond, inventory, this);
-        readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
+        this.gates = gates;
+        this.readAhead = readAhead;
+        this.steerer = steerer;
         bundles = new BundleAdmission(settings, cache, gates, bundle -> unrouted.add(bundle.first()));
         toldLimit = settings.streamsPerDisk().isPresent();
-        seekBytes = settings.largeFetch().bytes();
-        depthBytes = DEPTH_SEEKS * seekBytes;
+        long seekBytes = settings.largeFetch().bytes();
         owedForMissBytes = seekBytes / 2;
         owedForHitBytes = (cache.queuesLoads() ? 12 : 4) * seekBytes;
     }
@@ -116,7 +94,7 @@ final class Fetches implements DiskGate.Valve {
         boolean wasReleased = !read.isHeld();
         if (wasReleased) {
             addOwed(read.connection, -read.remainingBytes());
-            sending.remove(read);
+            steerer.ended(read);
         } else {
             stopHolding(read, nowNanos);
         }
@@ -145,56 +123,34 @@ final class Fetches implements DiskGate.Valve {
         }
     }
 
-    void loadEnded(CacheRead load, Load.Outcome outcome, long nowNanos) {
-        boolean complete = outcome != Load.Outcome.FAILED;
-        if (cache.loadEnded(load, complete)) {
-            gates.touch(load.output.disk).ended(load, outcome == Load.Outcome.FROM_DISK, nowNanos);
-            if (complete) {
-                readAhead.evictions.loaded(load, nowNanos);
-                readAhead.passes.memory.loaded(load, outcome);
-            } else {
-                gates.of(load.output.disk).loadFailed = true;
-            }
-            reroute(load.output);
-        }
-    }
-
     /** Some of the output's blocks have entered or left the cache. */
     void reroute(LocalOutput output) {
         output.forEachAsked(unrouted::add);
     }
 
-    void advance(long nowNanos) {
-        arrived.forEach(this::bundle);
-        arrived.forEach(this::hold);
-        arrived.clear();
-        cache.dropServed(nowNanos);
-        bundles.admit(nowNanos);
-        if (cacheVersion != cache.version()) {
-            cacheVersion = cache.version();
-            gates.touchAll();
-        }
-        queuePasses(nowNanos);
-        do {
-            routeAll(nowNanos);
-            gates.all.forEach(gate -> releaseLong(gate, nowNanos));
-            gates.decide(nowNanos);
-        } while (!unrouted.isEmpty());
+    void reroute(Read read) {
+        unrouted.add(read);
     }
 
-    /** Ages every fetch. Call it about once a second. */
+    boolean areRouted() {
+        return unrouted.isEmpty();
+    }
+
+    /** Call it after each batch of requests, when every block of a request for several has come. */
+    void holdArrivals(long nowNanos) {
+        for (Read read : arrived) {
+            if (read.isHeld() && !read.fetch.followers().isEmpty()) {
+                guide.apply(read);
+                bundles.offer(Bundle.ledBy(read));
+            }
+        }
+        arrived.forEach(this::hold);
+        arrived.clear();
+        bundles.admit(nowNanos);
+    }
+
+    /** Lets go of the fetches that have been held for too long. */
     void tick(long nowNanos) {
-        // A fetch that has just become free to move on has not expired.
-        routeAll(nowNanos);
-        for (Read read : sending) {
-            read.effectivePriority = DiskGate.priorityOf(read, nowNanos);
-            adjust(read);
-        }
-        for (CacheRead load :
-                cache.loadsPast(load -> Deadlines.loadNanos((double) load.sizeBytes / seekBytes), nowNanos)) {
-            deadlinesExpired++;
-            loadEnded(load, Load.Outcome.FAILED, nowNanos);
-        }
         for (Read read : held.stream()
                 .takeWhile(read -> nowNanos - read.arrivedNanos >= Deadlines.OVERDUE_NANOS)
                 .toList()) {
@@ -204,130 +160,14 @@ final class Fetches implements DiskGate.Valve {
                 release(read, nowNanos);
             }
         }
-        readAhead.sweep(nowNanos);
         bundles.changed();
-        gates.tick(nowNanos);
     }
 
-    /** For the fetches whose sequence numbers lie in {@code [first, end)}. */
-    void revise(Consumer<Read> revision, long first, long end) {
-        Consumer<Read> inRange = read -> {
-            if (read.sequence >= first && read.sequence < end) {
-                revision.accept(read);
-                if (read.stage == Read.Stage.RUNNING || read.stage == Read.Stage.WAITING) {
-                    gates.touch(read.output.disk);
-                }
-            }
-        };
-        gates.forEachRead(inRange);
-        readAhead.queued.forEach(inRange);
-        sending.forEach(inRange.andThen(this::adjust));
-    }
-
-    @Override
-    public boolean use(int disk, @Nullable Read waiter, long nowNanos) {
-        DiskGate gate = gates.of(disk);
-        Block range = gate.loadFailed ? null : readAhead.propose(disk, waiter, nowNanos);
-        Bundle bundle = waiter != null && isLoadingBundle(waiter) ? waiter.bundle : null;
-        if (range != null && gate.loadingBytes() >= depthBytes) {
-            return false;
-        } else if (range != null) {
-            load(range, waiter, nowNanos);
-        } else if (waiter == null) {
-            return false;
-        } else if (!gate.loadFailed
-                && readAhead.passes.loadsFirst(waiter)
-                && stateOf(waiter) == BlockCache.State.ABSENT) {
-            if (waiter.large && gate.loadingBytes() > 0 && waiter.sizeBytes > cache.freeBytes()) {
-                return false;
-            }
-            Block block = waiter.block();
-            load(cache.firstAbsent(waiter.output, block.firstPartition(), block.endPartition()), waiter, nowNanos);
-        } else if (bundle == null) {
-            release(waiter, nowNanos);
-        } else if (!gate.loadFailed && loadMissing(waiter, nowNanos)) {
-            unrouted.add(waiter);
-        } else {
-            bundle.stage = Bundle.Stage.ADMITTED;
-            bundle.reads.forEach(this::withdraw);
-            unrouted.add(bundle.first());
-        }
-        routeAll(nowNanos);
-        return true;
-    }
-
-    @Override
-    public void adjust(Read read) {
-        Steering told = read.steering;
-        int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
-        if (read.stage == Read.Stage.CACHED && readAhead.gangs.isInGang(read)) {
-            priority = Math.min(priority, GANG_PRIORITY);
-        }
-        long cap = read.yielding && !readAhead.passes.takes(read.output) ? read.capBytesPerSecond : 0;
-        if (told.basis() == read.basis
-                && told.label() == read.label
-                && told.priority() == priority
-                && told.rateCapBytesPerSecond() == cap) {
-            return;
-        }
-        moves += told.label() != read.label && read.sentBytes > 0 ? 1 : 0;
-        read.steering = new Steering(read.basis, read.label, priority, cap);
-        actions.steer(read.fetch, read.steering);
-    }
-
-    /** These loads wait in the kernel, so they need no turn at the gate. */
-    private void queuePasses(long nowNanos) {
-        Passes passes = readAhead.passes;
-        if (passes.isIdle()) {
-            return;
-        }
-        passes.memory.age(nowNanos);
-        for (int disk = 0; disk < gates.all.size(); disk++) {
-            DiskGate gate = gates.of(disk);
-            long waitingTier = Long.MAX_VALUE;
-            for (Read waiter : gate.waiting) {
-                boolean shutOut = !passes.loadsFirst(waiter) && nowNanos - waiter.arrivedNanos > SHUT_OUT_NANOS;
-                waitingTier = Math.min(waitingTier, shutOut ? -1 : guide.tierOf(waiter.output.shuffle));
-            }
-            // A short load takes a seek all the same.
-            long queuedBytes = Math.max(gate.loadingBytes(), gate.streams() * seekBytes);
-            for (Block run;
-                    !gate.loadFailed && (run = passes.propose(disk, queuedBytes, waitingTier, nowNanos)) != null; ) {
-                load(run, null, nowNanos);
-                queuedBytes += Math.max(seekBytes, run.sizeBytes());
-                gates.touch(disk);
-            }
-        }
-    }
-
-    /** The kernel reads far ahead of a long block, so a disk loses little to many at once, and no reducer idles. */
-    private void releaseLong(DiskGate gate, long nowNanos) {
-        while (cache.queuesLoads() && !toldLimit && gate.streams() < LONG_STREAMS_MAX) {
-            Read best = null;
-            for (Read waiter : gate.waiting) {
-                boolean isLong =
-                        waiter.large && readAhead.passes.takes(waiter.output) && !readAhead.passes.loadsFirst(waiter);
-                best = isLong && (best == null || waiter.rank < best.rank) ? waiter : best;
-            }
-            if (best == null) {
-                return;
-            }
-            release(best, nowNanos);
-        }
-    }
-
-    private void bundle(Read first) {
-        if (first.isHeld() && !first.fetch.followers().isEmpty()) {
-            List<Read> reads = new ArrayList<>(List.of(first));
-            first.fetch.followers().stream()
-                    .map(follower -> follower.read)
-                    .filter(Objects::nonNull)
-                    .forEach(reads::add);
-            Bundle bundle = new Bundle(reads);
-            reads.forEach(read -> read.bundle = bundle);
-            guide.apply(first);
-            bundles.offer(bundle);
-        }
+    /** The rest of its blocks cannot be loaded, so the server is to read them. */
+    void admitUnloaded(Bundle bundle) {
+        bundle.stage = Bundle.Stage.ADMITTED;
+        bundle.reads.forEach(this::withdraw);
+        unrouted.add(bundle.first());
     }
 
     private void hold(Read read) {
@@ -338,7 +178,7 @@ final class Fetches implements DiskGate.Valve {
         }
     }
 
-    private void routeAll(long nowNanos) {
+    void routeAll(long nowNanos) {
         while (!unrouted.isEmpty()) {
             Read read = unrouted.remove();
             route(read.bundle == null ? read : read.bundle.first(), nowNanos);
@@ -384,32 +224,7 @@ final class Fetches implements DiskGate.Valve {
         return bundle.stage == Bundle.Stage.ADMITTED;
     }
 
-    private static boolean isLoadingBundle(Read read) {
-        return read.bundle != null && read.bundle.stage == Bundle.Stage.LOADING;
-    }
-
-    private boolean loadMissing(Read read, long nowNanos) {
-        Block block = read.block();
-        boolean fits = !cache.holdsAny(read.output, block.firstPartition(), block.endPartition())
-                && !read.output.removed
-                && readAhead.evictions.makeRoomForAsked(read.sizeBytes);
-        if (fits) {
-            cache.setDone(read.output, block.firstPartition(), block.endPartition(), false);
-            load(block, read, nowNanos);
-        }
-        return fits;
-    }
-
-    private void load(Block range, @Nullable Read waiter, long nowNanos) {
-        LocalOutput output = Objects.requireNonNull(inventory.find(range.output()));
-        CacheRead load = cache.load(output, range, nowNanos);
-        load.rank = Math.min(
-                guide.rankOf(output.shuffle, range.firstPartition()), waiter == null ? Long.MAX_VALUE : waiter.rank);
-        gates.of(output.disk).run(load, nowNanos);
-        reroute(output);
-    }
-
-    private void release(Read read, long nowNanos) {
+    void release(Read read, long nowNanos) {
         letGo(read, nowNanos);
         actions.release(read.fetch);
     }
@@ -433,10 +248,7 @@ final class Fetches implements DiskGate.Valve {
         } else {
             read.fetch.wasReadAhead = true;
             cache.refresh(read.output, read.block().firstPartition(), nowNanos);
-            if (read.large) {
-                sending.add(read);
-                adjust(read);
-            }
+            steerer.sendingFromCache(read);
         }
         if (read.bundle != null) {
             unrouted.add(read);
@@ -491,7 +303,7 @@ final class Fetches implements DiskGate.Valve {
         }
     }
 
-    private BlockCache.State stateOf(Read read) {
+    BlockCache.State stateOf(Read read) {
         // The passes go on all the same, and so find out when that stops being true.
         if (readAhead.passes.memory.seemsAllCached() && readAhead.passes.loadsFirst(read)) {
             return BlockCache.State.LOADED;

@@ -27,7 +27,9 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Predictor predictor;
     private final Guide guide;
     private final BlockCache cache;
+    private final DiskTurns turns;
     private final Fetches fetches;
+    private final Steerer steerer;
     private final ReadAhead readAhead;
 
     private boolean ticking;
@@ -54,9 +56,11 @@ public final class PredictiveScheduler implements HostScheduler {
         predictor = new Predictor(settings, host, announcements, history);
         guide = new Guide(announcements, topology, host, settings.assignments());
         cache = new BlockCache(actions, inventory);
-        fetches = new Fetches(settings, (double) topology.nic().bytesPerSecond(), actions, cache, inventory, guide);
-        gates = fetches.gates;
-        readAhead = fetches.readAhead;
+        turns = new DiskTurns(settings, (double) topology.nic().bytesPerSecond(), actions, cache, inventory, guide);
+        fetches = turns.fetches;
+        steerer = turns.steerer;
+        gates = turns.gates;
+        readAhead = turns.readAhead;
         observations = new Observations(reports, inventory, predictor, gates.all, readAhead.gangs);
     }
 
@@ -135,7 +139,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (advice.hasPlan()) {
             boolean first = guide.isAlone();
             guide.follow(advice.getPlan());
-            fetches.revise(first ? guide::apply : guide::order, Long.MIN_VALUE, Long.MAX_VALUE);
+            steerer.revise(first ? guide::apply : guide::order, Long.MIN_VALUE, Long.MAX_VALUE);
         }
     }
 
@@ -146,7 +150,7 @@ public final class PredictiveScheduler implements HostScheduler {
         }
         announcements.assign(assignments);
         if (assignments.getFirstSequence() <= predictor.newestArrival()) {
-            fetches.revise(
+            steerer.revise(
                     guide::apply,
                     assignments.getFirstSequence(),
                     assignments.getFirstSequence() + assignments.getLabelCount());
@@ -159,9 +163,9 @@ public final class PredictiveScheduler implements HostScheduler {
         guide.follow(null);
         readAhead.critical.forgetAll();
         readAhead.gangs.forgetTurns();
-        fetches.revise(guide::apply, Long.MIN_VALUE, Long.MAX_VALUE);
+        steerer.revise(guide::apply, Long.MIN_VALUE, Long.MAX_VALUE);
         // At once, because the caller may send a chunk before it next calls advance.
-        gates.forEachRead(fetches::adjust);
+        gates.forEachRead(steerer::adjust);
     }
 
     @Override
@@ -216,7 +220,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void loadEnded(Load load, Load.Outcome outcome, long nowNanos) {
-        fetches.loadEnded(Objects.requireNonNull(load.state), outcome, nowNanos);
+        turns.loadEnded(Objects.requireNonNull(load.state), outcome, nowNanos);
     }
 
     @Override
@@ -234,7 +238,7 @@ public final class PredictiveScheduler implements HostScheduler {
             tick(nowNanos);
         }
         predictor.settle(nowNanos);
-        fetches.advance(nowNanos);
+        turns.advance(nowNanos);
         announcements.flush();
         long dueNanos = observations.flush(nowNanos);
         return ticking ? Math.min(dueNanos, TICK_NANOS - (nowNanos - tickedNanos)) : dueNanos;
@@ -247,7 +251,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public SchedulerCounts counts() {
-        return predictor.counts(fetches.moves, fetches.holdMaxNanos, fetches.deadlinesExpired);
+        return predictor.counts(steerer.moves, fetches.holdMaxNanos, fetches.deadlinesExpired + turns.loadsExpired);
     }
 
     @Override
@@ -285,7 +289,7 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     private void tick(long nowNanos) {
-        fetches.tick(nowNanos);
+        turns.tick(nowNanos);
         ticking = !fetches.isIdle();
         tickedNanos = nowNanos;
         if (settings.announce() != Announce.NOTHING) {
