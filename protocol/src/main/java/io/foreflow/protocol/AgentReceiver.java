@@ -1,5 +1,7 @@
 package io.foreflow.protocol;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.plan.Guidance;
@@ -21,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An agent's end of the protocol. It has one report in flight at a time, and whatever is said meanwhile goes into the
+ * An agent's end of the protocol. It has a few reports in flight at most, and whatever is said meanwhile goes into the
  * next. So a slow controller gets fewer and larger reports, and no agent can crowd out the others.
  */
 public final class AgentReceiver extends Receiver implements Reports {
@@ -43,15 +45,23 @@ public final class AgentReceiver extends Receiver implements Reports {
     public record Counts(
             long acknowledged, long acknowledgedEnd, int backlog, long dropped, long refusals, long announcedAgain) {}
 
+    /** @param dueNanos since when what it holds has waited */
+    private record Sent(UnacknowledgedReports.Offer offer, long dueNanos) {}
+
     /** Acknowledged or not. Beyond the backlog's limit the oldest are forgotten here too. */
     private final TransferTable live = new TransferTable();
 
     private final Guidance guidance;
     private UnacknowledgedReports backlog = new UnacknowledgedReports();
 
-    private UnacknowledgedReports.@Nullable Offer inFlight;
+    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private int inFlightMax;
+
+    /** From a refusal until nothing is in flight, since the leader refuses whatever follows a refused report. */
+    private boolean draining;
+
     private LongConsumer acknowledgements = end -> {};
-    private long offeredNanos;
+    
     private boolean announcedSinceFlush;
     private boolean packing;
     /** Since when announcements have waited for a report to carry them. */
@@ -126,7 +136,7 @@ public final class AgentReceiver extends Receiver implements Reports {
             queuedNanos = OptionalLong.of(nowNanos);
         }
         announcedSinceFlush = false;
-        if (inFlight == null && mayAnnounce(nowNanos) && isLeased(nowNanos)) {
+        if (mayAnnounce(nowNanos) && isLeased(nowNanos)) {
             renewEarly(nowNanos);
             offer(nowNanos);
         }
@@ -162,6 +172,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     @Override
     void resumed(Resume resume, long nowNanos) {
         packing = resume.getReadsPacked();
+        inFlightMax = Math.max(1, resume.getReportsInFlightMax());
         acknowledgeBelow(resume.getNextSequence());
         guidance.resumed(nowNanos);
         flush(nowNanos);
@@ -180,16 +191,17 @@ public final class AgentReceiver extends Receiver implements Reports {
     @Override
     void lapsed(long nowNanos) {
         queuedNanos = OptionalLong.empty();
-        inFlight = null;
+        inFlight.clear();
+        rewindIfIdle();
         guidance.lapsed(nowNanos);
     }
 
     @Override
     void renewing(long nowNanos) {
-        if (backlog.transfers().size() == 0) {
+        if (!draining && !backlog.hasTransfersToOffer()) {
             queuedNanos = OptionalLong.empty();
         }
-        if (inFlight == null && (mayAnnounce(nowNanos) || backlog.hasEndings())) {
+        if (mayAnnounce(nowNanos) || (inFlight.isEmpty() && backlog.hasEndings())) {
             offer(nowNanos);
         }
     }
@@ -200,11 +212,11 @@ public final class AgentReceiver extends Receiver implements Reports {
      */
     @Override
     long patienceNanos(long nowNanos) {
-        if (inFlight == null && queuedNanos.isEmpty()) {
+        if (inFlight.isEmpty() && queuedNanos.isEmpty()) {
             return Long.MAX_VALUE;
         }
         long waitedNanos =
-                Math.max(inFlight == null ? 0 : nowNanos - offeredNanos, nowNanos - queuedNanos.orElse(nowNanos));
+                Math.max(inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().dueNanos(), nowNanos - queuedNanos.orElse(nowNanos));
         return safeguards.leaseNanos() - waitedNanos;
     }
 
@@ -217,37 +229,46 @@ public final class AgentReceiver extends Receiver implements Reports {
     }
 
     private boolean mayAnnounce(long nowNanos) {
-        return backlog.transfers().size() > 0 && nowNanos - retryNanos >= 0;
+        return !draining && inFlight.size() < inFlightMax && backlog.hasTransfersToOffer() && nowNanos - retryNanos >= 0;
     }
 
     private void offer(long nowNanos) {
         boolean announcing = mayAnnounce(nowNanos);
         UnacknowledgedReports.Offer offer = backlog.offer(announcing, packing);
-        inFlight = offer;
-        offeredNanos = nowNanos;
+        send(ToController.newBuilder().setReport(offer.report()).setFollowsReport(!inFlight.isEmpty()));
+        inFlight.addLast(new Sent(offer, announcing ? queuedNanos.orElse(nowNanos) : nowNanos));
         if (announcing) {
-            offeredNanos = queuedNanos.orElse(nowNanos);
             queuedNanos = OptionalLong.empty();
         }
-        send(ToController.newBuilder().setReport(offer.report()));
     }
 
     private void answered(Answer answer, long nowNanos) {
-        UnacknowledgedReports.Offer offer = inFlight;
-        if (offer == null) {
+        if (inFlight.isEmpty()) {
             throw new IllegalStateException("an answer came with no report in flight");
         }
-        inFlight = null;
         if (answer == Answer.ACKNOWLEDGED) {
+            UnacknowledgedReports.Offer offer = inFlight.removeFirst().offer();
             acknowledgeBelow(offer.endSequence());
             backlog.forgetEndings(offer);
+            rewindIfIdle();
             flush(nowNanos);
         } else {
+            // Refused reports are always the newest, so it does not matter which of them this answer is for.
+            inFlight.removeLast();
+            draining = true;
+            rewindIfIdle();
             refusals++;
             retryNanos = nowNanos + RETRY_NANOS;
             // The next offer may have to wait behind a report of endings, and that wait counts too.
             queuedNanos = backlog.transfers().size() > 0 ? OptionalLong.of(retryNanos) : OptionalLong.empty();
             history.record("report_refused", "term", heldTerm());
+        }
+    }
+
+    private void rewindIfIdle() {
+        if (inFlight.isEmpty()) {
+            draining = false;
+            backlog.rewind();
         }
     }
 

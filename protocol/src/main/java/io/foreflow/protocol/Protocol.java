@@ -30,6 +30,7 @@ public final class Protocol {
             case OBSERVATION ->
                 message.getObservation().getReducersCount() > 0
                         || message.getObservation().getStartedCount() > 0;
+            case REPORT -> message.getReport().getTransfersCount() > 0;
             case HELLO, COUNTERS, CLOSE -> false;
             default -> true;
         };

@@ -60,6 +60,11 @@ record TransferPage(long base, long live, long stored, long[] cells) {
         return new TransferPage(base, left, left, kept);
     }
 
+    /** The bits of {@link #live} for this sequence number and those after it. */
+    long liveFrom(long sequence) {
+        return sequence <= base ? live : sequence - base >= SLOTS ? 0 : live & -1L << (sequence - base);
+    }
+
     int size() {
         return Long.bitCount(live);
     }

@@ -28,9 +28,7 @@ public final class TransferTable {
     /** The first live sequence number from {@code from} on, or {@link #nextSequence} if there is none. */
     public long firstLiveFrom(long from) {
         for (TransferPage page : pages) {
-            long slots = from <= page.base()
-                    ? page.live()
-                    : from - page.base() >= TransferPage.SLOTS ? 0 : page.live() & -1L << (from - page.base());
+            long slots = page.liveFrom(from);
             if (slots != 0) {
                 return page.base() + Long.numberOfTrailingZeros(slots);
             }
@@ -99,11 +97,16 @@ public final class TransferTable {
 
     /** The oldest {@code countMax} transfers, or all if there are fewer. */
     public List<Transfers> oldest(int countMax) {
+        return oldestFrom(0, countMax);
+    }
+
+    /** The same, among those whose sequence numbers are {@code from} or higher. */
+    List<Transfers> oldestFrom(long from, int countMax) {
         BatchWriter out = new BatchWriter();
         int left = countMax;
         for (int position = 0; position < pages.size() && left > 0; position++) {
             TransferPage page = pages.get(position);
-            for (long rest = page.live(); rest != 0 && left > 0; rest &= rest - 1, left--) {
+            for (long rest = page.liveFrom(from); rest != 0 && left > 0; rest &= rest - 1, left--) {
                 page.writeRow(Long.numberOfTrailingZeros(rest), out);
             }
         }

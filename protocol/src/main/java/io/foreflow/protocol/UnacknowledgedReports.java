@@ -25,6 +25,12 @@ final class UnacknowledgedReports {
 
     private final TransferTable transfers = new TransferTable();
     private final Map<Cause, LongArrayList> endings = new EnumMap<>(Cause.class);
+    /** How many of each cause's endings are in reports that await their answers. */
+    private final Map<Cause, Integer> endingsInFlight = new EnumMap<>(Cause.class);
+
+    /** Transfers below this are in such reports. */
+    private long inFlightEnd;
+
     private long offeredEnd;
     private long dropped;
 
@@ -41,6 +47,11 @@ final class UnacknowledgedReports {
         UnacknowledgedReports empty = new UnacknowledgedReports();
         empty.dropped = dropped;
         return empty;
+    }
+
+    /** Whether some transfer is in no report that awaits its answer. */
+    boolean hasTransfersToOffer() {
+        return transfers.hasAnyBetween(inFlightEnd, Long.MAX_VALUE);
     }
 
     boolean hasEndings() {
@@ -65,28 +76,39 @@ final class UnacknowledgedReports {
         }
     }
 
-    /** Everything in the offer stays here too, until it is acknowledged. */
+    /** Goes on where the last offer ended. Everything in it stays here too, until it is acknowledged. */
     Offer offer(boolean withTransfers, boolean packed) {
         Report.Builder report = Report.newBuilder();
         long endSequence = 0;
-        for (Transfers batch : transfers.oldest(withTransfers ? REPORT_TRANSFERS_MAX : 0)) {
+        for (Transfers batch : transfers.oldestFrom(inFlightEnd, withTransfers ? REPORT_TRANSFERS_MAX : 0)) {
             report.addTransfers((packed ? Packing.pack(batch) : batch).toByteString());
             endSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
         }
+        inFlightEnd = Math.max(inFlightEnd, endSequence);
         offeredEnd = Math.max(offeredEnd, endSequence);
         endings.forEach((cause, sequences) -> {
-            Endings.Builder column = Endings.newBuilder().setCause(cause);
-            for (int i = 0; i < Math.min(sequences.size(), REPORT_ENDINGS_MAX); i++) {
-                column.addSequence(sequences.getLong(i));
+            int from = endingsInFlight.getOrDefault(cause, 0);
+            int to = Math.min(sequences.size(), from + REPORT_ENDINGS_MAX);
+            if (from < to) {
+                Endings.Builder column = Endings.newBuilder().setCause(cause);
+                sequences.subList(from, to).forEach(column::addSequence);
+                report.addEndings(column);
+                endingsInFlight.put(cause, to);
             }
-            report.addEndings(column);
         });
         return new Offer(report.build(), endSequence);
     }
 
-    /** Forgets the endings of the latest offer. */
+    /** No report is in flight any more, so the next offer begins with the oldest of everything. */
+    void rewind() {
+        inFlightEnd = 0;
+        endingsInFlight.clear();
+    }
+
+    /** Forgets the endings of the oldest offer in flight. */
     void forgetEndings(Offer offer) {
         for (Endings column : offer.report().getEndingsList()) {
+            endingsInFlight.merge(column.getCause(), -column.getSequenceCount(), Integer::sum);
             endings.computeIfPresent(column.getCause(), (cause, sequences) -> {
                 sequences.removeElements(0, column.getSequenceCount());
                 return sequences.isEmpty() ? null : sequences;

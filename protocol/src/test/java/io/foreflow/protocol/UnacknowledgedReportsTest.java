@@ -1,5 +1,7 @@
 package io.foreflow.protocol;
 
+import io.foreflow.wire.Report;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.wire.Cause;
@@ -32,6 +34,26 @@ class UnacknowledgedReportsTest {
     }
 
     @Test
+    void offersInFlightShareNothingAndAllIsOfferedAgainAfterwards() {
+        backlog.add(Batches.of(0, 3));
+        backlog.offer(true, false);
+        backlog.add(Endings.newBuilder().addSequence(0).build());
+        backlog.add(Batches.of(3, 2));
+        Report second = backlog.offer(true, false).report();
+        backlog.add(Endings.newBuilder().addSequence(1).build());
+        Report third = backlog.offer(true, false).report();
+
+        assertThat(second.getTransfersList()).containsExactly(Batches.of(3, 2).toByteString());
+        assertThat(third.getTransfersList()).isEmpty();
+        assertThat(third.getEndings(0).getSequenceList()).containsExactly(1L);
+
+        backlog.rewind();
+        Report again = backlog.offer(true, false).report();
+        assertThat(again.getTransfersList()).containsExactly(Batches.of(2, 3).toByteString());
+        assertThat(again.getEndings(0).getSequenceList()).containsExactly(0L, 1L);
+    }
+
+    @Test
     void dropsTheOldestWhenNoControllerEverComes() {
         for (int batch = 0; batch < 20; batch++) {
             backlog.add(Batches.of(batch * 65_536L, 65_536));
@@ -51,6 +73,7 @@ class UnacknowledgedReportsTest {
         }
         sparse.finish().forEach(backlog::add);
         backlog.offer(true, false);
+        backlog.rewind();
         for (int cause = 0; cause <= Cause.MISPREDICTED_VALUE; cause++) {
             Endings.Builder endings = Endings.newBuilder().setCauseValue(cause);
             for (int row = 1; row < 100_000; row++) {

@@ -95,8 +95,8 @@ public final class Controller implements StateMachine {
         this.nextParts = parts;
         this.topologyCheck = new TopologyCheck(parts.topology());
         this.shards = parts.shards().stream()
-                .map(thread -> new IoShard(thread, topologyCheck, meters, parts.wakeLeader()))
-                .toList();
+                .map(thread -> new IoShard(thread, topologyCheck, meters, parts.wakeLeader(), parts.clockNanos()))
+.toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
         this.ledgerBackoff = new BurstBackoff(sweptNanos);
@@ -169,7 +169,7 @@ public final class Controller implements StateMachine {
         Term term = held.term();
         for (Session session = term.awaitingBook.poll(); session != null; session = term.awaitingBook.poll()) {
             TransferTable live = session.isAgent() ? ledger.bookOf(session.slot).transfers() : new TransferTable();
-            term.inbox.add(new PeerEvent.Resumed(session, live));
+            term.inbox.add(new PeerEvent.Resumed(new Replay(session, live)));
             parts.wakeLeader().run();
         }
     }

@@ -1,5 +1,7 @@
 package io.foreflow.controller.server;
 
+import java.util.function.LongSupplier;
+
 import io.foreflow.wire.FromController;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +22,9 @@ public final class IoShard {
 
     private static final int SPARE_PACKETS_MIN = 100;
 
+    /** Of each round. Renewals and new transfers have the rest. */
+    private static final long REPLAY_NANOS = Controller.ROUND_NANOS / 2;
+
     /** A message from another thread, still to be stamped. */
     record Outgoing(Session session, FromController.Builder message) {}
 
@@ -32,11 +37,15 @@ public final class IoShard {
     private final Set<Peer> peers = new LinkedHashSet<>();
     private final Queue<Ask> asks = new ArrayDeque<>();
     private final List<Peer> unflushed = new ArrayList<>();
+    private final Queue<Replay> replays = new ArrayDeque<>();
+    private final LongSupplier clockNanos;
+    private long replayNanosLeft = REPLAY_NANOS;
     private @Nullable Term term;
     private TopologyCheck topologyCheck;
     private int sparePackets = SPARE_PACKETS_MIN;
 
-    IoShard(Executor thread, TopologyCheck topologyCheck, Meters meters, Runnable wakeLeader) {
+    IoShard(Executor thread, TopologyCheck topologyCheck, Meters meters, Runnable wakeLeader, LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
         this.topologyCheck = topologyCheck;
         this.thread = thread;
         this.meters = meters;
@@ -57,6 +66,7 @@ public final class IoShard {
             topologyCheck = check;
             term = next;
             asks.clear();
+            replays.clear();
             peers.forEach(Peer::termChanged);
         });
     }
@@ -70,6 +80,16 @@ public final class IoShard {
                 Ask ask = asks.remove();
                 ask.session().peer.confirmed(ask.session(), ask.nonce());
             }
+            replayNanosLeft = REPLAY_NANOS;
+            runReplays();
+        });
+    }
+
+    /** Call once the session's Resume has been delivered. */
+    void replay(Replay replay) {
+        run(() -> {
+            replays.add(replay);
+            runReplays();
         });
     }
 
@@ -121,6 +141,16 @@ public final class IoShard {
             unflushed.get(i).flush();
         }
         unflushed.clear();
+    }
+
+    private void runReplays() {
+        while (replayNanosLeft > 0 && !replays.isEmpty()) {
+            long beganNanos = clockNanos.getAsLong();
+            Replay replay = replays.remove();
+            replay.session.peer.replay(replay);
+            flush();
+            replayNanosLeft -= clockNanos.getAsLong() - beganNanos;
+        }
     }
 
     private void run(Runnable task) {

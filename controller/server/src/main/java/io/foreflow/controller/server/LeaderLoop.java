@@ -31,6 +31,9 @@ final class LeaderLoop {
 
     private static final int RELAYED_RENEWALS_PER_SECOND = 160_000;
 
+    /** With one, an announcement would often wait a whole round trip for the answer to the last. */
+    private static final int REPORTS_IN_FLIGHT_MAX = 4;
+
     private record Owed(PeerEvent.Reported report, long takenNanos) {}
 
     private final Term term;
@@ -48,6 +51,7 @@ final class LeaderLoop {
     private final Queue<Owed> owed = new ArrayDeque<>();
     private final Queue<Session> joiners = new ArrayDeque<>();
     private final Queue<PeerEvent> forPlanner = new ArrayDeque<>();
+    private final Queue<Replay> replays = new ArrayDeque<>();
     private boolean active;
 
     LeaderLoop(Term term, Ledger ledger, Proposals proposals, PlannerFeed feed, Meters meters, Controller.Parts parts) {
@@ -83,6 +87,9 @@ final class LeaderLoop {
             term.awaitingBook.add(joiners.remove());
         }
         // After the outbox, because guidance must follow Resume.
+        for (Replay replay = replays.poll(); replay != null; replay = replays.poll()) {
+            replay.session.peer.shard.replay(replay);
+        }
         if (!forPlanner.isEmpty()) {
             forPlanner.forEach(feed::add);
             forPlanner.clear();
@@ -149,15 +156,19 @@ final class LeaderLoop {
         }
     }
 
-    /** The agent may announce again at once. The planner places its live transfers anew when it gets to them. */
+    /** The agent may announce again at once. Its live transfers are placed anew when their turn comes. */
     private void resume(PeerEvent.Resumed resumed) {
         if (sessionTable.isCurrent(resumed.session())) {
             Resume.Builder resume = Resume.newBuilder()
-                    .setNextSequence(resumed.live().nextSequence())
-                    .setOldestLiveSequence(resumed.live().firstLiveFrom(0))
+                    .setNextSequence(resumed.replay().live.nextSequence())
+                    .setOldestLiveSequence(resumed.replay().live.firstLiveFrom(0))
                     .setReadsPacked(proposals.allowPacking())
+                    .setReportsInFlightMax(REPORTS_IN_FLIGHT_MAX)
                     .setRenewalMillis(renewalMillisOf(resumed.session()));
             outbox.send(resumed.session(), FromController.newBuilder().setResume(resume));
+            if (resumed.replay().live.size() > 0) {
+                replays.add(resumed.replay());
+            }
             forPlanner.add(resumed);
         }
     }

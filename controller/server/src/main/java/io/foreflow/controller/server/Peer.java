@@ -112,6 +112,13 @@ public final class Peer {
                 .setNonce(to.confirmedNonce));
     }
 
+    void replay(Replay replay) {
+        if (replay.session == session) {
+            replay.place(chosen -> send(replay.session, FromController.newBuilder().setAssignments(chosen)));
+            flushSoon();
+        }
+    }
+
     void sweep(long nowNanos) {
         if (session != null && nowNanos - session.lastNonceNanos > SESSION_SILENCE_NANOS) {
             close(session.id);
@@ -207,7 +214,7 @@ public final class Peer {
             }
             case REPORT -> {
                 require(current.resumed && current.isAgent(), message);
-                reported(current, message.getReport());
+                reported(current, message.getReport(), message.getFollowsReport());
             }
             case OBSERVATION -> {
                 require(current.resumed && current.isAgent(), message);
@@ -222,10 +229,11 @@ public final class Peer {
         }
     }
 
-    private void reported(Session current, Report report) throws BadMessageException {
+    private void reported(Session current, Report report, boolean followsReport) throws BadMessageException {
         Admission admission = current.term.admission;
         int bytes = report.getSerializedSize();
-        if (!admission.admitReport(bytes, report.getTransfersCount() > 0)) {
+        current.refused = (followsReport && current.refused) || !admission.admitReport(bytes, report.getTransfersCount() > 0);
+        if (current.refused) {
             shard.meters.reportsRefused.increment();
             send(current, FromController.newBuilder().setAnswer(Answer.REFUSED));
             return;
@@ -304,6 +312,12 @@ public final class Peer {
         unsent.add(message.build());
         boolean canWait = message.hasAssignments() || message.hasAdvice();
         if (!unflushed && (!canWait || shard.spendSparePacket())) {
+            flushSoon();
+        }
+    }
+
+    private void flushSoon() {
+        if (!unflushed) {
             unflushed = true;
             shard.needsFlush(this);
         }

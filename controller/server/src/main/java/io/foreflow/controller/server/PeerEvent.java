@@ -22,7 +22,12 @@ sealed interface PeerEvent {
     record Joined(Session session, Join join) implements PeerEvent {}
 
     /** From the ledger's thread: the transfers that a session which has joined starts with. */
-    record Resumed(Session session, TransferTable live) implements PeerEvent {}
+    record Resumed(Replay replay) implements PeerEvent {
+        @Override
+        public Session session() {
+            return replay.session;
+        }
+    }
 
     record Left(Session session) implements PeerEvent {}
 

@@ -1,5 +1,8 @@
 package io.foreflow.controller.server;
 
+import java.util.List;
+import io.foreflow.wire.Assignments;
+
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.protocol.TransferTable;
@@ -102,7 +105,7 @@ final class PlannerFeed {
             term.admission.planned(admitted.bytes());
             return guidedSessions.contains(session) ? tell(admitted, nowNanos) : 0;
         } else if (request instanceof PeerEvent.Resumed resumed) {
-            return resume(session, resumed.live(), nowNanos);
+            return resume(session, resumed.replay(), nowNanos);
         } else if (request instanceof PeerEvent.GivenUp) {
             term.planner.gaveUpOn(session.slot, nowNanos);
         } else if (guidedSessions.contains(session)) {
@@ -143,17 +146,19 @@ final class PlannerFeed {
         return request.bytes() / 8;
     }
 
-    private int resume(Session session, TransferTable live, long nowNanos) {
+    private int resume(Session session, Replay replay, long nowNanos) {
         if (session.ended) {
             return 0;
         }
         meters.sessionsResumed.increment();
         guidedSessions.add(session);
         term.planner.joined(session.node, nowNanos);
-        for (Transfers batch : live.all()) {
-            guidedSessions.reassign(session.slot, term.planner.place(session.slot, batch, nowNanos));
+        List<Assignments> assignments = replay.place(chosen -> guidedSessions.reassign(session.slot, chosen));
+        List<Transfers> batches = replay.live.all();
+        for (int i = 0; i < batches.size(); i++) {
+            term.planner.placed(session.slot, batches.get(i), assignments.get(i), nowNanos);
         }
-        return live.size();
+        return replay.live.size();
     }
 
     private void remove(Session session, long nowNanos) {

@@ -25,6 +25,9 @@ final class Session {
     /** One past the last transfer that this session has been let announce. */
     long nextSequence;
 
+    /** Whether its latest report was refused. The ledger would skip that one's transfers if it took a later one. */
+    boolean refused;
+
     /** Whether it has been told that it may send packed transfers. */
     boolean mayPack;
 

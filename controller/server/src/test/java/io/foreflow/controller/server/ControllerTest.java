@@ -113,7 +113,7 @@ class ControllerTest {
     }
 
     @Test
-    void anAgentThatLapsedAnnouncesAgainBeforeThePlannerHasReplayedIt() {
+    void anAgentThatLapsedIsAssignedAgainWithoutWaitingForThePlanner() {
         agent.announce(0, 2);
         rig.pass(10);
         agent.running = false;
@@ -124,11 +124,11 @@ class ControllerTest {
         agent.announce(2, 1);
         rig.pass(3);
         assertThat(agent.lapses).isOne();
-        assertThat(agent.assigned).containsExactly(2L);
+        assertThat(agent.assigned).containsExactly(0L, 1L, 2L);
 
         rig.planning = true;
         rig.pass(3);
-        assertThat(agent.assigned).containsExactlyInAnyOrder(0L, 1L, 2L);
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(3);
     }
 
     @Test
@@ -173,16 +173,56 @@ class ControllerTest {
     }
 
     @Test
-    void anAnnouncementIsTimedFromWhenItWasMadeThoughItWaitsBehindAnother() {
+    void anAnnouncementDoesNotWaitForTheAnswerToTheLast() {
         rig.committing = false;
-        agent.announce(0, 1);
+        for (int sequence = 0; sequence < 6; sequence++) {
+            agent.announce(sequence, 1);
+        }
+        rig.pass(20);
+        assertThat(agent.assigned).as("four reports are in flight").containsExactly(0L, 1L, 2L, 3L);
+
+        rig.committing = true;
+        rig.pass(5);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(6);
+        assertThat(ledger.size()).isEqualTo(6);
+    }
+
+    @Test
+    void aReportThatFollowsARefusedOneIsRefusedThoughThereIsRoomAgain() {
+        agent.announce(0, 10);
+        rig.pass(5);
+        rig.committing = false;
+        agent.receiver.ended(Fixtures.completed(0L, 1L, 2L));
+        rig.pass(50);
+        agent.deaf = true;
+        agent.announce(10, 1);
+        rig.pass(1);
+        rig.committing = true;
+        rig.pass(5);
+        assertThat(ledger.size()).isEqualTo(7);
+
+        agent.announce(11, 1);
+        rig.pass(5);
+        agent.deaf = false;
+        rig.pass(300);
+        assertThat(agent.receiver.counts().refusals()).isEqualTo(2);
+        assertThat(ledger.bookOf(0).transfers().all()).containsExactly(Fixtures.batch(3, 9));
+        assertThat(agent.lapses).isZero();
+    }
+
+    @Test
+    void anAnnouncementIsTimedFromWhenItWasMadeThoughItWaitsBehindOthers() {
+        rig.committing = false;
+        for (int sequence = 0; sequence < 4; sequence++) {
+            agent.announce(sequence, 1);
+        }
         rig.pass(10);
-        agent.announce(1, 1);
+        agent.announce(4, 1);
         rig.pass(100);
         Rig.drain(rig.commits, true);
 
         rig.pass(59);
-        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(1);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(4);
         assertThat(agent.leased).isTrue();
         rig.pass(1);
         assertThat(agent.leased).isFalse();

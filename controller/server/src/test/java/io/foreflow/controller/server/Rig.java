@@ -31,7 +31,11 @@ final class Rig implements ReplicatedLog {
     final class Agent extends RecordedGuidance implements ControllerLinks, PeerChannel {
         final AgentReceiver receiver;
         final Peer peer;
+        final Queue<Runnable> unheard = new ArrayDeque<>();
         boolean running = true;
+
+        /** What the controller sends waits meanwhile. */
+        boolean deaf;
 
         Agent(int host) {
             receiver = new AgentReceiver(
@@ -63,7 +67,7 @@ final class Rig implements ReplicatedLog {
         @Override
         public void send(FromController message) {
             if (running) {
-                events.add(() -> receiver.received(0, message, nowNanos));
+                (deaf ? unheard : events).add(() -> receiver.received(0, message, nowNanos));
             }
         }
 
@@ -119,6 +123,7 @@ final class Rig implements ReplicatedLog {
     void pass(int millis) {
         for (int i = 0; i < millis; i++) {
             nowNanos += MILLISECONDS.toNanos(1);
+            agents.forEach(agent -> drain(agent.unheard, !agent.deaf));
             agents.stream().filter(agent -> agent.running).forEach(agent -> agent.receiver.tick(nowNanos));
             drain(events, true);
             if (leaderRunning) {

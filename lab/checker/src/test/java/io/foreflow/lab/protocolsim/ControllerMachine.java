@@ -1,5 +1,9 @@
 package io.foreflow.lab.protocolsim;
 
+import io.foreflow.common.model.Topology;
+import java.util.function.Supplier;
+import io.foreflow.controller.planner.Planner;
+
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.BadInputException;
@@ -34,6 +38,7 @@ final class ControllerMachine extends Node {
     private OptionalInt wrongCount = OptionalInt.empty();
 
     private int listedCount;
+    private Topology topology = World.TOPOLOGY;
     Controller controller;
     ReplicaLogic replica;
     List<Life.Strand> shardThreads;
@@ -61,8 +66,8 @@ final class ControllerMachine extends Node {
         shardThreads = List.of(life.newStrand(), life.newStrand());
         meters = new SimpleMeterRegistry();
         controller = new Controller(new Controller.Parts(
-                World.TOPOLOGY,
-                () -> new ClusterPlanner(PlannerSettings.DEFAULT, World.TOPOLOGY),
+                topology,
+ plannersOf(topology),
                 world.transfersMax,
                 shardThreads,
                 () -> leaderLoop.execute(() -> controller.runLeader(log)),
@@ -101,6 +106,19 @@ final class ControllerMachine extends Node {
         leaderLoop.every(Controller.ROUND_NANOS, () -> controller.runLeader(log));
         planning.every(Controller.ROUND_NANOS, this::plan);
         life.newStrand().every(Controller.ROUND_NANOS, controller::runLedger);
+    }
+
+    /** Its topology file gains a rack, whose hosts and leaf never start. */
+    void addRack() {
+        Topology grown = Topology.uniform(
+                topology.countRacks() + 1, 2, topology.spines(), topology.nic(), topology.uplink(), topology.ruleCapacity());
+        topology = grown;
+        world.tally.topologyChanges += leads() ? 1 : 0;
+        network.execute(() -> controller.changeTopology(grown, plannersOf(grown)));
+    }
+
+    private static Supplier<Planner> plannersOf(Topology topology) {
+        return () -> new ClusterPlanner(PlannerSettings.DEFAULT, topology);
     }
 
     /** Restarts it with a wrong list of replicas, and puts the list right after a while. */

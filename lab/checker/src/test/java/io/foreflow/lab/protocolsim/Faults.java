@@ -39,7 +39,8 @@ final class Faults {
         REWIND,
         REPLACE,
         WRONG_PEERS,
-        LYING_RELAY
+        LYING_RELAY,
+        NEW_RACK
     }
 
     private final World world;
@@ -105,6 +106,7 @@ final class Faults {
                     relay.lyingUntilNanos = time.now() + spanNanos;
                 }
             }
+            case NEW_RACK -> world.controllers.forEach(each -> time.after(time.random.nextLong(spanNanos), each::addRack));
             case FILL -> fill(controller, spanNanos);
             case WIPE, REWIND, REPLACE -> loseDisk(kind, controller, spanNanos);
         }

@@ -32,7 +32,7 @@ class ProtocolTest {
 
         assertThat(List.of(
                         total.restores,
-                        total.lies,
+                        total.lies, total.topologyChanges,
                         total.startsRefused,
                         total.epochsRefused,
                         total.steeredPackets,

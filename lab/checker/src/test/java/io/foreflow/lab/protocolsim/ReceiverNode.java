@@ -1,5 +1,12 @@
 package io.foreflow.lab.protocolsim;
 
+import io.foreflow.wire.TopologySummary;
+import io.foreflow.common.net.Network;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+import io.foreflow.wire.Answer;
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.model.NodeId;
@@ -19,7 +26,7 @@ import java.util.stream.Stream;
 
 /** What agents and switches share: one thread, a production {@link Receiver}, and its connections. */
 abstract class ReceiverNode extends Node implements ControllerLinks {
-    private static final long NONE = -1;
+    
 
     Life.Strand loop;
     Receiver receiver;
@@ -28,7 +35,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     private Routes[] routes;
     // Seen on the wire, and so not the receiver's own word.
     private long latestWordSentNanos;
-    private long unansweredReportNanos;
+    private final Deque<Long> unansweredReportsNanos = new ArrayDeque<>();
 
     ReceiverNode(World world, NodeId id) {
         super(world, id);
@@ -46,14 +53,14 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
         routes = Stream.generate(() -> new Routes(relays().size()))
                 .limit(lines.length)
                 .toArray(Routes[]::new);
-        unansweredReportNanos = NONE;
+        unansweredReportsNanos.clear();
         receiver = newReceiver(new ReceiverIo(
                 lines.length,
                 this,
                 new Random(time.random.nextLong()),
                 history,
                 world.sabotage.safeguards(),
-                ControllerAccess.summarise(World.TOPOLOGY)));
+                summary()));
         loop.execute(this::tick);
         loop.every(100 * MS, this::connect);
     }
@@ -70,8 +77,8 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     /** Called whenever this node acts on a controller's guidance. */
     final void usedGuidance() {
         world.promises.guided(id, time.now() - latestWordSentNanos, "since a controller sent it anything");
-        if (unansweredReportNanos != NONE) {
-            world.promises.guided(id, time.now() - unansweredReportNanos, "after a report that is still unanswered");
+        if (!unansweredReportsNanos.isEmpty()) {
+            world.promises.guided(id, time.now() - unansweredReportsNanos.getFirst(), "after a report that is still unanswered");
         }
     }
 
@@ -84,8 +91,12 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
             if (!message.hasStanding() && !message.hasClose()) {
                 latestWordSentNanos = Math.max(latestWordSentNanos, sentNanos);
             }
-            if (message.hasAnswer() || message.hasResume()) {
-                unansweredReportNanos = NONE;
+            if (message.hasResume()) {
+                unansweredReportsNanos.clear();
+            } else if (message.getAnswer() == Answer.ACKNOWLEDGED) {
+                unansweredReportsNanos.pollFirst();
+            } else if (message.getAnswer() == Answer.REFUSED) {
+                unansweredReportsNanos.pollLast();
             }
             receiver.received(controller, message, time.now());
         });
@@ -108,7 +119,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     @Override
     public final void send(int controller, ToController message) {
         if (message.hasReport()) {
-            unansweredReportNanos = time.now();
+            unansweredReportsNanos.addLast(time.now());
         }
         if (lines[controller] != null) {
             lines[controller].toController(message);
@@ -125,6 +136,11 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     boolean isRelayed() {
         int controller = receiver.status().controller();
         return controller >= 0 && lines[controller] != null && lines[controller].isRelayed();
+    }
+
+    private TopologySummary summary() {
+        ControllerAccess access = ControllerAccess.of(Network.PLAIN, List.of(), World.TOPOLOGY);
+        return (id.role() == NodeId.Role.AGENT ? access.from(World.TOPOLOGY.hosts().get(id.index()), List.of()) : access).topology();
     }
 
     private List<RelayMachine> relays() {

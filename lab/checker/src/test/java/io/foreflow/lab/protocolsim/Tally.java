@@ -9,6 +9,7 @@ final class Tally {
     long terms;
     long restores;
     long lies;
+    long topologyChanges;
     long startsRefused;
     long acknowledged;
     long epochsRefused;
@@ -24,6 +25,7 @@ final class Tally {
         terms += other.terms;
         restores += other.restores;
         lies += other.lies;
+        topologyChanges += other.topologyChanges;
         startsRefused += other.startsRefused;
         acknowledged += other.acknowledged;
         epochsRefused += other.epochsRefused;
@@ -38,13 +40,12 @@ final class Tally {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%,d steps, %,d faults, %,d leaders, %,d snapshots restored, %,d wrong lists refused, %,d messages through lying relays, %,d transfers acknowledged, %,d epochs"
+                "%,d steps, %,d faults, %,d leaders, %,d changes of a leader's topology, %,d snapshots restored, %,d wrong lists refused, %,d messages through lying relays, %,d transfers acknowledged, %,d epochs"
                         + " refused, %,d packets steered and %,d ruled, %,d blocks verified; guidance was at most %d ms"
                         + " old, and placement resumed within %d ms of a leader's loss",
                 steps,
                 faults,
-                terms,
-                restores,
+                terms, topologyChanges, restores,
                 startsRefused,
                 lies,
                 acknowledged,

@@ -96,7 +96,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     /** A relay is a process of its own in a real rack, and so shares no thread with an agent. */
     private static EventLoopGroup relayLoops(String name, LoadConfig config) {
-        return Network.crowdedLoops(name, (threadsOf(config) + 1) / 2);
+        return Network.crowdedLoops(name, threadsOf(config));
     }
 
     private static int threadsOf(LoadConfig config) {
