@@ -1,7 +1,5 @@
 package io.foreflow.protocol;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.plan.Guidance;
@@ -15,10 +13,11 @@ import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +60,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     private boolean draining;
 
     private LongConsumer acknowledgements = end -> {};
-    
+
     private boolean announcedSinceFlush;
     private boolean packing;
     /** Since when announcements have waited for a report to carry them. */
@@ -215,8 +214,9 @@ public final class AgentReceiver extends Receiver implements Reports {
         if (inFlight.isEmpty() && queuedNanos.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long waitedNanos =
-                Math.max(inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().dueNanos(), nowNanos - queuedNanos.orElse(nowNanos));
+        long waitedNanos = Math.max(
+                inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().dueNanos(),
+                nowNanos - queuedNanos.orElse(nowNanos));
         return safeguards.leaseNanos() - waitedNanos;
     }
 
@@ -229,7 +229,10 @@ public final class AgentReceiver extends Receiver implements Reports {
     }
 
     private boolean mayAnnounce(long nowNanos) {
-        return !draining && inFlight.size() < inFlightMax && backlog.hasTransfersToOffer() && nowNanos - retryNanos >= 0;
+        return !draining
+                && inFlight.size() < inFlightMax
+                && backlog.hasTransfersToOffer()
+                && nowNanos - retryNanos >= 0;
     }
 
     private void offer(long nowNanos) {

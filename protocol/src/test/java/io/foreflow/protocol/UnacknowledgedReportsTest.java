@@ -1,11 +1,10 @@
 package io.foreflow.protocol;
 
-import io.foreflow.wire.Report;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Endings;
+import io.foreflow.wire.Report;
 import org.junit.jupiter.api.Test;
 
 class UnacknowledgedReportsTest {

@@ -96,7 +96,7 @@ public final class Controller implements StateMachine {
         this.topologyCheck = new TopologyCheck(parts.topology());
         this.shards = parts.shards().stream()
                 .map(thread -> new IoShard(thread, topologyCheck, meters, parts.wakeLeader(), parts.clockNanos()))
-.toList();
+                .toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
         this.ledgerBackoff = new BurstBackoff(sweptNanos);

@@ -1,7 +1,5 @@
 package io.foreflow.controller.server;
 
-import java.util.function.LongSupplier;
-
 import io.foreflow.wire.FromController;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

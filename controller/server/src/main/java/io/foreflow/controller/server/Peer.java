@@ -114,7 +114,8 @@ public final class Peer {
 
     void replay(Replay replay) {
         if (replay.session == session) {
-            replay.place(chosen -> send(replay.session, FromController.newBuilder().setAssignments(chosen)));
+            replay.place(
+                    chosen -> send(replay.session, FromController.newBuilder().setAssignments(chosen)));
             flushSoon();
         }
     }
@@ -232,7 +233,8 @@ public final class Peer {
     private void reported(Session current, Report report, boolean followsReport) throws BadMessageException {
         Admission admission = current.term.admission;
         int bytes = report.getSerializedSize();
-        current.refused = (followsReport && current.refused) || !admission.admitReport(bytes, report.getTransfersCount() > 0);
+        current.refused =
+                (followsReport && current.refused) || !admission.admitReport(bytes, report.getTransfersCount() > 0);
         if (current.refused) {
             shard.meters.reportsRefused.increment();
             send(current, FromController.newBuilder().setAnswer(Answer.REFUSED));

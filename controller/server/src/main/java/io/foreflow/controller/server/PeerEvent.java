@@ -1,7 +1,6 @@
 package io.foreflow.controller.server;
 
 import com.google.protobuf.ByteString;
-import io.foreflow.protocol.TransferTable;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;

@@ -1,14 +1,12 @@
 package io.foreflow.controller.server;
 
-import java.util.List;
-import io.foreflow.wire.Assignments;
-
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.Planner;
-import io.foreflow.protocol.TransferTable;
 import io.foreflow.wire.AgentReport;
+import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Transfers;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;

@@ -1,14 +1,12 @@
 package io.foreflow.lab.protocolsim;
 
-import io.foreflow.common.model.Topology;
-import java.util.function.Supplier;
-import io.foreflow.controller.planner.Planner;
-
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
 import io.foreflow.controller.planner.ClusterPlanner;
+import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.logic.RaftTiming;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.function.Supplier;
 
 /** The production controller and replica, on simulated threads and a simulated disk. */
 final class ControllerMachine extends Node {
@@ -67,7 +66,7 @@ final class ControllerMachine extends Node {
         meters = new SimpleMeterRegistry();
         controller = new Controller(new Controller.Parts(
                 topology,
- plannersOf(topology),
+                plannersOf(topology),
                 world.transfersMax,
                 shardThreads,
                 () -> leaderLoop.execute(() -> controller.runLeader(log)),
@@ -111,7 +110,12 @@ final class ControllerMachine extends Node {
     /** Its topology file gains a rack, whose hosts and leaf never start. */
     void addRack() {
         Topology grown = Topology.uniform(
-                topology.countRacks() + 1, 2, topology.spines(), topology.nic(), topology.uplink(), topology.ruleCapacity());
+                topology.countRacks() + 1,
+                2,
+                topology.spines(),
+                topology.nic(),
+                topology.uplink(),
+                topology.ruleCapacity());
         topology = grown;
         world.tally.topologyChanges += leads() ? 1 : 0;
         network.execute(() -> controller.changeTopology(grown, plannersOf(grown)));

@@ -106,7 +106,8 @@ final class Faults {
                     relay.lyingUntilNanos = time.now() + spanNanos;
                 }
             }
-            case NEW_RACK -> world.controllers.forEach(each -> time.after(time.random.nextLong(spanNanos), each::addRack));
+            case NEW_RACK ->
+                world.controllers.forEach(each -> time.after(time.random.nextLong(spanNanos), each::addRack));
             case FILL -> fill(controller, spanNanos);
             case WIPE, REWIND, REPLACE -> loseDisk(kind, controller, spanNanos);
         }

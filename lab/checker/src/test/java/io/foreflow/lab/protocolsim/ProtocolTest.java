@@ -32,7 +32,8 @@ class ProtocolTest {
 
         assertThat(List.of(
                         total.restores,
-                        total.lies, total.topologyChanges,
+                        total.lies,
+                        total.topologyChanges,
                         total.startsRefused,
                         total.epochsRefused,
                         total.steeredPackets,

@@ -1,24 +1,22 @@
 package io.foreflow.lab.protocolsim;
 
-import io.foreflow.wire.TopologySummary;
-import io.foreflow.common.net.Network;
-
-import java.util.ArrayDeque;
-import java.util.Deque;
-
-import io.foreflow.wire.Answer;
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Network;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.ControllerLinks;
 import io.foreflow.protocol.Receiver;
 import io.foreflow.protocol.ReceiverIo;
 import io.foreflow.protocol.Routes;
 import io.foreflow.protocol.relay.RelayGroups;
+import io.foreflow.wire.Answer;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -26,7 +24,6 @@ import java.util.stream.Stream;
 
 /** What agents and switches share: one thread, a production {@link Receiver}, and its connections. */
 abstract class ReceiverNode extends Node implements ControllerLinks {
-    
 
     Life.Strand loop;
     Receiver receiver;
@@ -78,7 +75,8 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     final void usedGuidance() {
         world.promises.guided(id, time.now() - latestWordSentNanos, "since a controller sent it anything");
         if (!unansweredReportsNanos.isEmpty()) {
-            world.promises.guided(id, time.now() - unansweredReportsNanos.getFirst(), "after a report that is still unanswered");
+            world.promises.guided(
+                    id, time.now() - unansweredReportsNanos.getFirst(), "after a report that is still unanswered");
         }
     }
 
@@ -140,7 +138,10 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
 
     private TopologySummary summary() {
         ControllerAccess access = ControllerAccess.of(Network.PLAIN, List.of(), World.TOPOLOGY);
-        return (id.role() == NodeId.Role.AGENT ? access.from(World.TOPOLOGY.hosts().get(id.index()), List.of()) : access).topology();
+        return (id.role() == NodeId.Role.AGENT
+                        ? access.from(World.TOPOLOGY.hosts().get(id.index()), List.of())
+                        : access)
+                .topology();
     }
 
     private List<RelayMachine> relays() {
