@@ -1,12 +1,10 @@
 package io.foreflow.common.net;
 
 import io.foreflow.common.BadInputException;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509CRL;
@@ -17,7 +15,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /**
  * What a node's {@link TlsFiles} held at one moment. Nodes and {@code doctor} both judge certificates by it.
@@ -94,13 +94,29 @@ public record Certificates(
                 : Optional.of("is not signed by " + files.authority());
     }
 
-    SslContext serverContext() {
-        return build(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
-    }
-
-    /** A certificate names a node and not a host, so {@link Network#isFrom} takes the place of the host name check. */
-    SslContext clientContext() {
-        return build(SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
+    /**
+     * For clients and servers alike. Netty's builder would load Bouncy Castle's signed jars, and stretch a password for a
+     * key store that never leaves memory, which together take most of a second at every start.
+     */
+    SSLContext context() {
+        try {
+            char[] noPassword = {};
+            KeyStore own = emptyStore();
+            own.setKeyEntry("own", key, noPassword, chain.toArray(X509Certificate[]::new));
+            KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keys.init(own, noPassword);
+            KeyStore trusted = emptyStore();
+            for (X509Certificate authority : authorities) {
+                trusted.setCertificateEntry(Integer.toString(trusted.size()), authority);
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(trusted);
+            SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
+            context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException | IOException e) {
+            throw new BadInputException("tls: " + e.getMessage(), e);
+        }
     }
 
     /** By serial number alone, since a new authority may shut out what the old one signed. Serials are random. */
@@ -140,11 +156,9 @@ public record Certificates(
         }
     }
 
-    private SslContext build(SslContextBuilder builder) {
-        try {
-            return builder.trustManager(authorities).protocols("TLSv1.3").build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new BadInputException("tls: " + e.getMessage(), e);
-        }
+    private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        return store;
     }
 }

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.NotSslRecordException;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
@@ -25,6 +24,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.slf4j.Logger;
@@ -35,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * connections are closed only if the new authority file refuses their other end.
  */
 final class Tls {
+    static final String PROTOCOL = "TLSv1.3";
+
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
     private static final int RELOAD_SECONDS = 2;
     private static final Duration REFUSAL_REPEAT = Duration.ofMinutes(1);
@@ -43,9 +46,9 @@ final class Tls {
     private static final ScheduledExecutorService RELOADER =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificates", true));
 
-    private record Loaded(Certificates certificates, Certificates.Expiry expiry, SslContext server, SslContext client) {
+    private record Loaded(Certificates certificates, Certificates.Expiry expiry, SSLContext context) {
         Loaded(Certificates certificates) {
-            this(certificates, certificates.expiry(), certificates.serverContext(), certificates.clientContext());
+            this(certificates, certificates.expiry(), certificates.context());
         }
     }
 
@@ -73,8 +76,14 @@ final class Tls {
         return loaded.certificates;
     }
 
+    /** A certificate names a node and not a host, so {@link Network#isFrom} takes the place of the host name check. */
     void secure(Channel channel, boolean asServer, Executor handshakes) {
-        SslHandler handler = (asServer ? loaded.server : loaded.client).newHandler(channel.alloc(), handshakes);
+        SSLEngine engine = loaded.context.createSSLEngine();
+        engine.setUseClientMode(!asServer);
+        engine.setNeedClientAuth(true);
+        engine.setEnabledProtocols(new String[] {PROTOCOL});
+        engine.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"});
+        SslHandler handler = new SslHandler(engine, handshakes);
         channel.pipeline().addLast(handler, new PeerCheck(channel, handler));
     }
 
