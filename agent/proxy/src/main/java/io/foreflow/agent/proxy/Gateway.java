@@ -85,6 +85,7 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     private FetchRoutes fetchRoutes;
     private final List<Channel> listeners = new ArrayList<>();
     private final Set<Relay> relays = new HashSet<>();
+    private int awaitingServer;
 
     public Gateway(
             GatewayConfig config,
@@ -162,7 +163,8 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     /** How many connections would lose bytes if the process ended now. */
     public int busyConnections() {
         long nowNanos = System.nanoTime();
-        return (int) relays.stream().filter(relay -> relay.isBusy(nowNanos)).count();
+        return awaitingServer
+                + (int) relays.stream().filter(relay -> relay.isBusy(nowNanos)).count();
     }
 
     @Override
@@ -171,6 +173,11 @@ public final class Gateway implements AutoCloseable, MeterBinder {
                 .description("Connections being carried, to and from this host.")
                 .register(registry);
         fabric().ifPresent(present -> present.bindTo(registry));
+    }
+
+    /** Leaves new clients in the kernel's queue, for the next process that has these sockets. */
+    public void stopAccepting() {
+        listeners.forEach(listener -> listener.config().setAutoRead(false));
     }
 
     /**
@@ -271,7 +278,9 @@ public final class Gateway implements AutoCloseable, MeterBinder {
     }
 
     private void join(Duplex client, ChannelFuture connecting, Function<Duplex, Relay> relayTo) {
+        awaitingServer++;
         connecting.addListener(done -> {
+            awaitingServer--;
             if (done.isSuccess()) {
                 run(relayTo.apply(sockets.on(connecting.channel())));
             } else {

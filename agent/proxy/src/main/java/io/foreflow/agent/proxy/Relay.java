@@ -32,7 +32,8 @@ public class Relay {
     private boolean closed;
     private boolean serverEnded;
     private boolean clientSpokeLast;
-    private long spokenNanos = System.nanoTime() - UNPARSED_QUIET_NANOS;
+    /** A client that has just connected is about to speak. */
+    private long spokenNanos = System.nanoTime();
 
     public Relay(Duplex client, Duplex server) {
         this.client = client;

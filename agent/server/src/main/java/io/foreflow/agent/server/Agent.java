@@ -93,10 +93,7 @@ public final class Agent implements HostService {
         this.network = Network.of(config.tls());
         this.gateway = new Gateway(
                 config.gateway(), topology, config.host(), LeafLink.over(network), loop, new Interception());
-        this.drain = new Drain(timers, gateway::busyConnections, () -> {
-            gateway.hangUp();
-            stopped.complete(null);
-        });
+        this.drain = Drain.of(gateway, timers, stopped);
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         Cache cache = config.cache()
@@ -162,6 +159,11 @@ public final class Agent implements HostService {
     @Override
     public CompletableFuture<Void> stopped() {
         return stopped;
+    }
+
+    @Override
+    public Drain drain() {
+        return drain;
     }
 
     @Override

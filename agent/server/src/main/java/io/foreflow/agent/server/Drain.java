@@ -1,17 +1,23 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.proxy.Gateway;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Waits for a moment when stopping would cut nothing. A busy host may have none within the limit, and then the
- * frameworks' retries cover what is cut.
+ * Waits until the next process is ready, and then for a moment when stopping would cut nothing. A busy host may have none
+ * within the limit, and then the frameworks' retries cover the fetches that are cut.
  */
-final class Drain {
+public final class Drain {
     private static final long POLL_NANOS = 50_000_000;
 
-    /** Long enough for the operator's command to learn how many connections are about to be cut. */
+    /**
+     * Long enough for the last clients' first calls to be answered, since Spark never repeats one of those, and for the
+     * operator's command to learn how many connections are about to be cut.
+     */
     private static final long NOTICE_NANOS = 500_000_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Drain.class);
@@ -21,17 +27,32 @@ final class Drain {
 
     private final Timers timers;
     private final IntSupplier busyConnections;
+    private final Runnable stopAccepting;
     private final Runnable stop;
+    private volatile BooleanSupplier mayLeave = () -> true;
     private int cutConnections;
 
-    Drain(Timers timers, IntSupplier busyConnections, Runnable stop) {
+    Drain(Timers timers, IntSupplier busyConnections, Runnable stopAccepting, Runnable stop) {
         this.timers = timers;
         this.busyConnections = busyConnections;
+        this.stopAccepting = stopAccepting;
         this.stop = stop;
     }
 
-    /** The first look comes later, so that the reply to the operator leaves first. */
-    void begin(long limitNanos) {
+    static Drain of(Gateway gateway, Timers timers, CompletableFuture<Void> stopped) {
+        return new Drain(timers, gateway::busyConnections, gateway::stopAccepting, () -> {
+            gateway.hangUp();
+            stopped.complete(null);
+        });
+    }
+
+    /** While a drain is under way, the loop asks this often. No limit overrides it. */
+    public void leaveOnlyIf(BooleanSupplier condition) {
+        mayLeave = condition;
+    }
+
+    /** Safe from any thread. The first look comes later, so that the reply to the operator leaves first. */
+    public void begin(long limitNanos) {
         long deadlineNanos = timers.nanoTime() + limitNanos;
         timers.after(4 * POLL_NANOS, () -> watch(deadlineNanos));
     }
@@ -42,13 +63,14 @@ final class Drain {
 
     private void watch(long deadlineNanos) {
         int busy = busyConnections.getAsInt();
-        if (busy == 0) {
-            stop.run();
-        } else if (timers.nanoTime() - deadlineNanos < 0) {
+        if (!mayLeave.getAsBoolean() || (busy > 0 && timers.nanoTime() - deadlineNanos < 0)) {
             timers.after(POLL_NANOS, () -> watch(deadlineNanos));
+        } else if (busy == 0) {
+            stop.run();
         } else {
             LOG.warn("The drain has reached its limit, and cuts {} busy connection(s)", busy);
             cutConnections = busy;
+            stopAccepting.run();
             timers.after(NOTICE_NANOS, stop);
         }
     }

@@ -13,6 +13,7 @@ public final class FallbackForwarder implements HostService {
     private final AgentConfig config;
     private final Network network;
     private final Forwarder forwarder;
+    private final Drain drain;
 
     public FallbackForwarder(HostSettings settings, Problems problems) {
         config = settings.agent();
@@ -20,17 +21,18 @@ public final class FallbackForwarder implements HostService {
                 .orElse(Network.PLAIN);
         forwarder =
                 new Forwarder(config.gateway(), settings.topology(), config.host(), network, LeafLink.over(network));
+        drain = Drain.of(forwarder.gateway(), Timers.of(forwarder.loop(), stopped::completeExceptionally), stopped);
     }
 
     @Override
     public void start(ListeningSockets ports, Problems problems) {
         forwarder.gateway().start(ports);
-        Drain drain = new Drain(
-                Timers.of(loop(), stopped::completeExceptionally), forwarder.gateway()::busyConnections, () -> {
-                    forwarder.gateway().hangUp();
-                    stopped.complete(null);
-                });
         StatusPort.open(forwarder.status(), config, network, loop(), drain, problems);
+    }
+
+    @Override
+    public Drain drain() {
+        return drain;
     }
 
     @Override

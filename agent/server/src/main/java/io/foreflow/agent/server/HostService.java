@@ -11,6 +11,8 @@ public interface HostService {
 
     EventLoop loop();
 
+    Drain drain();
+
     /** Completes when it has been drained, and exceptionally if it can no longer be trusted to carry on. */
     CompletableFuture<Void> stopped();
 }

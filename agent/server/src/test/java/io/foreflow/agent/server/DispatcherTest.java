@@ -356,6 +356,23 @@ class DispatcherTest {
     }
 
     @Test
+    void aDrainWaitsForItsSuccessorPastItsLimitAndStopsAcceptingBeforeItCuts() {
+        AtomicBoolean successorReady = new AtomicBoolean();
+        List<String> steps = new ArrayList<>();
+        Drain drain = new Drain(timers, () -> 1, () -> steps.add("stop accepting"), () -> steps.add("stop"));
+        drain.leaveOnlyIf(successorReady::get);
+        drain.begin(0);
+        timers.passMillis(5000);
+        assertThat(steps).isEmpty();
+
+        successorReady.set(true);
+        timers.passMillis(400);
+        assertThat(steps).containsExactly("stop accepting");
+        timers.passMillis(200);
+        assertThat(steps).containsExactly("stop accepting", "stop");
+    }
+
+    @Test
     void aDrainWaitsForEveryKindOfConnectionButNotPastItsLimit() {
         Link parsed = new Link().ask("get a 500");
         Link opaque = new Link().ask("encrypt");
@@ -365,8 +382,8 @@ class DispatcherTest {
         Link passed = new Link().ask("get c 500");
         AtomicBoolean patient = new AtomicBoolean();
         AtomicBoolean hasty = new AtomicBoolean();
-        Drain hastyDrain = new Drain(timers, this::busyConnections, () -> hasty.set(true));
-        new Drain(timers, this::busyConnections, () -> patient.set(true)).begin(30_000_000_000L);
+        Drain hastyDrain = new Drain(timers, this::busyConnections, () -> {}, () -> hasty.set(true));
+        new Drain(timers, this::busyConnections, () -> {}, () -> patient.set(true)).begin(30_000_000_000L);
         hastyDrain.begin(1_000_000_000L);
 
         timers.passMillis(2000);
