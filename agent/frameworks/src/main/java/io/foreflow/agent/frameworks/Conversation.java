@@ -1,6 +1,9 @@
 package io.foreflow.agent.frameworks;
 
+import io.foreflow.common.model.Block;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts both directions of a connection to a shuffle server into labelled pieces, without changing a byte. It takes
@@ -21,6 +24,15 @@ public interface Conversation extends AutoCloseable {
         /** The client says that it belongs to this application. Nothing has proved it, so it is only a label. */
         default void introduced(String application) {}
 
+        /**
+         * The client is about to ask for these blocks. If they need no holding, it returns what is to hear of them. They
+         * then make no {@link Request}: what asks for them comes as {@link #toServer}, and their answers as {@link
+         * #unheldAnswers}. If it returns null, it may be asked again.
+         */
+        default @Nullable UnheldFetches letPass(List<Block> blocks) {
+            return null;
+        }
+
         void requested(Request request);
 
         /** The client's next bytes must not overtake the held requests, so those must be sent now. */
@@ -28,6 +40,11 @@ public interface Conversation extends AutoCloseable {
 
         /** Server bytes that are not payload: headers, and control replies. */
         void toClient(ByteBuf bytes);
+
+        /** Headers and payload together, of any number of fetches that were let pass. */
+        default void unheldAnswers(ByteBuf bytes) {
+            toClient(bytes);
+        }
 
         /** The server has begun one of a request's blocks. Its payload follows. */
         void blockStarted(Request request, int block);

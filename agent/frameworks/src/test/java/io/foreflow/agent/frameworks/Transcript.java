@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** Writes down what a conversation says, and releases every piece. */
 public final class Transcript implements Conversation.Listener {
@@ -15,12 +16,35 @@ public final class Transcript implements Conversation.Listener {
     public final ByteArrayOutputStream toClient = new ByteArrayOutputStream();
     public final List<String> events = new ArrayList<>();
     public final List<Request> requests = new ArrayList<>();
+    public boolean letsPass;
+
     private long payloadBytes;
     private boolean answering;
 
     @Override
     public void toServer(ByteBuf bytes) {
         take(bytes, toServer);
+    }
+
+    @Override
+    public @Nullable UnheldFetches letPass(List<Block> blocks) {
+        return !letsPass
+                ? null
+                : new UnheldFetches() {
+                    @Override
+                    public void asked() {
+                        events.add("passing");
+                    }
+
+                    @Override
+                    public void started() {}
+
+                    @Override
+                    public void ended(int block, long bytes, boolean complete) {
+                        events.add((complete ? "passed " : "failed ")
+                                + blocks.get(block).firstPartition() + " with " + bytes);
+                    }
+                };
     }
 
     @Override

@@ -32,6 +32,8 @@ final class BlockCache {
 
     private static final long READ_ON_MAX_BYTES = 16_000_000;
 
+    private static final int CACHED_LOADS_MIN = 64;
+
     /** Where a range's bytes are. */
     enum State {
         ABSENT,
@@ -70,6 +72,8 @@ final class BlockCache {
     private long wastedBytes;
     private long version;
     private long freedBytes;
+    /** How many loads in a row have found all of their pages there. */
+    private int cachedLoads;
 
     BlockCache(HostScheduler.Actions actions, Inventory inventory) {
         this.actions = actions;
@@ -90,8 +94,18 @@ final class BlockCache {
         return 2 * inventory.liveBytes() <= capacityBytes();
     }
 
+    /** Whether there is room for everything, and no load has lately found anything missing. */
+    boolean seemsAllCached() {
+        return cachedLoads == CACHED_LOADS_MIN && hasRoomToSpare();
+    }
+
     long heldBytes() {
         return heldBytes;
+    }
+
+    /** A load or a probe has found all of its pages there, or has not. */
+    void found(boolean wasCached) {
+        cachedLoads = wasCached ? Math.min(cachedLoads + 1, CACHED_LOADS_MIN) : 0;
     }
 
     long freeBytes() {
@@ -268,7 +282,9 @@ final class BlockCache {
     }
 
     void dropUnheld(LocalOutput output) {
-        drop(output, 0, output.file.partitions());
+        if (cachedLoads < CACHED_LOADS_MIN) {
+            drop(output, 0, output.file.partitions());
+        }
     }
 
     boolean isLoadingAny(LocalOutput output, int first, int end) {

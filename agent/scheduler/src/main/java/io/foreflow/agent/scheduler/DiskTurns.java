@@ -130,7 +130,7 @@ final class DiskTurns implements DiskGate.Valve {
     /** These loads wait in the kernel, so they need no turn at the gate. */
     private void queuePasses(long nowNanos) {
         Passes passes = readAhead.passes;
-        if (passes.isIdle()) {
+        if (passes.isIdle() || cache.seemsAllCached()) {
             return;
         }
         passes.memory.age(nowNanos);

@@ -65,7 +65,7 @@ final class Fetches {
     void requested(Read read, long nowNanos) {
         open++;
         read.output.asked(read);
-        readAhead.requested(read, nowNanos);
+        readAhead.requested(read.output, read.block(), nowNanos);
         cache.refresh(read.output, read.block().firstPartition(), nowNanos);
         arrived.add(read);
     }
@@ -304,8 +304,7 @@ final class Fetches {
     }
 
     BlockCache.State stateOf(Read read) {
-        // The passes go on all the same, and so find out when that stops being true.
-        if (readAhead.passes.memory.seemsAllCached() && readAhead.passes.loadsFirst(read)) {
+        if (cache.seemsAllCached() && readAhead.passes.loadsFirst(read)) {
             return BlockCache.State.LOADED;
         }
         return cache.stateOf(

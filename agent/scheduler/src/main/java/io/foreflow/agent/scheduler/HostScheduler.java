@@ -53,6 +53,22 @@ public interface HostScheduler extends Observer, Guidance {
         long memoryBytes();
     }
 
+    /** Whether all that is being read seems to be in memory. If so, news of files and reducers can wait a little. */
+    default boolean hasNothingToGain() {
+        return false;
+    }
+
+    /**
+     * Whether these blocks, which a reducer on that host is about to fetch, would gain nothing from being scheduled. If
+     * so, they are never {@link #requested}, and each is only said to have {@link #passed}. A refusal changes nothing.
+     */
+    default boolean letPass(List<Block> blocks, int destination, long nowNanos) {
+        return false;
+    }
+
+    /** A block that was let pass has been sent. */
+    default void passed(Block block) {}
+
     /** The request has arrived, though others may be ahead of it on its connection. */
     void requested(Fetch fetch, long nowNanos);
 

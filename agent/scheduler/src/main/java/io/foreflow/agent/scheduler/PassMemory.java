@@ -32,8 +32,6 @@ final class PassMemory {
     /** A search for memory that has failed is not repeated sooner than this. */
     private static final long SEARCH_NANOS = 50_000_000;
 
-    private static final int CACHED_LOADS_MIN = 64;
-
     /** A reducer that reads the files itself. */
     private record LocalTask(LocalShuffle shuffle, int first, int end) {}
 
@@ -49,8 +47,6 @@ final class PassMemory {
 
     private long agedNanos;
     private long searchedNanos;
-    /** How many loads in a row have found all of their pages there. */
-    private int cachedLoads;
 
     PassMemory(BlockCache cache, Map<LocalShuffle, ReadingFront> fronts, long seekBytes) {
         this.cache = cache;
@@ -65,20 +61,15 @@ final class PassMemory {
     void loaded(CacheRead load, Load.Outcome outcome) {
         if (fronts.containsKey(load.output.shuffle)) {
             loads.add(load);
-            cachedLoads = outcome == Load.Outcome.WAS_CACHED ? Math.min(cachedLoads + 1, CACHED_LOADS_MIN) : 0;
+            cache.found(outcome == Load.Outcome.WAS_CACHED);
         }
     }
 
     /** The kernel frees the oldest pages first, so what maps write would push out what has been read from the disk. */
     void writtenBesideReaders(LocalOutput output) {
-        if (!loads.isEmpty() && cachedLoads < CACHED_LOADS_MIN) {
+        if (!loads.isEmpty()) {
             cache.dropUnheld(output);
         }
-    }
-
-    /** Whether there is room for everything, and no load has lately found anything missing. */
-    boolean seemsAllCached() {
-        return cachedLoads == CACHED_LOADS_MIN && cache.hasRoomToSpare();
     }
 
     void startedHere(LocalShuffle shuffle, int first, int end, long nowNanos) {

@@ -2,6 +2,7 @@ package io.foreflow.agent.scheduler;
 
 import io.foreflow.agent.scheduler.SchedulerSettings.Announce;
 import io.foreflow.common.history.History;
+import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Topology;
@@ -28,6 +29,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Guide guide;
     private final BlockCache cache;
     private final DiskTurns turns;
+    private final CacheProbe probe;
     private final Fetches fetches;
     private final Steerer steerer;
     private final ReadAhead readAhead;
@@ -56,6 +58,7 @@ public final class PredictiveScheduler implements HostScheduler {
         predictor = new Predictor(settings, host, announcements, history);
         guide = new Guide(announcements, topology, host, settings.assignments());
         cache = new BlockCache(actions, inventory);
+        probe = new CacheProbe(cache, actions);
         turns = new DiskTurns(settings, (double) topology.nic().bytesPerSecond(), actions, cache, inventory, guide);
         fetches = turns.fetches;
         steerer = turns.steerer;
@@ -169,6 +172,45 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public boolean hasNothingToGain() {
+        return cache.queuesLoads() && cache.seemsAllCached();
+    }
+
+    @Override
+    public boolean letPass(List<Block> blocks, int destination, long nowNanos) {
+        if (!hasNothingToGain()) {
+            return false;
+        }
+        for (Block block : blocks) {
+            LocalOutput output = inventory.find(block.output());
+            if (output == null
+                    || !output.shuffle.live
+                    || !readAhead.passes.takes(output)
+                    || predictor.mayConcern(output, block)) {
+                return false;
+            }
+        }
+        // One block shows the reducer to the policies, which take over if not all is cached after all.
+        Block first = blocks.get(0);
+        LocalOutput output = track(first.output(), nowNanos);
+        predictor.askedBy(destination);
+        readAhead.requested(output, first, nowNanos);
+        probe.check(output, nowNanos);
+        return true;
+    }
+
+    @Override
+    public void passed(Block block) {
+        LocalOutput output = inventory.find(block.output());
+        if (output != null) {
+            inventory.served(output, block.sizeBytes());
+            if (output.shuffle.live) {
+                cache.served(output, block.firstPartition(), block.endPartition());
+            }
+        }
+    }
+
+    @Override
     public void requested(Fetch fetch, long nowNanos) {
         MapOutput file = fetch.block().output();
         LocalOutput output = Objects.requireNonNullElseGet(inventory.findDeleted(file), () -> track(file, nowNanos));
@@ -178,6 +220,7 @@ public final class PredictiveScheduler implements HostScheduler {
             observations.askedFor(fetch.block(), fetch.destination());
         }
         fetches.requested(read, nowNanos);
+        probe.check(output, nowNanos);
     }
 
     @Override
@@ -220,7 +263,11 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void loadEnded(Load load, Load.Outcome outcome, long nowNanos) {
-        turns.loadEnded(Objects.requireNonNull(load.state), outcome, nowNanos);
+        if (load.state == null) {
+            probe.ended(load, outcome);
+        } else {
+            turns.loadEnded(load.state, outcome, nowNanos);
+        }
     }
 
     @Override
@@ -286,6 +333,9 @@ public final class PredictiveScheduler implements HostScheduler {
         boolean readsFilesItself = (destination == host && !predictor.servesOwnHost())
                 || shuffle.outputs.first().file.isFetchedUnseen();
         readAhead.reducerSeen(shuffle, firstPartition, endPartition, readsFilesItself, nowNanos);
+        if (shuffle.live) {
+            probe.check(shuffle.outputs.first(), nowNanos);
+        }
     }
 
     private void tick(long nowNanos) {

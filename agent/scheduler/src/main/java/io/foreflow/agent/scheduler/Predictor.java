@@ -108,7 +108,7 @@ final class Predictor {
         if (read.large) {
             arrivedBytes += read.sizeBytes;
         }
-        servesOwnHost |= destination == host;
+        askedBy(destination);
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
             return false;
         }
@@ -170,6 +170,16 @@ final class Predictor {
             read.output.markUnfetched(block.firstPartition(), block.endPartition());
             predict(read.output, block.firstPartition(), block.endPartition(), read.fetch.destination(), nowNanos);
         }
+    }
+
+    void askedBy(int destination) {
+        servesOwnHost |= destination == host;
+    }
+
+    /** Whether a fetch of this block could be a transfer, or a piece of one, or contradict a prediction. */
+    boolean mayConcern(LocalOutput output, Block block) {
+        int partitions = Math.max(output.shuffle.rangeMaxPartitions, block.endPartition() - block.firstPartition());
+        return block.sizeBytes() >= largeBytes || isWorthPredicting(output.shuffle, 0, partitions);
     }
 
     boolean servesOwnHost() {

@@ -127,13 +127,12 @@ final class ReadAhead {
         return 2 * shuffle.remainingBytes < shuffle.sizeBytes;
     }
 
-    void requested(Read read, long nowNanos) {
-        if (!enabled || read.output.removed || hasTooManyBlocks(read.output.shuffle)) {
+    void requested(LocalOutput output, Block block, long nowNanos) {
+        if (!enabled || output.removed || hasTooManyBlocks(output.shuffle)) {
             return;
         }
-        LocalOutput output = read.output;
-        int first = read.block().firstPartition();
-        int end = read.block().endPartition();
+        int first = block.firstPartition();
+        int end = block.endPartition();
         if (isReadAgain(output.shuffle, first, cache.isDone(output, first))) {
             startOver(output.shuffle);
         }

@@ -30,13 +30,23 @@ public final class FetchTiming {
         }
     }
 
+    /** Another fetch has ended, which arrived and was sent together with this one, and has no timing of its own. */
+    public void companionEnded(long bytes, long nowNanos) {
+        reducer.connection.host.parsed.hold().record(0, TimeUnit.NANOSECONDS);
+        count(bytes, false, nowNanos);
+    }
+
     /** Call it once, whether the fetch was answered or given up. */
     public void ended(long bytes, boolean readAhead, long nowNanos) {
         ended = true;
+        count(bytes, readAhead, nowNanos);
+        reducer.remove(this, nowNanos);
+    }
+
+    private void count(long bytes, boolean readAhead, long nowNanos) {
         FetchMeter host = reducer.connection.host;
         host.parsed.fetch().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
         host.totals.fetched(bytes, managed, readAhead);
         reducer.account.totals.fetched(bytes, managed, readAhead);
-        reducer.remove(this, nowNanos);
     }
 }

@@ -78,6 +78,7 @@ final class Dispatcher {
         timers.every(SAMPLE_NANOS, () -> {
             readClock();
             connections.forEach(ServedConnection::tick);
+            adapter.setRelaxed(scheduler.hasNothingToGain());
             settle.request();
         });
     }

@@ -2,14 +2,18 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Request;
+import io.foreflow.agent.frameworks.UnheldFetches;
 import io.foreflow.agent.measure.ConnectionMeter;
 import io.foreflow.agent.measure.Wait;
 import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.proxy.Relay;
 import io.foreflow.agent.scheduler.Connection;
 import io.foreflow.common.model.Block;
+import io.foreflow.common.model.Steering;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to the shuffle server, which an executor's tasks may share. It has the adapter cut both directions into
@@ -31,6 +35,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     private final Conversation conversation;
     private final ConnectionMeter meter;
     private final ServerOutbox outbox;
+    private final PassingFetches passing;
 
     private String application = "";
     private long heardNanos;
@@ -44,6 +49,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         this.requests = new HeldRequests(this, dispatcher, open, outbox);
         this.answers = new Answers(this, dispatcher, open, client);
         this.meter = dispatcher.meter().connected();
+        this.passing = new PassingFetches(dispatcher, meter);
         this.conversation = dispatcher.adapter().serve(this);
     }
 
@@ -62,6 +68,11 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     @Override
     public void introduced(String name) {
         application = name;
+    }
+
+    @Override
+    public @Nullable UnheldFetches letPass(List<Block> blocks) {
+        return passing.letPass(blocks, clientHost);
     }
 
     @Override
@@ -86,6 +97,12 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     public void toClient(ByteBuf bytes) {
         meter.answered(bytes.readableBytes(), dispatcher.nowNanos());
         client.write(bytes);
+    }
+
+    @Override
+    public void unheldAnswers(ByteBuf bytes) {
+        client.steer(Steering.DEFAULT, false);
+        client.writePayload(bytes);
     }
 
     @Override
@@ -161,7 +178,7 @@ final class ServedConnection extends Relay implements Conversation.Listener {
         }
         if (answers.isInBlock()) {
             answers.progressed(bytes);
-        } else {
+        } else if (!passing.isInBlock()) {
             meter.answered(bytes, dispatcher.nowNanos());
         }
     }
@@ -205,5 +222,6 @@ final class ServedConnection extends Relay implements Conversation.Listener {
     private void passOnAndForget() {
         requests.sendAll();
         answers.giveUp();
+        passing.giveUp();
     }
 }

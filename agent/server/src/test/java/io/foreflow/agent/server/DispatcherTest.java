@@ -101,6 +101,30 @@ class DispatcherTest {
     }
 
     @Test
+    void fetchesThatAreLetPassWaitForNoGateAndAreCountedToTheEnd() {
+        new Link().ask("get a 500");
+        new Link().ask("get b 500");
+        Link link = new Link().ask("cached c 10 20 30").answer(10);
+        assertThat(link.server.written).hasSize(1);
+        assertThat(link.client.written).hasSize(1);
+
+        link.client.listener.closed();
+
+        assertThat(dispatcher.counts().completed).isOne();
+        assertThat(dispatcher.counts().abandoned).isEqualTo(2);
+        assertThat(dispatcher.counts().servedBytes).isEqualTo(10);
+        assertThat(dispatcher.meter().sample(timers.nanoTime()).getTraffic().getManagedBytes())
+                .isEqualTo(10);
+    }
+
+    @Test
+    void fetchesThatAreLetPassKeepNeitherTheCapNorThePathOfTheOneAhead() {
+        Link link = steered().answer(5000).ask("cached b 10");
+        assertThat(link.answer(995_000).server.reading).isTrue();
+        assertThat(link.answer(10).client.steering).isEqualTo(Steering.DEFAULT);
+    }
+
+    @Test
     void aHalfCloseComesAfterEveryHeldRequest() {
         Link link = new Link().ask("get a 500").ask("get b 500");
         link.client.listener.inputEnded();
@@ -429,7 +453,9 @@ class DispatcherTest {
                         case "heldBack" -> heldBack.add((Boolean) arguments[1]);
                         default -> {}
                     }
-                    if (deaf && method.getName().equals("advance")) {
+                    if (method.getName().equals("letPass")) {
+                        return true;
+                    } else if (deaf && method.getName().equals("advance")) {
                         return Long.MAX_VALUE;
                     }
                     return method.invoke(real, arguments);

@@ -6,6 +6,7 @@ import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Departure;
 import io.foreflow.agent.frameworks.Request;
+import io.foreflow.agent.frameworks.UnheldFetches;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
@@ -16,11 +17,13 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A framework with one disk, and one message to a buffer. A client says {@code get NAME SIZE...} for blocks of those
  * sizes, and the server answers with their bytes. {@code encrypt} turns a connection opaque; {@code gone} asks for a
- * deleted file, {@code unchecked} without proof, and {@code push} to {@code pushed} is one message. The rest is control.
+ * deleted file, {@code unchecked} without proof, {@code cached} for blocks to be let pass, and {@code push} to {@code pushed} is one message. The rest is control.
  */
 final class ToyAdapter implements Adapter {
     private final Observer observer;
@@ -56,9 +59,21 @@ final class ToyAdapter implements Adapter {
     @Override
     public void close() {}
 
+    private List<Block> blocksOf(List<String> words) {
+        List<Block> blocks = new ArrayList<>();
+        for (String size : words.subList(2, words.size())) {
+            MapOutput output =
+                    new ListedOutput(Shuffle.of("toy", 0), outputs++, 0, 1, partition -> Long.parseLong(size));
+            observer.outputWritten(output, 0);
+            blocks.add(new Block(output, 0, 1));
+        }
+        return blocks;
+    }
+
     private final class Talk implements Conversation {
         private final Listener listener;
         private final ArrayDeque<Request> asked = new ArrayDeque<>();
+        private @Nullable UnheldFetches unheld;
         private int block;
         private long leftBytes;
 
@@ -70,14 +85,7 @@ final class ToyAdapter implements Adapter {
         public void fromClient(ByteBuf bytes) {
             List<String> words = List.of(bytes.toString(UTF_8).split(" ", -1));
             if (List.of("get", "gone", "unchecked").contains(words.get(0))) {
-                List<Block> blocks = new ArrayList<>();
-                for (String size : words.subList(2, words.size())) {
-                    MapOutput output =
-                            new ListedOutput(Shuffle.of("toy", 0), outputs++, 0, 1, partition -> Long.parseLong(size));
-                    observer.outputWritten(output, 0);
-                    blocks.add(new Block(output, 0, 1));
-                }
-                asked.add(new Request(bytes, 0, blocks) {
+                asked.add(new Request(bytes, 0, blocksOf(words)) {
                     @Override
                     public boolean isAuthorized() {
                         return !words.get(0).equals("unchecked");
@@ -90,6 +98,11 @@ final class ToyAdapter implements Adapter {
                 });
                 listener.requested(asked.getLast());
                 return;
+            }
+            if (words.get(0).equals("cached")) {
+                List<Block> blocks = blocksOf(words);
+                unheld = Objects.requireNonNull(listener.letPass(blocks));
+                blocks.forEach(block -> unheld.asked());
             }
             if (words.get(0).startsWith("push")) {
                 listener.partToServer(bytes, words.get(0).equals("pushed"));
@@ -105,7 +118,12 @@ final class ToyAdapter implements Adapter {
         @Override
         public void fromServer(ByteBuf bytes) {
             Request request = asked.peek();
-            if (request == null) {
+            if (request == null && unheld != null) {
+                unheld.started();
+                unheld.ended(block++, bytes.readableBytes(), true);
+                listener.unheldAnswers(bytes);
+                return;
+            } else if (request == null) {
                 listener.toClient(bytes);
                 return;
             }

@@ -123,6 +123,13 @@ public final class Deployment implements AutoCloseable {
         }
     }
 
+    /** See {@link io.foreflow.agent.frameworks.Adapter#setRelaxed}. */
+    public void setRelaxed(boolean relaxed) {
+        if (inotify != null) {
+            inotify.setRelaxed(relaxed);
+        }
+    }
+
     /** How often a directory was listed again because its events were lost. */
     public long rescans() {
         return all().mapToLong(Volume::rescans).sum();

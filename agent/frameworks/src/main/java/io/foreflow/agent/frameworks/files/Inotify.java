@@ -38,6 +38,9 @@ final class Inotify implements AutoCloseable {
     /** After events that nobody wanted, so that a map's hundreds of temporary files come in a few batches. */
     private static final long PAUSE_NANOS = 2_000_000;
 
+    /** After any events, while relaxed. A busy executor logs hundreds of lines a second, and each would wake three threads. */
+    private static final long RELAXED_PAUSE_NANOS = 50_000_000;
+
     /** Called on the reading thread, which it must not block. */
     interface Subscriber {
         /** Returns whether the name matters. */
@@ -55,6 +58,7 @@ final class Inotify implements AutoCloseable {
     private final Map<Integer, List<Subscriber>> subscribers = new HashMap<>();
 
     private boolean closed;
+    private volatile boolean relaxed;
 
     Inotify() {
         this(newInstance());
@@ -89,6 +93,10 @@ final class Inotify implements AutoCloseable {
             subscribers.computeIfAbsent(watch, key -> new ArrayList<>(1)).add(subscriber);
         }
         return () -> unsubscribe(watch, subscriber);
+    }
+
+    void setRelaxed(boolean relaxed) {
+        this.relaxed = relaxed;
     }
 
     /** Ending a watch raises an event, which wakes the reading thread to close the descriptor. */
@@ -133,8 +141,8 @@ final class Inotify implements AutoCloseable {
                 }
                 wanted = dispatch(ByteBuffer.wrap(events, 0, length).order(ByteOrder.nativeOrder()));
             }
-            if (!wanted && length < events.length / 2) {
-                LockSupport.parkNanos(PAUSE_NANOS);
+            if ((relaxed || !wanted) && length < events.length / 2) {
+                LockSupport.parkNanos(relaxed ? RELAXED_PAUSE_NANOS : PAUSE_NANOS);
             }
         }
     }

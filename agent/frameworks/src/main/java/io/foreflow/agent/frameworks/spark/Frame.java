@@ -62,6 +62,12 @@ final class Frame {
         };
     }
 
+    /** The length of the frame at the reader index, if it asks for a chunk or answers that and its head is in hand. Otherwise 0. */
+    static long chunkMessageBytes(ByteBuf bytes, boolean fromClient) {
+        boolean isChunk = bytes.readableBytes() >= BODY && type(bytes) <= CHUNK_FAILURE;
+        return isChunk && headBytes(bytes, fromClient) == BODY ? bytes.getLong(bytes.readerIndex()) : 0;
+    }
+
     static int type(ByteBuf head) {
         return head.getByte(head.readerIndex() + Long.BYTES);
     }

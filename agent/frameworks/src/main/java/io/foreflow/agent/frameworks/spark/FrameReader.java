@@ -10,6 +10,20 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader {
     /** Gets views that are valid during the call, and retains what it keeps. */
     interface Sink {
+        /**
+         * Whether the chunk message at the reader index, whose head is in hand, need not be cut from its neighbours. If
+         * not, it may be offered again before it comes to {@link #head}.
+         */
+        default boolean letsPass(ByteBuf bytes) {
+            return false;
+        }
+
+        /** The last byte of the frame that was last let pass has come. */
+        default void passingEnded() {}
+
+        /** Consecutive frames that were let pass, of which the first and the last may be in part. */
+        default void passed(ByteBuf bytes) {}
+
         void head(ByteBuf head, long bodyBytes);
 
         void body(ByteBuf bytes, boolean last);
@@ -26,6 +40,7 @@ final class FrameReader {
     private @Nullable ByteBuf partialHead;
 
     private long bodyBytesLeft;
+    private long passingBytesLeft;
     private boolean lost;
 
     FrameReader(boolean fromClient, Allowance memory, Sink sink) {
@@ -41,6 +56,8 @@ final class FrameReader {
                 int count = (int) Math.min(bodyBytesLeft, bytes.readableBytes());
                 bodyBytesLeft -= count;
                 sink.body(bytes.readSlice(count), bodyBytesLeft == 0);
+            } else if (passingBytesLeft > 0 || (partialHead == null && beginPassing(bytes))) {
+                pass(bytes);
             } else if (lost) {
                 sink.unparsed(bytes.readSlice(bytes.readableBytes()));
             } else if (partialHead != null) {
@@ -59,15 +76,19 @@ final class FrameReader {
     }
 
     long skippableBytes() {
-        return Math.max(0, bodyBytesLeft - 1);
+        return Math.max(0, bodyBytesLeft + passingBytesLeft - 1);
     }
 
     void skipped(int bytes) {
-        bodyBytesLeft -= bytes;
+        if (passingBytesLeft > 0) {
+            passingBytesLeft -= bytes;
+        } else {
+            bodyBytesLeft -= bytes;
+        }
     }
 
     boolean isInFrame() {
-        return bodyBytesLeft > 0 || partialHead != null;
+        return bodyBytesLeft > 0 || passingBytesLeft > 0 || partialHead != null;
     }
 
     /** Stops parsing, and hands over whatever was waiting for the rest of its head. */
@@ -77,6 +98,25 @@ final class FrameReader {
         if (waiting != null) {
             sink.unparsed(waiting);
         }
+    }
+
+    private boolean beginPassing(ByteBuf bytes) {
+        long length = lost ? 0 : Frame.chunkMessageBytes(bytes, fromClient);
+        passingBytesLeft = length > 0 && sink.letsPass(bytes) ? length : 0;
+        return passingBytesLeft > 0;
+    }
+
+    private void pass(ByteBuf bytes) {
+        int start = bytes.readerIndex();
+        do {
+            int count = (int) Math.min(passingBytesLeft, bytes.readableBytes());
+            bytes.skipBytes(count);
+            passingBytesLeft -= count;
+            if (passingBytesLeft == 0) {
+                sink.passingEnded();
+            }
+        } while (passingBytesLeft == 0 && beginPassing(bytes));
+        sink.passed(bytes.slice(start, bytes.readerIndex() - start));
     }
 
     private void complete(ByteBuf start, ByteBuf bytes) {
@@ -90,7 +130,11 @@ final class FrameReader {
             giveUp();
         } else if (needed == head.readableBytes()) {
             takePartialHead();
-            deliver(head);
+            if (beginPassing(head)) {
+                pass(head);
+            } else {
+                deliver(head);
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Request;
+import io.foreflow.agent.frameworks.UnheldFetches;
 import io.foreflow.common.model.Block;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Blocks that are too large for memory are downloaded to files instead. Spark's client gives each download's reply
  * to its oldest open download without looking at the reply's name, so no download may overtake another, of whatever
- * stream: their tasks would silently get each other's blocks.
+ * stream: their tasks would silently get each other's blocks. So downloads are never let pass.
  */
 final class OpenStreams {
     /** The {@link Request#stream} of every download. The server's own numbers are not negative. */
@@ -44,6 +45,12 @@ final class OpenStreams {
         State state = State.LOOKING_FOR_FILES;
         List<Block> blocks = List.of();
         int nextChunk;
+
+        /** Set if its chunks are let pass. They then make no requests, and are only counted. */
+        @Nullable
+        UnheldFetches unheld;
+
+        int unheldAnswers;
 
         Stream(int chunks) {
             this.chunks = chunks;
@@ -104,6 +111,30 @@ final class OpenStreams {
         Stream stream = new Stream(chunks);
         byId.put(handle.stream(), stream);
         host.resolve(open, blocks -> resolved(open, handle.stream(), stream, blocks));
+    }
+
+    /** Whether the request for a chunk at the reader index goes straight to the server. If so, it has been counted. */
+    boolean letsPass(ByteBuf frame) {
+        return deferred.isEmpty() && letsPass(byId.get(Frame.id(frame)), Frame.chunk(frame));
+    }
+
+    /** If the answer at the reader index is to a chunk that was let pass, returns what is to hear of it. */
+    @Nullable
+    UnheldFetches unheldAnswer(ByteBuf frame) {
+        long id = Frame.id(frame);
+        Stream stream = byId.get(id);
+        int chunk = Frame.chunk(frame);
+        if (stream == null
+                || stream.unheld == null
+                || chunk < 0
+                || chunk >= stream.nextChunk
+                || stream.unheldAnswers == stream.nextChunk) {
+            return null;
+        }
+        if (++stream.unheldAnswers == stream.chunks) {
+            remove(id, stream);
+        }
+        return stream.unheld;
     }
 
     /** Takes a view of a request for a chunk or a download. */
@@ -183,6 +214,22 @@ final class OpenStreams {
         return stream != null && stream.state == State.LOOKING_FOR_FILES;
     }
 
+    /** Like labelling, it is decided for a whole stream. */
+    private boolean letsPass(@Nullable Stream stream, int chunk) {
+        if (stream == null || chunk != stream.nextChunk || chunk == stream.chunks) {
+            return false;
+        }
+        if (chunk == 0 && stream.state == State.LABELLED) {
+            stream.unheld = listener.letPass(stream.blocks);
+        }
+        UnheldFetches unheld = stream.unheld;
+        if (unheld != null) {
+            stream.nextChunk++;
+            unheld.asked();
+        }
+        return unheld != null;
+    }
+
     private void ask(ByteBuf frame) {
         Messages.ChunkName name = nameOf(frame);
         Stream stream = name == null ? null : byId.get(name.stream());
@@ -191,7 +238,9 @@ final class OpenStreams {
                 listener.releaseHeld();
             }
             listener.toServer(copyOf(frame));
-        } else if (name.chunk() != stream.nextChunk || name.chunk() == stream.chunks) {
+        } else if (!isDownload(frame) && letsPass(stream, name.chunk())) {
+            listener.toServer(copyOf(frame));
+        } else if (name.chunk() != stream.nextChunk || name.chunk() == stream.chunks || stream.unheld != null) {
             // Spark's client never does this, and only the server can say what it means.
             deferred.addFirst(copyOf(frame));
             lost.run();

@@ -51,6 +51,11 @@ public final class SparkAdapter implements Adapter {
     }
 
     @Override
+    public void setRelaxed(boolean relaxed) {
+        deployment.setRelaxed(relaxed);
+    }
+
+    @Override
     public Conversation serve(Conversation.Listener listener) {
         return new SparkConversation(catalog, this::accepted, all, listener);
     }

@@ -2,6 +2,7 @@ package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Request;
+import io.foreflow.agent.frameworks.UnheldFetches;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.function.Consumer;
@@ -142,6 +143,18 @@ final class SparkConversation implements Conversation {
 
     private final class FromClient implements FrameReader.Sink {
         @Override
+        public boolean letsPass(ByteBuf bytes) {
+            boolean passes = streams.letsPass(bytes);
+            unansweredRequests += passes ? 1 : 0;
+            return passes;
+        }
+
+        @Override
+        public void passed(ByteBuf bytes) {
+            toServer(bytes);
+        }
+
+        @Override
         public void head(ByteBuf head, long bodyBytes) {
             int type = Frame.type(head);
             unansweredRequests += type == Frame.ONE_WAY ? 0 : 1;
@@ -177,6 +190,44 @@ final class SparkConversation implements Conversation {
     }
 
     private final class FromServer implements FrameReader.Sink {
+        /** These describe the answer that was last let pass. */
+        private @Nullable UnheldFetches unheld;
+
+        private int chunk;
+        private long payloadBytes;
+        private boolean complete;
+
+        @Override
+        public boolean letsPass(ByteBuf bytes) {
+            UnheldFetches fetches = streams.unheldAnswer(bytes);
+            if (fetches == null) {
+                return false;
+            }
+            unansweredRequests--;
+            unheld = fetches;
+            chunk = Frame.chunk(bytes);
+            complete = Frame.type(bytes) == Frame.CHUNK_SUCCESS;
+            payloadBytes = complete ? bytes.getLong(bytes.readerIndex()) - Frame.BODY : 0;
+            fetches.started();
+            return true;
+        }
+
+        @Override
+        public void passingEnded() {
+            if (unheld != null && !opaque) {
+                unheld.ended(chunk, payloadBytes, complete);
+            }
+        }
+
+        @Override
+        public void passed(ByteBuf bytes) {
+            if (opaque) {
+                toClient(bytes);
+            } else {
+                listener.unheldAnswers(bytes.retain());
+            }
+        }
+
         @Override
         public void head(ByteBuf head, long bodyBytes) {
             int type = Frame.type(head);

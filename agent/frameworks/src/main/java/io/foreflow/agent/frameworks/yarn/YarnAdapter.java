@@ -34,6 +34,11 @@ public final class YarnAdapter implements Adapter {
     }
 
     @Override
+    public void setRelaxed(boolean relaxed) {
+        deployment.setRelaxed(relaxed);
+    }
+
+    @Override
     public Conversation serve(Conversation.Listener listener) {
         return new Undecided(listener);
     }

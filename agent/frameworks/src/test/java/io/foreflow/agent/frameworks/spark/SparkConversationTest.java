@@ -94,6 +94,7 @@ class SparkConversationTest {
     private final Host host = new Host();
     private final Set<String> coalescing = new HashSet<>();
     private final AllConversations all = new AllConversations();
+    private boolean letsPass;
 
     @Property(seed = "1", tries = 300)
     void labelsEveryKindOfFetchHoweverTheBytesAreCut(@ForAll long seed) {
@@ -119,8 +120,28 @@ class SparkConversationTest {
         assertThat(coalescing).containsExactly("app");
     }
 
+    @Property(seed = "6", tries = 300)
+    void countsStreamsThatAreLetPassAndStillHoldsDownloads(@ForAll long seed) {
+        letsPass = true;
+        assertThat(play(TURNS, new Random(seed)).events)
+                .containsExactly(
+                        "passing",
+                        "passing",
+                        "asked 4-7 of 1500",
+                        "passing",
+                        "passed 0 with 0",
+                        "started 0",
+                        "answered 0 with 1500",
+                        "passed 2 with 200",
+                        "failed 3 with 0",
+                        "passing",
+                        "passing",
+                        "passed 1 with 100",
+                        "passed 2 with 500");
+    }
+
     @Property(seed = "2", tries = 5000)
-    void passesOnDamagedTrafficUnchanged(@ForAll long seed) {
+    void passesOnDamagedTrafficUnchanged(@ForAll long seed, @ForAll boolean letsPass) {
         Random random = new Random(seed);
         List<byte[]> turns = new ArrayList<>(TURNS.stream().map(byte[]::clone).toList());
         for (int left = 1 + random.nextInt(4); left > 0; left--) {
@@ -132,6 +153,7 @@ class SparkConversationTest {
         byte[] flush = new byte[1 << 16];
         Arrays.fill(flush, (byte) -1);
         Transcript transcript = new Transcript();
+        transcript.letsPass = letsPass;
         try (Conversation conversation = new SparkConversation(host, this::accepted, all, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             for (int left = 70; left > 0 && !transcript.events.contains("opaque"); left--) {
@@ -205,6 +227,25 @@ class SparkConversationTest {
     }
 
     @Test
+    void aStreamThatIsLetPassStillWaitsBehindALookup() {
+        Transcript transcript = new Transcript();
+        transcript.letsPass = true;
+        Conversation conversation = new SparkConversation(host, this::accepted, all, transcript);
+        byte[] calls = join(call(1, fetch(WRITER, 0, SLOW_MAP, false, 1)), call(2, fetch(WRITER, 0, 7, false, 2)));
+        byte[] requests = join(ask(50, 0), ask(51, 0));
+        feed(conversation, List.of(calls, join(handle(1, 50, 1), handle(2, 51, 1)), requests), new Random(1));
+        assertThat(transcript.toServer.toByteArray()).isEqualTo(calls);
+
+        host.lookups.get(0).accept(true);
+        assertThat(transcript.toServer.toByteArray()).isEqualTo(join(calls, requests));
+        conversation.fromServer(Unpooled.wrappedBuffer(chunk(50, 0, 100)));
+        assertThat(conversation.awaitsReply()).isTrue();
+        conversation.fromServer(Unpooled.wrappedBuffer(chunk(51, 0, 200)));
+        assertThat(conversation.awaitsReply()).isFalse();
+        assertThat(transcript.events).containsExactly("passing", "passing", "passed 1 with 100", "passed 2 with 200");
+    }
+
+    @Test
     void becomesOpaqueOnceWhenEncryptionBegins() {
         Transcript transcript =
                 play(List.of(TURNS.get(0), TURNS.get(1), Wire.filler(3), Wire.filler(700)), new Random(1));
@@ -270,7 +311,8 @@ class SparkConversationTest {
 
     /** Well-formed frames of every kind, with few ids, in any order and from either side. */
     @Property(seed = "4", tries = 3000)
-    void passesOnAnySequenceOfFramesAndKeepsNothingAfterwards(@ForAll long seed) {
+    void passesOnAnySequenceOfFramesAndKeepsNothingAfterwards(@ForAll long seed, @ForAll boolean letsPass) {
+        this.letsPass = letsPass;
         Random random = new Random(seed);
         List<byte[]> turns = new ArrayList<>();
         for (int round = random.nextInt(12); round >= 0; round--) {
@@ -299,9 +341,11 @@ class SparkConversationTest {
     }
 
     @Property(seed = "5", tries = 300)
-    void skippingAnyPartOfABlockLosesNoEvent(@ForAll long seed) {
+    void skippingAnyPartOfABlockLosesNoEvent(@ForAll long seed, @ForAll boolean letsPass) {
+        this.letsPass = letsPass;
         Random random = new Random(seed);
         Transcript transcript = new Transcript();
+        transcript.letsPass = letsPass;
         Conversation conversation = new SparkConversation(host, this::accepted, all, transcript);
         for (int turn = 0; turn < TURNS.size(); turn++) {
             if (turn % 2 == 0) {
@@ -334,6 +378,7 @@ class SparkConversationTest {
 
     private Transcript play(List<byte[]> turns, Random random) {
         Transcript transcript = new Transcript();
+        transcript.letsPass = letsPass;
         try (Conversation conversation = new SparkConversation(host, this::accepted, all, transcript)) {
             List<ByteArrayOutputStream> sent = feed(conversation, turns, random);
             assertThat(transcript.toServer.toByteArray()).isEqualTo(sent.get(0).toByteArray());

@@ -1,0 +1,86 @@
+package io.foreflow.agent.scheduler;
+
+import static io.foreflow.agent.scheduler.TestHost.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.MapOutput;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A host with a page cache, whose loads have all found their pages there. */
+class AllCachedTest {
+    private final CacheHost host = new CacheHost() {
+        @Override
+        public boolean queuesLoads() {
+            return true;
+        }
+    };
+    private final List<MapOutput> files;
+
+    AllCachedTest() {
+        host.launch(host.find(0, 70, 10, 1000).get(0), 0, 10);
+        host.idle(1);
+        while (!host.loads.isEmpty()) {
+            host.finishLoad(Load.Outcome.WAS_CACHED);
+        }
+        files = host.find(1, 20, 100, 100_000);
+        host.launch(files.get(0), 0, 4);
+    }
+
+    @Test
+    void smallBlocksPassAndOnlyOneProbeIsRead() {
+        assertThat(letPass(files, 0)).isTrue();
+        assertThat(host.loads)
+                .singleElement()
+                .extracting(load -> load.range().sizeBytes())
+                .isEqualTo(100_000L);
+    }
+
+    @Test
+    void blocksThatHavePassedAreNotReadAheadOnceAProbeHasMissed() {
+        letPass(files, 0);
+        files.forEach(file -> host.scheduler.passed(new Block(file, 0, 1)));
+        host.loaded.clear();
+
+        host.finishLoad(Load.Outcome.FROM_DISK);
+
+        assertThat(letPass(files, 1)).isFalse();
+        assertThat(host.loaded).isNotEmpty().allMatch(range -> range.firstPartition() > 0);
+    }
+
+    @Test
+    void aProbeThatDoesNotEndCountsAsAMiss() {
+        host.idle(1);
+        letPass(files, 0);
+        assertThat(letPass(files, 1)).isFalse();
+    }
+
+    @Test
+    void nothingPassesOnceTheShufflesMayNotFit() {
+        host.memoryBytes = 300 * MB;
+        assertThat(letPass(files, 0)).isFalse();
+    }
+
+    @Test
+    void largeBlocksAreStillScheduledSoThatTheyCanBeSteered() {
+        List<MapOutput> large = host.find(2, 2, 4, 2 * MB);
+        host.launch(large.get(0), 0, 1);
+        assertThat(letPass(large, 0)).isFalse();
+    }
+
+    @Test
+    void aStreamThatNamesADeletedFileDoesNotPass() {
+        host.scheduler.outputRemoved(files.get(7), host.nowNanos);
+        assertThat(letPass(files, 0)).isFalse();
+    }
+
+    private boolean letPass(List<MapOutput> outputs, int partition) {
+        List<Block> blocks = outputs.stream()
+                .map(file -> new Block(file, partition, partition + 1))
+                .toList();
+        boolean passes = host.scheduler.letPass(blocks, 1, host.nowNanos);
+        host.scheduler.advance(host.nowNanos);
+        return passes;
+    }
+}
