@@ -294,9 +294,11 @@ final class BlockCache {
 
     /** The loads that have been in flight for longer than they may. */
     List<CacheRead> loadsPast(ToLongFunction<CacheRead> limitNanos, long nowNanos) {
-        return inFlight.stream()
-                .filter(load -> nowNanos - load.startedNanos >= limitNanos.applyAsLong(load))
-                .toList();
+        return inFlight.isEmpty()
+                ? List.of()
+                : inFlight.stream()
+                        .filter(load -> nowNanos - load.startedNanos >= limitNanos.applyAsLong(load))
+                        .toList();
     }
 
     /** Call it just before a partition is marked as seen. */

@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class CriticalReducers implements ReadPolicy {
     private static final int WANTED_MAX = 256;
 
-    private record Wanted(LocalOutput output, Block block) {}
+    private record Wanted(LocalOutput output, Block block, long sizeBytes) {}
 
     private final BlockCache cache;
     private final Guide guide;
-    private final List<Wanted> wanted = new ArrayList<>();
+    private final PerDisk<List<Wanted>> wanted = new PerDisk<>(disk -> new ArrayList<>());
+    private int count;
 
     CriticalReducers(BlockCache cache, Guide guide) {
         this.cache = cache;
@@ -28,31 +29,34 @@ final class CriticalReducers implements ReadPolicy {
     void want(LocalShuffle shuffle, int first, Announcements announcements) {
         for (LocalOutput output : shuffle.outputs) {
             long sequence = output.awaitedAt(first);
-            if (sequence != Read.UNANNOUNCED && wanted.size() < WANTED_MAX) {
-                wanted.add(
-                        new Wanted(output, new Block(output.file, first, first + announcements.partitions(sequence))));
+            if (sequence != Read.UNANNOUNCED && count < WANTED_MAX) {
+                Block block = new Block(output.file, first, first + announcements.partitions(sequence));
+                wanted.of(output.disk).add(new Wanted(output, block, block.sizeBytes()));
+                count++;
             }
         }
     }
 
     void forgetAll() {
-        wanted.clear();
+        wanted.all().forEach(List::clear);
+        count = 0;
     }
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
+        if (count == 0) {
+            return null;
+        }
         Block best = null;
         long bestRank = waiter == null ? Long.MAX_VALUE : waiter.overdue ? Long.MIN_VALUE : waiter.rank;
-        for (Iterator<Wanted> each = wanted.iterator(); each.hasNext(); ) {
+        for (Iterator<Wanted> each = wanted.of(disk).iterator(); each.hasNext(); ) {
             Wanted next = each.next();
             Block block = next.block;
-            if (next.output.disk != disk) {
-                continue;
-            }
             if (next.output.awaitedAt(block.firstPartition()) == Read.UNANNOUNCED
                     || cache.holdsAny(next.output, block.firstPartition(), block.endPartition())) {
                 each.remove();
-            } else if (block.sizeBytes() <= cache.freeBytes()) {
+                count--;
+            } else if (next.sizeBytes <= cache.freeBytes()) {
                 long rank = guide.rankOf(next.output.shuffle, block.firstPartition());
                 best = rank < bestRank ? block : best;
                 bestRank = Math.min(rank, bestRank);

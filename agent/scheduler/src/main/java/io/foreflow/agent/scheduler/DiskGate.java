@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,8 @@ final class DiskGate {
     private static final int CRAWL_FETCHES_PER_SECOND = 4;
 
     private static final long OVERDUE_RANK = -1;
+    private static final Comparator<DiskStream> BY_EFFECTIVE_RANK =
+            (one, other) -> Long.compare(one.effectiveRank, other.effectiveRank);
 
     /** In order of arrival. */
     final List<Read> waiting = new ArrayList<>();
@@ -130,7 +133,7 @@ final class DiskGate {
     void ended(DiskStream stream, boolean wasRead, long nowNanos) {
         activeNanos = nowNanos;
         if (running.remove(stream)) {
-            meter.ended(stream, wasRead, running.stream().allMatch(CacheRead.class::isInstance), nowNanos);
+            meter.ended(stream, wasRead, areAllRunning(CacheRead.class::isInstance), nowNanos);
         } else if (stream instanceof Read read) {
             stalls.ended(read);
         }
@@ -175,6 +178,15 @@ final class DiskGate {
         waiting.forEach(action);
     }
 
+    private boolean areAllRunning(Predicate<DiskStream> test) {
+        for (int i = 0; i < running.size(); i++) {
+            if (!test.test(running.get(i))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     int streams() {
         return running.size();
     }
@@ -213,7 +225,7 @@ final class DiskGate {
         if (!firstCome) {
             pace(next != null && room(next) <= 0 ? next : null, nowNanos);
         }
-        boolean idleWithWork = !waiting.isEmpty() && running.stream().allMatch(stream -> stream.heldBack);
+        boolean idleWithWork = !waiting.isEmpty() && areAllRunning(stream -> stream.heldBack);
         meter.enter(regime(), running.size(), next != null, idleWithWork, nowNanos);
         undecided = false;
     }
@@ -268,9 +280,7 @@ final class DiskGate {
 
     /** Of equals, earlier reducers go first. They end sooner, and free their slots and what is held for them. */
     private static boolean isMoreUrgent(Read read, Read other) {
-        return read.rank != other.rank
-                ? read.rank < other.rank
-                : read.block().firstPartition() < other.block().firstPartition();
+        return read.rank != other.rank ? read.rank < other.rank : read.firstPartition < other.firstPartition;
     }
 
     /** The time that the waiters need. */
@@ -324,7 +334,7 @@ final class DiskGate {
             makeWayFor(blocked, nowNanos);
         }
         // Stable, so that of equals the one that is flowing keeps the disk.
-        running.sort(Comparator.comparingLong(stream -> stream.effectiveRank));
+        running.sort(BY_EFFECTIVE_RANK);
         int flowing = 0;
         for (int i = 0; i < running.size(); i++) {
             DiskStream stream = running.get(i);

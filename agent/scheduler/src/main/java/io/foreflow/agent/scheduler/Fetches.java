@@ -66,7 +66,7 @@ final class Fetches {
         open++;
         read.output.asked(read);
         readAhead.requested(read.output, read.block(), nowNanos);
-        cache.refresh(read.output, read.block().firstPartition(), nowNanos);
+        cache.refresh(read.output, read.firstPartition, nowNanos);
         arrived.add(read);
     }
 
@@ -104,8 +104,8 @@ final class Fetches {
         boolean wasHit = read.stage == Read.Stage.CACHED;
         moveTo(read, Read.Stage.ENDED);
         LocalOutput output = read.output;
-        int first = read.block().firstPartition();
-        int end = read.block().endPartition();
+        int first = read.firstPartition;
+        int end = read.endPartition;
         output.answered(read);
         if (wasReleased && !(wasHit && complete)) {
             cache.evict(output, first, end, partition -> !output.isAskedFor(partition));
@@ -240,14 +240,13 @@ final class Fetches {
         addOwed(read.connection, read.remainingBytes());
         if (!hit) {
             if (read.output.shuffle.live) {
-                cache.setDone(
-                        read.output, read.block().firstPartition(), read.block().endPartition(), true);
+                cache.setDone(read.output, read.firstPartition, read.endPartition, true);
             }
             gates.touch(read.output.disk).run(read, nowNanos);
             readOn(read);
         } else {
             read.fetch.wasReadAhead = true;
-            cache.refresh(read.output, read.block().firstPartition(), nowNanos);
+            cache.refresh(read.output, read.firstPartition, nowNanos);
             steerer.sendingFromCache(read);
         }
         if (read.bundle != null) {
@@ -307,8 +306,7 @@ final class Fetches {
         if (cache.seemsAllCached() && readAhead.passes.loadsFirst(read)) {
             return BlockCache.State.LOADED;
         }
-        return cache.stateOf(
-                read.output, read.block().firstPartition(), read.block().endPartition());
+        return cache.stateOf(read.output, read.firstPartition, read.endPartition);
     }
 
     /**

@@ -1,13 +1,12 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
+import it.unimi.dsi.fastutil.objects.ObjectRBTreeSet;
 import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +54,33 @@ final class GangReads implements ReadPolicy {
     }
 
     /** One gang's blocks in one file. */
-    private record Run(Gang gang, LocalOutput output, long sizeBytes, long serial) {}
+    private record Run(Gang gang, LocalOutput output, long sizeBytes, long serial) implements Comparable<Run> {
+        @Override
+        public int compareTo(Run other) {
+            int turn = Long.compare(gang.turnNanos, other.gang.turnNanos);
+            return turn != 0 ? turn : Long.compare(serial, other.serial);
+        }
+    }
 
     /** One disk's runs, in turn. */
     private static final class Queue {
-        final NavigableSet<Run> runs = new TreeSet<>(
-                Comparator.comparingLong((Run run) -> run.gang.turnNanos).thenComparingLong(Run::serial));
+        final SortedSet<Run> runs = new ObjectRBTreeSet<>();
         long bytes;
+
+        /** It stops counting at the limit. */
+        long bytesBefore(long turnNanos, long maxBytes) {
+            if (maxBytes <= 0 || runs.isEmpty() || runs.first().gang.turnNanos >= turnNanos) {
+                return 0;
+            }
+            long before = 0;
+            for (Run run : runs) {
+                if (run.gang.turnNanos >= turnNanos || before >= maxBytes) {
+                    break;
+                }
+                before += run.sizeBytes;
+            }
+            return before;
+        }
     }
 
     private final BlockCache cache;
@@ -160,7 +179,7 @@ final class GangReads implements ReadPolicy {
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        Run run = next(queues.of(disk));
+        Run run = queuedBytes == 0 ? null : next(queues.of(disk));
         if (run == null || waiter == null) {
             return run == null ? null : rangeOf(run, nowNanos);
         }
@@ -180,9 +199,7 @@ final class GangReads implements ReadPolicy {
 
     /** The waiting run that would bring the fetch's block. */
     private @Nullable Run runOf(Read read) {
-        Gang gang = isInGang(read)
-                ? waiting.get(idOf(read.output.shuffle, read.block().firstPartition()))
-                : null;
+        Gang gang = isInGang(read) ? waiting.get(idOf(read.output.shuffle, read.firstPartition)) : null;
         Run run = gang == null ? null : gang.runs.get(read.output);
         return run != null && firstLacking(run) >= 0 ? run : null;
     }
@@ -203,7 +220,8 @@ final class GangReads implements ReadPolicy {
 
     private @Nullable Run next(Queue queue) {
         while (!queue.runs.isEmpty() && firstLacking(queue.runs.first()) < 0) {
-            Run run = queue.runs.pollFirst();
+            Run run = queue.runs.first();
+            queue.runs.remove(run);
             count(run, -1);
             run.gang.runs.remove(run.output);
             if (run.gang.runs.isEmpty()) {
@@ -219,7 +237,7 @@ final class GangReads implements ReadPolicy {
     }
 
     boolean isInGang(Read read) {
-        return isInGang(read.output.shuffle, read.block().firstPartition());
+        return isInGang(read.output.shuffle, read.firstPartition);
     }
 
     private boolean isInGang(LocalShuffle shuffle, int partition) {
@@ -269,12 +287,7 @@ final class GangReads implements ReadPolicy {
     private long earlierBytes(Run run, long maxBytes) {
         long bytes = 0;
         for (Queue queue : queues.all()) {
-            for (Run other : queue.runs) {
-                if (other.gang.turnNanos >= run.gang.turnNanos || bytes >= maxBytes) {
-                    break;
-                }
-                bytes += other.sizeBytes;
-            }
+            bytes += queue.bytesBefore(run.gang.turnNanos, maxBytes - bytes);
         }
         return Math.min(bytes, maxBytes);
     }

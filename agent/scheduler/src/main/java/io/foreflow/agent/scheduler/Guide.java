@@ -108,8 +108,7 @@ final class Guide {
     void order(Read read) {
         read.braked = false;
         if (plan != null) {
-            int row = StandingPlans.rowOf(
-                    plan, read.output.shuffle.id.key(), read.block().firstPartition());
+            int row = StandingPlans.rowOf(plan, read.output.shuffle.id.key(), read.firstPartition);
             if (row != StandingPlans.ABSENT) {
                 read.rank = Integer.toUnsignedLong(plan.getRank(row));
                 read.braked = read.large && row < plan.getBrakedCount() && plan.getBraked(row);

@@ -1,6 +1,5 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -54,8 +53,8 @@ final class LocalOutput {
 
     boolean isAskedFor(int partition) {
         for (int i = 0; i < asked.size(); i++) {
-            Block block = asked.get(i).block();
-            if (block.firstPartition() <= partition && partition < block.endPartition()) {
+            Read read = asked.get(i);
+            if (read.firstPartition <= partition && partition < read.endPartition) {
                 return true;
             }
         }

@@ -61,6 +61,7 @@ final class LocalShuffle {
     int firstRepeated;
 
     private long medianBytes = UNMEASURED;
+    private boolean adaptive;
 
     LocalShuffle(Shuffle id) {
         this.id = id;
@@ -68,6 +69,7 @@ final class LocalShuffle {
 
     void add(LocalOutput output) {
         outputs.add(output);
+        adaptive = outputs.first().file.isAdaptive();
         gangs = seen.isEmpty() ? null : gangs;
         sizeBytes += output.remainingBytes;
         addRemaining(output.disk, output.remainingBytes);
@@ -80,7 +82,7 @@ final class LocalShuffle {
     }
 
     boolean isAdaptive() {
-        return !outputs.isEmpty() && outputs.first().file.isAdaptive();
+        return adaptive;
     }
 
     /** How much larger a partition is than most, going by this host's outputs. */

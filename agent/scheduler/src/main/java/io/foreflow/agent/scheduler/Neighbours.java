@@ -41,8 +41,8 @@ final class Neighbours implements ReadPolicy {
         boolean spare = cache.heldBytes() < UNASKED_SHARE * cache.capacityBytes() && gates.isAmongBusiest(output.disk);
         return runs.extend(
                 output,
-                read.block().firstPartition(),
-                read.block().endPartition(),
+                read.firstPartition,
+                read.endPartition,
                 Math.min(2 * runs.usualBytes, cache.freeBytes()),
                 partition -> (spare && output.shuffle.seen.get(partition)) || output.isAskedFor(partition));
     }

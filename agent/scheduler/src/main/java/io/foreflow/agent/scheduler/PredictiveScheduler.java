@@ -213,7 +213,10 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void requested(Fetch fetch, long nowNanos) {
         MapOutput file = fetch.block().output();
-        LocalOutput output = Objects.requireNonNullElseGet(inventory.findDeleted(file), () -> track(file, nowNanos));
+        LocalOutput output = inventory.find(file);
+        if (output == null) {
+            output = Objects.requireNonNullElseGet(inventory.findDeleted(file), () -> track(file, nowNanos));
+        }
         Read read = new Read(fetch, output, settings.largeFetch().bytes(), nowNanos);
         fetch.read = read;
         if (predictor.requested(read, nowNanos)) {

@@ -145,9 +145,9 @@ final class Predictor {
                     "shuffle",
                     read.output.shuffle.id.name(),
                     "first_partition",
-                    read.block().firstPartition(),
+                    read.firstPartition,
                     "end_partition",
-                    read.block().endPartition(),
+                    read.endPartition,
                     "destination",
                     read.fetch.destination(),
                     "size_bytes",
@@ -218,8 +218,8 @@ final class Predictor {
     }
 
     private void claim(Read read, long nowNanos) {
-        int first = read.block().firstPartition();
-        int end = read.block().endPartition();
+        int first = read.firstPartition;
+        int end = read.endPartition;
         long sequence = read.output.awaitedAt(first);
         if (sequence == Read.UNANNOUNCED
                 || !announcements.matches(sequence, end - first, read.fetch.destination())
@@ -236,8 +236,8 @@ final class Predictor {
     /** Spark cuts a task's blocks into requests by size, often in the middle of one map's range. */
     private boolean claimPiece(Read read, long nowNanos) {
         LocalOutput output = read.output;
-        int first = read.block().firstPartition();
-        int end = read.block().endPartition();
+        int first = read.firstPartition;
+        int end = read.endPartition;
         int start = output.awaitedUpTo(first, output.shuffle.rangeMaxPartitions);
         long sequence = output.awaitedAt(start);
         if (sequence == Read.UNANNOUNCED || output.wasFetched(first)) {

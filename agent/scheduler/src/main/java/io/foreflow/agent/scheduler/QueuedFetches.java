@@ -14,6 +14,7 @@ final class QueuedFetches implements ReadPolicy {
     private final BlockCache cache;
     private final Neighbours neighbours;
     private final PerDisk<Set<Read>> queued = new PerDisk<>(disk -> new ReferenceLinkedOpenHashSet<>());
+    private int count;
 
     QueuedFetches(BlockCache cache, Neighbours neighbours) {
         this.cache = cache;
@@ -21,11 +22,11 @@ final class QueuedFetches implements ReadPolicy {
     }
 
     void add(Read read) {
-        queued.of(read.output.disk).add(read);
+        count += queued.of(read.output.disk).add(read) ? 1 : 0;
     }
 
     void remove(Read read) {
-        queued.of(read.output.disk).remove(read);
+        count -= queued.of(read.output.disk).remove(read) ? 1 : 0;
     }
 
     void forEach(Consumer<Read> action) {
@@ -34,7 +35,7 @@ final class QueuedFetches implements ReadPolicy {
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        if (queued.of(disk).isEmpty() || (waiter != null && waiter.overdue)) {
+        if (count == 0 || queued.of(disk).isEmpty() || (waiter != null && waiter.overdue)) {
             return null;
         }
         Read best = waiter;
@@ -48,11 +49,10 @@ final class QueuedFetches implements ReadPolicy {
     }
 
     private boolean isWorthReading(Read read) {
-        Block block = read.block();
         return !read.braked
                 && read.sizeBytes > 0
                 && !read.output.removed
-                && !cache.isDone(read.output, block.firstPartition())
-                && !cache.holdsAny(read.output, block.firstPartition(), block.endPartition());
+                && !cache.isDone(read.output, read.firstPartition)
+                && !cache.holdsAny(read.output, read.firstPartition, read.endPartition);
     }
 }

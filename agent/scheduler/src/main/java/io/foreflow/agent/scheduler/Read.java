@@ -29,6 +29,10 @@ final class Read extends DiskStream {
 
     final Fetch fetch;
     final Connection connection;
+    /** Its block's, copied because queues are searched by them. */
+    final int firstPartition;
+
+    final int endPartition;
     final long arrivedNanos;
     Stage stage = Stage.QUEUED;
     /** The request for several blocks that it is part of. */
@@ -74,6 +78,8 @@ final class Read extends DiskStream {
     Read(Fetch fetch, LocalOutput output, long largeBytes, long nowNanos) {
         super(output, fetch.block().sizeBytes(), fetch.block().sizeBytes() >= largeBytes);
         this.fetch = fetch;
+        this.firstPartition = fetch.block().firstPartition();
+        this.endPartition = fetch.block().endPartition();
         this.connection = Objects.requireNonNullElseGet(fetch.connection(), Connection::new);
         this.arrivedNanos = nowNanos;
         this.activeNanos = nowNanos;

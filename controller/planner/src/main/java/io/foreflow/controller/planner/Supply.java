@@ -48,7 +48,7 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
                 double allSeconds = backlog.diskSeconds[host][disk];
                 double queued = disks.queuedSeconds(host, disk);
                 feeder |= queued < HUNGRY_SECONDS
-                        && disks.state(host, disk).getStreams() <= HUNGRY_STREAMS_MAX
+                        && disks.streams(host, disk) <= HUNGRY_STREAMS_MAX
                         && allSeconds > CRITICAL_SHARE * backlog.longestSeconds()
                         && ownSeconds > FEEDER_SHARE * allSeconds;
                 if (ownSeconds > OWN_MIN_SECONDS) {
