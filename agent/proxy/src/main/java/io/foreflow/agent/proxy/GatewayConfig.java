@@ -5,6 +5,7 @@ import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.Size;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Where one host's connections come from and go to. */
 public record GatewayConfig(
@@ -79,6 +80,15 @@ public record GatewayConfig(
         public Address advertised() {
             return front.orElse(listen);
         }
+    }
+
+    /** Where the gateway listens. */
+    public Stream<Address> addresses() {
+        return Stream.of(
+                        services.stream().flatMap(service -> service.listen().stream()),
+                        routes.stream().map(Route::listen),
+                        proxy.stream().map(Proxy::listen))
+                .flatMap(addresses -> addresses);
     }
 
     public GatewayConfig {

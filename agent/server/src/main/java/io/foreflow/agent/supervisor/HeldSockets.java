@@ -3,9 +3,13 @@ package io.foreflow.agent.supervisor;
 import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.common.net.ListenException;
 import io.foreflow.common.settings.Address;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,17 +25,53 @@ import org.slf4j.LoggerFactory;
 final class HeldSockets implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HeldSockets.class);
 
-    private final Map<Address, FileDescriptor> sockets = new HashMap<>();
-    private final Set<Address> inUse = new HashSet<>();
-
-    synchronized FileDescriptor open(Address address) {
-        if (!sockets.containsKey(address)) {
-            // The same port at another address, such as the wildcard, would be in the way.
-            closeUnused(other -> other.port() == address.port());
-            sockets.put(address, ListeningSockets.bind(address));
+    /** An address as the kernel has it, whichever way the settings spell it. */
+    private record Bound(String host, int port) {
+        static Bound of(InetSocketAddress address) {
+            return new Bound(
+                    address.getAddress().isAnyLocalAddress()
+                            ? "any"
+                            : address.getAddress().getHostAddress(),
+                    address.getPort());
         }
-        inUse.add(address);
-        return Objects.requireNonNull(sockets.get(address));
+
+        /** systemd allows no colon. */
+        String name() {
+            return host.replace(':', '.') + "-" + port;
+        }
+    }
+
+    private final Map<Bound, FileDescriptor> sockets = new HashMap<>();
+    private final Set<Bound> inUse = new HashSet<>();
+    private final Set<Bound> supervisorsOwn = new HashSet<>();
+
+    /** Takes a socket that an earlier supervisor had. */
+    synchronized void inherit(FileDescriptor socket) {
+        Epoll.ensureAvailability();
+        Bound bound = Bound.of(new Socket(socket.intValue()).localAddress());
+        if (sockets.containsKey(bound)) {
+            ListeningSockets.close(socket);
+        } else {
+            hold(bound, socket);
+        }
+    }
+
+    /** For a worker. */
+    synchronized FileDescriptor open(Address address) {
+        return open(address, inUse);
+    }
+
+    /** For the supervisor itself, and for good. */
+    synchronized FileDescriptor openOwn(Address address) {
+        return open(address, supervisorsOwn);
+    }
+
+    synchronized List<FileDescriptor> used() {
+        return inUse.stream().map(sockets::get).toList();
+    }
+
+    synchronized List<FileDescriptor> own() {
+        return supervisorsOwn.stream().map(sockets::get).toList();
     }
 
     /** Binds what it can before any worker asks, since a worker takes seconds to start on a busy host. */
@@ -52,19 +92,37 @@ final class HeldSockets implements AutoCloseable {
 
     /** Gives up the addresses that are no longer in the settings. */
     synchronized void workerServes() {
-        closeUnused(address -> true);
+        closeUnused(bound -> true);
     }
 
     @Override
     public synchronized void close() {
         inUse.clear();
-        closeUnused(address -> true);
+        closeUnused(bound -> true);
     }
 
-    private void closeUnused(Predicate<Address> chosen) {
-        sockets.keySet().stream()
-                .filter(address -> !inUse.contains(address) && chosen.test(address))
-                .toList()
-                .forEach(address -> ListeningSockets.close(Objects.requireNonNull(sockets.remove(address))));
+    private FileDescriptor open(Address address, Set<Bound> user) {
+        Bound bound = Bound.of(ListenException.resolve(address));
+        if (!sockets.containsKey(bound)) {
+            // The same port at another address, such as the wildcard, would be in the way.
+            closeUnused(other -> other.port == bound.port && (other.host.equals("any") || bound.host.equals("any")));
+            hold(bound, ListeningSockets.bind(address));
+        }
+        user.add(bound);
+        return Objects.requireNonNull(sockets.get(bound));
+    }
+
+    private void hold(Bound bound, FileDescriptor socket) {
+        sockets.put(bound, socket);
+        DescriptorStore.keep(bound.name(), socket);
+    }
+
+    private void closeUnused(Predicate<Bound> chosen) {
+        for (Bound bound : List.copyOf(sockets.keySet())) {
+            if (!inUse.contains(bound) && !supervisorsOwn.contains(bound) && chosen.test(bound)) {
+                ListeningSockets.close(Objects.requireNonNull(sockets.remove(bound)));
+                DescriptorStore.remove(bound.name());
+            }
+        }
     }
 }

@@ -1,16 +1,16 @@
 package io.foreflow.agent.supervisor;
 
+import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.common.history.History;
 import io.foreflow.common.net.ListenException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a host's data path alive. It holds the listening sockets and replaces a dead or hung agent. If the agent cannot
- * run, it goes back to the last settings that worked, and failing that forwards plainly.
+ * run, it goes back to the last settings that worked, and failing that forwards plainly. The sockets outlive the supervisor
+ * too, in its worker and in systemd, and the next supervisor takes them from there.
  */
 final class Supervisor {
     /** JVM options for the agent alone. */
@@ -29,8 +30,11 @@ final class Supervisor {
 
     // Silence is counted in polls and not by the clock, so a pause of the whole machine is not held against the agent.
     private static final long POLL_MILLIS = 50;
-    private static final long OVERDUE_MILLIS = Worker.BEAT_MILLIS + POLL_MILLIS;
+    private static final long OVERDUE_MILLIS = Lifeline.BEAT_MILLIS + POLL_MILLIS;
     private static final long START_LIMIT_MILLIS = 60_000;
+
+    /** How long a drain waits for the next worker to load. {@code foreflow drain} allows 30 s beyond its limit. */
+    private static final long SUCCESSOR_LIMIT_MILLIS = 20_000;
 
     private static final Pattern LOOP_ON_DISK = Pattern.compile("\\d+ \\((agent|forwarder)-[\\d-]+\\) D ");
 
@@ -42,7 +46,9 @@ final class Supervisor {
         /** One of its addresses is not this machine's, or not yet. */
         NO_ADDRESS,
         DIED,
-        HUNG
+        HUNG,
+        /** It was adopted, so its exit status is not known. */
+        RETIRED
     }
 
     private final Path configFile;
@@ -52,21 +58,34 @@ final class Supervisor {
     private final Failures failures = new Failures();
     private final HeldSockets sockets;
     private final SupervisorSocket socket;
-    /** Loads its classes while the agent is silent, so that a hang does not cost its detection and a whole start. */
-    private @Nullable Process standby;
+    private final Handover handover;
+    private final Standby standby;
     /** Why the next worker is not an ordinary agent. */
     private volatile String cause = "";
 
+    /** The worker that serves, or is about to. Guarded by this, as is {@link #stopping}. */
+    private @Nullable WorkerProcess current;
+
+    private boolean stopping;
     private boolean serving;
     private boolean everServed;
 
-    Supervisor(Path configFile, HeldSockets sockets, LastSettings last, History history, Runnable workerServes) {
-        this.configFile = configFile;
+    /** How the supervisor was asked to run. */
+    record Options(Path configFile, GatewayConfig gateway, boolean warmStandby) {}
+
+    /** Takes over whatever an earlier supervisor has left, and binds the other ports. */
+    Supervisor(Options options, HeldSockets sockets, LastSettings last, History history, Runnable workerServes) {
+        this.configFile = options.configFile;
         this.sockets = sockets;
         this.last = last;
         this.history = history;
         this.workerServes = workerServes;
+        this.handover = new Handover(configFile, options.gateway);
+        DescriptorStore.inherited().forEach(sockets::inherit);
+        adoptOrphan();
+        sockets.reserve(options.gateway.addresses());
         this.socket = new SupervisorSocket(sockets, last, reason -> cause = reason);
+        this.standby = new Standby(() -> start(WorkerRole.AGENT), options.warmStandby);
     }
 
     /** Returns an exit status only if nothing has ever served, and not even forwarding is possible. */
@@ -74,8 +93,12 @@ final class Supervisor {
         try (sockets;
                 socket) {
             for (WorkerRole role = WorkerRole.AGENT; ; ) {
-                Ending ending = runWorker(role);
-                if (ending == Ending.BAD_INPUT && role == WorkerRole.FORWARDER && !everServed) {
+                WorkerProcess worker = nextWorker(role);
+                Ending ending = runWorker(worker, role);
+                if (!everServed && adoptOrphan()) {
+                    // It was too slow to offer its ports before.
+                    continue;
+                } else if (ending == Ending.BAD_INPUT && role == WorkerRole.FORWARDER && !everServed) {
                     return Worker.BAD_INPUT;
                 }
                 WorkerRole next = after(role, ending);
@@ -85,25 +108,55 @@ final class Supervisor {
                 role = next;
             }
         } finally {
-            dismissStandby();
+            standby.dismiss();
         }
     }
 
-    private Ending runWorker(WorkerRole role) throws IOException, InterruptedException {
-        Process worker;
-        if (role == WorkerRole.AGENT && standby != null && standby.isAlive()) {
-            worker = standby;
-            standby = null;
-        } else {
-            dismissStandby();
-            worker = start(role);
+    /** This process is about to end on purpose, so its worker should not wait for ever for the next. Safe from any thread. */
+    synchronized void stopping() {
+        stopping = true;
+        if (current != null) {
+            current.order(Order.STOPPING);
         }
+    }
+
+    private synchronized boolean adoptOrphan() {
+        current = handover.adopt(sockets::inherit).orElse(null);
+        if (current != null) {
+            LOG.info("Took over process {} and its ports from an earlier supervisor", current.pid());
+            current.order(Order.RETIRE);
+        }
+        return current != null;
+    }
+
+    private synchronized WorkerProcess nextWorker(WorkerRole role) throws IOException, InterruptedException {
+        while (stopping) {
+            wait();
+        }
+        if (current == null) {
+            if (role != WorkerRole.AGENT) {
+                standby.dismiss();
+            }
+            Optional<WorkerProcess> prepared = standby.take();
+            current = prepared.isPresent() ? prepared.get() : start(role);
+            current.order(Order.START);
+        }
+        return current;
+    }
+
+    private Ending runWorker(WorkerProcess worker, WorkerRole role) throws IOException, InterruptedException {
         Ending ending;
         try {
             ending = watch(worker, role);
         } finally {
-            worker.destroyForcibly().waitFor();
+            worker.kill();
+            while (!worker.awaitEnd(1)) {
+                LOG.trace("Process {} is still ending", worker.pid());
+            }
             sockets.workerEnded();
+            synchronized (this) {
+                current = null;
+            }
         }
         history.record("worker_ended", "pid", worker.pid(), "cause", nameOf(ending));
         LOG.warn("The {} (process {}) ended: {}", dutyOf(role), worker.pid(), nameOf(ending));
@@ -113,7 +166,7 @@ final class Supervisor {
     private WorkerRole after(WorkerRole role, Ending ending) {
         boolean mayGoBack = role == WorkerRole.AGENT && !last.text().isEmpty();
         return switch (ending) {
-            case DRAINED -> WorkerRole.AGENT;
+            case DRAINED, RETIRED -> WorkerRole.AGENT;
             case NO_ADDRESS -> mayGoBack ? WorkerRole.AGENT_AS_BEFORE : WorkerRole.AGENT;
             case BAD_INPUT -> {
                 if (role == WorkerRole.FORWARDER) {
@@ -135,7 +188,7 @@ final class Supervisor {
         };
     }
 
-    private Process start(WorkerRole role) throws IOException {
+    private WorkerProcess start(WorkerRole role) throws IOException {
         String options = role == WorkerRole.FORWARDER ? "" : System.getenv().getOrDefault(AGENT_OPTIONS_VARIABLE, "");
         ProcessBuilder builder = ChildJvm.running(
                 Worker.class,
@@ -148,26 +201,40 @@ final class Supervisor {
                 configFile.toString());
         builder.environment().put(SupervisorClient.SOCKET_VARIABLE, socket.name());
         builder.environment().put(Worker.CAUSE_VARIABLE, cause.replace('\0', ' '));
-        return builder.start();
+        return WorkerProcess.start(builder);
     }
 
-    private Ending watch(Process worker, WorkerRole role) throws IOException, InterruptedException {
-        cue(worker);
+    private Ending watch(WorkerProcess worker, WorkerRole role) throws IOException, InterruptedException {
         serving = false;
+        if (worker.isAdopted()) {
+            beganServing(worker, role);
+        }
         long silentMillis = 0;
         long usedBeforeMillis = 0;
+        long drainingMillis = -1;
         boolean onDisk = false;
-        while (!worker.waitFor(POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-            if (hasBeaten(worker.getInputStream())) {
-                if (!serving) {
-                    history.record("worker_serving", "pid", worker.pid(), "duty", dutyOf(role));
-                    sockets.workerServes();
-                    workerServes.run();
+        while (!worker.awaitEnd(POLL_MILLIS)) {
+            if (drainingMillis >= 0) {
+                drainingMillis += POLL_MILLIS;
+                if (worker.hasSent(Signal.NEEDS_SUCCESSOR)
+                        && (standby.isSettled() || drainingMillis >= SUCCESSOR_LIMIT_MILLIS)) {
+                    worker.order(Order.MAY_LEAVE);
                 }
-                serving = true;
-                everServed = true;
+            } else if (worker.hasSent(Signal.NEEDS_SUCCESSOR)) {
+                drainingMillis = 0;
+                // One that has waited may be of the version before an upgrade.
+                standby.dismiss();
+                standby.start();
+            }
+            if (worker.hasSent(Signal.BEAT)) {
+                if (!serving) {
+                    sockets.workerServes();
+                    beganServing(worker, role);
+                }
                 silentMillis = 0;
-                dismissStandby();
+                if (drainingMillis < 0 && role != WorkerRole.FORWARDER) {
+                    standby.review(System.nanoTime());
+                }
                 continue;
             }
             silentMillis += POLL_MILLIS;
@@ -176,22 +243,24 @@ final class Supervisor {
                     return Ending.HUNG;
                 }
             } else if (silentMillis == OVERDUE_MILLIS) {
-                usedBeforeMillis = usedMillis(worker);
+                usedBeforeMillis = worker.usedMillis();
                 onDisk = false;
             } else if (silentMillis > OVERDUE_MILLIS) {
                 onDisk = onDisk || isLoopOnDisk(Path.of("/proc/" + worker.pid() + "/task"));
                 HeartbeatWatch.Verdict verdict = HeartbeatWatch.judge(
-                        silentMillis - OVERDUE_MILLIS, usedMillis(worker) - usedBeforeMillis, onDisk);
+                        silentMillis - OVERDUE_MILLIS, worker.usedMillis() - usedBeforeMillis, onDisk);
                 if (verdict == HeartbeatWatch.Verdict.HUNG) {
                     return Ending.HUNG;
-                } else if (verdict == HeartbeatWatch.Verdict.SUSPECT
-                        && standby == null
-                        && role != WorkerRole.FORWARDER) {
-                    standby = start(WorkerRole.AGENT);
+                } else if (verdict == HeartbeatWatch.Verdict.SUSPECT && role != WorkerRole.FORWARDER) {
+                    standby.start();
                 }
             }
         }
-        return switch (worker.exitValue()) {
+        OptionalInt status = worker.exitStatus();
+        if (status.isEmpty()) {
+            return Ending.RETIRED;
+        }
+        return switch (status.getAsInt()) {
             case 0 -> Ending.DRAINED;
             case Worker.BAD_INPUT -> Ending.BAD_INPUT;
             case ListenException.TRY_AGAIN -> Ending.NO_ADDRESS;
@@ -199,11 +268,11 @@ final class Supervisor {
         };
     }
 
-    private void dismissStandby() {
-        if (standby != null) {
-            standby.destroyForcibly();
-            standby = null;
-        }
+    private void beganServing(WorkerProcess worker, WorkerRole role) {
+        history.record("worker_serving", "pid", worker.pid(), "duty", dutyOf(role));
+        workerServes.run();
+        serving = true;
+        everServed = true;
     }
 
     /** Whether an event loop among these threads is in Linux's uninterruptible sleep. */
@@ -220,32 +289,6 @@ final class Supervisor {
             LOG.debug("Cannot tell what the worker waits for: {}", e.toString());
         }
         return false;
-    }
-
-    private static long usedMillis(Process worker) {
-        return worker.info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
-    }
-
-    private static void cue(Process worker) {
-        try {
-            worker.getOutputStream().write(0);
-            worker.getOutputStream().flush();
-        } catch (IOException e) {
-            LOG.debug("The worker has already ended, and its exit status says why: {}", e.toString());
-        }
-    }
-
-    /** Passes on whatever else the worker prints, such as a thread dump. */
-    private static boolean hasBeaten(InputStream output) throws IOException {
-        boolean beaten = false;
-        for (byte next : output.readNBytes(output.available())) {
-            if (next == Worker.BEAT) {
-                beaten = true;
-            } else {
-                System.out.write(next);
-            }
-        }
-        return beaten;
     }
 
     private static String dutyOf(WorkerRole role) {

@@ -1,5 +1,6 @@
 package io.foreflow.agent.supervisor;
 
+import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.server.HostSettings;
 import io.foreflow.agent.supervisor.SupervisorSocket.Request;
@@ -7,16 +8,10 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.settings.SettingsWriter;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.unix.DomainSocketReadMode;
 import io.netty.channel.unix.FileDescriptor;
 import java.io.ByteArrayOutputStream;
@@ -24,21 +19,38 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
-/** A worker's end of the {@link SupervisorSocket}. Each call blocks. Without a socket's name, every answer is empty. */
+/** A worker's end of the {@link SupervisorSocket}. Each call blocks. If no supervisor answers there, every answer is empty. */
 final class SupervisorClient implements ListeningSockets {
     static final String SOCKET_VARIABLE = "FOREFLOW_SUPERVISOR_SOCKET";
 
     private final Optional<String> name = Optional.ofNullable(System.getenv(SOCKET_VARIABLE));
     private final EventLoop loop = Network.nativeLoop("supervisor-client");
+    private final List<FileDescriptor> borrowed = new CopyOnWriteArrayList<>();
+    private final HeldSockets bound = new HeldSockets();
 
     @Override
     public FileDescriptor open(Address address) {
-        return ask(Request.LISTEN, address.toString()).stream()
-                .map(FileDescriptor.class::cast)
-                .findFirst()
-                // This fails as the supervisor's attempt did, and names the cause.
-                .orElseGet(() -> ListeningSockets.bind(address));
+        // Binding fails as the supervisor's attempt did, and names the cause.
+        return borrow(Request.LISTEN, address.toString()).stream().findFirst().orElseGet(() -> bound.open(address));
+    }
+
+    /** Under a supervisor that holds no ports, they are closed until this process binds them, so it does that first. */
+    void reserve(GatewayConfig gateway) {
+        if (name.isEmpty()) {
+            bound.reserve(gateway.addresses());
+        }
+    }
+
+    /** Only to hold them, so that they too outlive the supervisor. */
+    void borrowOwnSockets() {
+        borrow(Request.OWN_SOCKETS, "");
+    }
+
+    /** Every listening socket that this process has for the host's traffic. */
+    List<FileDescriptor> sockets() {
+        return Stream.concat(borrowed.stream(), bound.used().stream()).toList();
     }
 
     Optional<HostSettings> lastSettings() {
@@ -57,30 +69,31 @@ final class SupervisorClient implements ListeningSockets {
         ask(Request.REFUSED, reason);
     }
 
+    private List<FileDescriptor> borrow(Request request, String argument) {
+        List<FileDescriptor> sockets =
+                ask(request, argument).stream().map(FileDescriptor.class::cast).toList();
+        borrowed.addAll(sockets);
+        return sockets;
+    }
+
     /** Returns descriptors or arrays of bytes. */
     private List<Object> ask(Request request, String argument) {
         List<Object> answer = new CopyOnWriteArrayList<>();
         if (name.isEmpty()) {
             return answer;
         }
-        Channel channel = new Bootstrap()
-                .group(loop)
-                .channel(EpollDomainSocketChannel.class)
-                .option(
-                        EpollChannelOption.DOMAIN_SOCKET_READ_MODE,
-                        request == Request.LISTEN ? DomainSocketReadMode.FILE_DESCRIPTORS : DomainSocketReadMode.BYTES)
-                .handler(new SimpleChannelInboundHandler<Object>() {
-                    @Override
-                    protected void channelRead0(ChannelHandlerContext context, Object piece) {
-                        answer.add(piece instanceof ByteBuf bytes ? ByteBufUtil.getBytes(bytes) : piece);
-                    }
-                })
-                .connect(SupervisorSocket.addressOf(name.get()))
-                .syncUninterruptibly()
-                .channel();
-        byte[] text = (request + " " + argument).getBytes(StandardCharsets.UTF_8);
-        channel.writeAndFlush(Unpooled.buffer().writeInt(text.length).writeBytes(text));
-        channel.closeFuture().awaitUninterruptibly();
+        DomainSocketReadMode mode = request == Request.LISTEN || request == Request.OWN_SOCKETS
+                ? DomainSocketReadMode.FILE_DESCRIPTORS
+                : DomainSocketReadMode.BYTES;
+        ChannelFuture connecting =
+                LocalSockets.connect(loop, name.get(), mode, answer::add).awaitUninterruptibly();
+        if (connecting.isSuccess()) {
+            Channel channel = connecting.channel();
+            byte[] text = (request + " " + argument).getBytes(StandardCharsets.UTF_8);
+            channel.config().setAutoRead(true);
+            channel.writeAndFlush(Unpooled.buffer().writeInt(text.length).writeBytes(text));
+            channel.closeFuture().awaitUninterruptibly();
+        }
         return answer;
     }
 }

@@ -1,7 +1,6 @@
 package io.foreflow.agent.supervisor;
 
 import io.foreflow.agent.proxy.GatewayConfig;
-import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.proxy.ProxyFront;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostSettings;
@@ -47,15 +46,28 @@ public final class SupervisorCommand implements Callable<Integer> {
                     "Where the last settings that worked outlast a restart (default: systemd's state directory, or else 'state').")
     private @Nullable Path keep;
 
+    @Option(
+            names = "--no-standby",
+            description = "Keep no second agent loaded, even with memory to spare. A dead agent's successor then takes longer.")
+    private boolean noStandby;
+
     private volatile @Nullable ProxyFront front;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         AgentConfig config = firstSettings();
-        HeldSockets sockets = new HeldSockets();
-        sockets.reserve(config.gateway().services().stream().flatMap(service -> service.listen().stream()));
-        LastSettings last = new LastSettings(Optional.ofNullable(keep).or(config::state));
         Spool.installForLog();
+        HeldSockets sockets = new HeldSockets();
+        LastSettings last = new LastSettings(Optional.ofNullable(keep).or(config::state));
+        History history = HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host());
+        RelayKeeper relay = new RelayKeeper();
+        Supervisor supervisor = new Supervisor(
+                new Supervisor.Options(file, config.gateway(), !noStandby),
+                sockets,
+                last,
+                history,
+                () -> parse(last).ifPresent(settings -> follow(settings, relay)));
+        Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopping));
         ProgramFiles.keepCached(ChildJvm::classPath);
         if (ChildJvm.isMonitored()) {
             LOG.info(
@@ -66,12 +78,8 @@ public final class SupervisorCommand implements Callable<Integer> {
                 .keepTrying(
                         "This host's reducers have no proxy",
                         () -> front =
-                                new ProxyFront(config.gateway(), ListeningSockets.bind(address), FRONT_PATIENCE)));
-        History history = HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host());
-        RelayKeeper relay = new RelayKeeper();
-        return new Supervisor(
-                        file, sockets, last, history, () -> parse(last).ifPresent(settings -> follow(settings, relay)))
-                .run();
+                                new ProxyFront(config.gateway(), sockets.openOwn(address), FRONT_PATIENCE)));
+        return supervisor.run();
     }
 
     private AgentConfig firstSettings() {

@@ -4,7 +4,6 @@ import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.ListenException;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,12 +11,9 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollDomainSocketChannel;
-import io.netty.channel.epoll.EpollServerDomainSocketChannel;
-import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -26,13 +22,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The Unix socket on which a supervisor answers its worker's {@link SupervisorClient}. A connection carries one request,
- * and the answer is whatever comes before it closes. The socket has no file, so that a full disk cannot stop it.
+ * and the answer is whatever comes before it closes. Only the supervisor's children are answered.
  */
 final class SupervisorSocket implements AutoCloseable {
     /** The first word of a request. */
     enum Request {
         /** With an address. The answer is a listening socket, or nothing. */
         LISTEN,
+        /** The answer is the listening sockets that the supervisor serves itself. */
+        OWN_SOCKETS,
         /** The answer is the last settings that worked, or nothing. */
         LAST_SETTINGS,
         /** With the settings that the agent now serves with. */
@@ -54,16 +52,7 @@ final class SupervisorSocket implements AutoCloseable {
         this.sockets = sockets;
         this.last = last;
         this.refused = refused;
-        new ServerBootstrap()
-                .group(loop)
-                .channel(EpollServerDomainSocketChannel.class)
-                .childHandler(Network.initializer(this::accept))
-                .bind(addressOf(name))
-                .syncUninterruptibly();
-    }
-
-    static DomainSocketAddress addressOf(String name) {
-        return new DomainSocketAddress("\0" + name);
+        LocalSockets.listen(loop, name, this::accept).syncUninterruptibly();
     }
 
     String name() {
@@ -76,7 +65,7 @@ final class SupervisorSocket implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (!isFromChild((EpollDomainSocketChannel) channel)) {
+        if (!LocalSockets.peerOf(channel).flatMap(ProcessHandle::parent).equals(Optional.of(ProcessHandle.current()))) {
             channel.close();
             return;
         }
@@ -88,39 +77,32 @@ final class SupervisorSocket implements AutoCloseable {
                             protected void channelRead0(ChannelHandlerContext context, ByteBuf request) {
                                 String[] words =
                                         request.toString(StandardCharsets.UTF_8).split(" ", 2);
-                                context.writeAndFlush(answer(Request.valueOf(words[0]), words[1]))
+                                answer(Request.valueOf(words[0]), words[1]).forEach(context::write);
+                                context.writeAndFlush(Unpooled.EMPTY_BUFFER)
                                         .addListener(ChannelFutureListener.CLOSE);
                             }
                         },
                         CloseOnError.INSTANCE);
     }
 
-    private Object answer(Request request, String argument) {
+    private List<?> answer(Request request, String argument) {
         switch (request) {
             case LISTEN -> {
                 try {
-                    return sockets.open(Address.parse(argument));
+                    return List.of(sockets.open(Address.parse(argument)));
                 } catch (ListenException e) {
                     LOG.debug("The worker will find the same, and say so: {}", e.getMessage());
                 }
             }
+            case OWN_SOCKETS -> {
+                return sockets.own();
+            }
             case LAST_SETTINGS -> {
-                return Unpooled.copiedBuffer(last.text(), StandardCharsets.UTF_8);
+                return List.of(Unpooled.copiedBuffer(last.text(), StandardCharsets.UTF_8));
             }
             case WORKED -> last.worked(argument);
             case REFUSED -> refused.accept(argument);
         }
-        return Unpooled.EMPTY_BUFFER;
-    }
-
-    /** Any process on the machine can connect to a socket that has no file. */
-    private static boolean isFromChild(EpollDomainSocketChannel channel) {
-        try {
-            return ProcessHandle.of(channel.peerCredentials().pid())
-                    .flatMap(ProcessHandle::parent)
-                    .equals(Optional.of(ProcessHandle.current()));
-        } catch (IOException e) {
-            return false;
-        }
+        return List.of();
     }
 }

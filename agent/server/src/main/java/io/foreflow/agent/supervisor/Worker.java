@@ -8,42 +8,44 @@ import io.foreflow.agent.server.HostSettings;
 import io.foreflow.agent.server.Problems;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Spool;
-import io.netty.channel.EventLoop;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The process that a {@link Supervisor} starts. It serves nothing until a byte comes on standard input, and ends when that
- * input does, so that it never outlives its supervisor and keeps the ports from the next. It writes a byte to standard
- * output each time that its event loop answers.
- */
+/** The process that a {@link Supervisor} starts. It loads what it can, and serves once its {@link Lifeline} says so. */
 public final class Worker {
     static final int BAD_INPUT = 2;
     /** Why this worker is not an ordinary agent. */
     static final String CAUSE_VARIABLE = "FOREFLOW_FALLBACK_CAUSE";
 
-    static final long BEAT_MILLIS = 100;
-    /** No text that the JVM itself prints has this byte. */
-    static final int BEAT = 0;
+    /** How long SIGTERM waits for a loop that may be hung. */
+    private static final long END_SECONDS = 2;
 
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-    private Worker() {}
+    private final SupervisorClient supervisor = new SupervisorClient();
+    private final Lifeline lifeline = new Lifeline();
+    private final Problems problems = new Problems();
+    private final WorkerRole role;
+    private final Path file;
+
+    private Worker(WorkerRole role, Path file) {
+        this.role = role;
+        this.file = file;
+    }
 
     /** Takes a {@link WorkerRole} and the agent's settings file. */
     public static void main(String[] args) {
         Spool.installForLog();
-        SupervisorClient supervisor = new SupervisorClient();
+        Worker worker = new Worker(WorkerRole.valueOf(args[0]), Path.of(args[1]));
         try {
-            work(WorkerRole.valueOf(args[0]), Path.of(args[1]), supervisor);
+            worker.work();
             System.exit(0);
         } catch (BadInputException e) {
             System.err.println("foreflow: " + e.getMessage());
-            supervisor.refused(String.valueOf(e.getMessage()));
+            worker.supervisor.refused(String.valueOf(e.getMessage()));
             System.exit(e.exitStatus());
         } catch (RuntimeException | Error e) {
             LOG.error("Failed", e);
@@ -51,16 +53,31 @@ public final class Worker {
         }
     }
 
-    private static void work(WorkerRole role, Path file, SupervisorClient supervisor) {
-        Problems problems = new Problems();
-        HostSettings settings = role == WorkerRole.AGENT
+    private void work() {
+        HostSettings prepared = readSettings();
+        supervisor.reserve(prepared.agent().gateway());
+        HostService service = serviceFor(prepared);
+        if (!lifeline.awaitStart()) {
+            return;
+        }
+        // A standby may have waited for days.
+        HostSettings settings = readSettings();
+        serve(settings.equals(prepared) ? service : serviceFor(settings), settings);
+    }
+
+    private HostSettings readSettings() {
+        return role == WorkerRole.AGENT
                 ? HostSettings.read(file).withFramework()
                 : problems.tolerate("The last settings that worked are of no use", supervisor::lastSettings)
                         .flatMap(last -> last)
                         .orElseGet(() -> HostSettings.read(file));
-        HostService service =
-                role == WorkerRole.FORWARDER ? new FallbackForwarder(settings, problems) : new Agent(settings);
-        awaitCue();
+    }
+
+    private HostService serviceFor(HostSettings settings) {
+        return role == WorkerRole.FORWARDER ? new FallbackForwarder(settings, problems) : new Agent(settings);
+    }
+
+    private void serve(HostService service, HostSettings settings) {
         if (role != WorkerRole.AGENT) {
             problems.watch(
                     role == WorkerRole.FORWARDER
@@ -71,44 +88,35 @@ public final class Worker {
         if (role != WorkerRole.FORWARDER) {
             HostClaim.take(settings.agent());
         }
+        lifeline.govern(service.drain(), problems);
         service.start(supervisor, problems);
+        supervisor.borrowOwnSockets();
         if (role == WorkerRole.AGENT) {
             supervisor.worked(settings);
         } else {
             problems.list().forEach(LOG::error);
         }
-        runInBackground("heartbeat", () -> beatFor(service.loop()));
+        runInBackground("heartbeat", () -> lifeline.beatFor(service.loop()));
+        runInBackground("supervisor-watch", () -> {
+            Handover handover = new Handover(file, settings.agent().gateway());
+            lifeline.obey(service.drain(), () -> handover.offer(supervisor.sockets()), handover::withdraw);
+            lifeline.end(service.drain());
+        });
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> end(service)));
         service.stopped().join();
     }
 
-    /** The loop itself never writes, since the pipe of a paused supervisor fills. */
-    private static void beatFor(EventLoop loop) {
-        while (true) {
-            System.out.write(BEAT);
-            System.out.flush();
-            loop.schedule(() -> {}, BEAT_MILLIS, TimeUnit.MILLISECONDS).syncUninterruptibly();
-        }
+    private void end(HostService service) {
+        lifeline.end(service.drain());
+        service.stopped()
+                .exceptionally(failure -> null)
+                .completeOnTimeout(null, END_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     private static void runInBackground(String name, Runnable task) {
         Thread thread = new Thread(task, name);
         thread.setDaemon(true);
         thread.start();
-    }
-
-    private static void awaitCue() {
-        readOrExit();
-        runInBackground("supervisor-watch", Worker::readOrExit);
-    }
-
-    private static void readOrExit() {
-        try {
-            if (System.in.read() >= 0) {
-                return;
-            }
-        } catch (IOException e) {
-            LOG.debug("Lost the supervisor: {}", e.toString());
-        }
-        System.exit(0);
     }
 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
+import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostClaim;
 import io.foreflow.agent.server.HostFiles;
@@ -16,6 +17,7 @@ import io.foreflow.common.history.History;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Durations;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.StatusClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -184,7 +186,7 @@ class SupervisorIT {
             }
         };
         return new Supervisor(
-                config, new HeldSockets(), new LastSettings(Optional.of(host.directory)), history, () -> {});
+                new Supervisor.Options(config, SettingsFile.parse("{}", GatewayConfig.class), false), new HeldSockets(), new LastSettings(Optional.of(host.directory)), history, () -> {});
     }
 
     /** Waits for a new worker, and checks that it carries bytes which are not Spark's at all. */

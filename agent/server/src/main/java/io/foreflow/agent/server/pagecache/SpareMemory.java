@@ -15,7 +15,7 @@ import java.util.Map;
  *
  * <p>The kernel frees clean pages before it refuses anyone memory, so a wrong figure cannot get a process killed.
  */
-final class SpareMemory {
+public final class SpareMemory {
     /** The kernel starts to reclaim well above {@code min_free_kbytes}. */
     private static final int RESERVES = 3;
 
@@ -44,12 +44,12 @@ final class SpareMemory {
     private final Path root;
 
     /** {@code /proc} and {@code /sys} are looked for under {@code root}. */
-    SpareMemory(Path root) {
+    public SpareMemory(Path root) {
         this.root = root;
     }
 
     /** The agent's share, now. */
-    long readShareBytes() throws IOException {
+    public long readShareBytes() throws IOException {
         Map<String, Long> host = table(root.resolve("proc/meminfo"));
         long spareKibibytes = sum(host, List.of("MemFree:", "Inactive(file):"))
                 - sum(host, List.of("Dirty:", "Writeback:"))

@@ -28,7 +28,10 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
         }
 
         public Jvm jvm(Path config) {
-            if (this == AGENT || this == FORWARDER) {
+            if (this == AGENT) {
+                // Dozens of hosts share this machine, and each would take its spare memory for its own.
+                return Jvm.asShippedAgent(command, "--config", config, "--no-standby");
+            } else if (this == FORWARDER) {
                 return Jvm.asShippedAgent(command, "--config", config);
             }
             Jvm jvm = Jvm.foreflow(command, "--config", config).options("-XX:MaxDirectMemorySize=2g");

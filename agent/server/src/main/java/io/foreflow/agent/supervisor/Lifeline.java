@@ -1,0 +1,125 @@
+package io.foreflow.agent.supervisor;
+
+import io.foreflow.agent.server.Drain;
+import io.foreflow.agent.server.Problems;
+import io.netty.channel.EventLoop;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's end of the pipes to its supervisor. A worker that serves goes on when they close, as an orphan, until the next
+ * supervisor opens them again. Only if the last one was told to stop, and none follows it, does the orphan stop too.
+ */
+final class Lifeline {
+    static final long BEAT_MILLIS = 100;
+
+    /** A stop cannot be told from the first half of a restart. This covers the second half on a busy host. */
+    static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** As {@code foreflow drain} has by default. */
+    private static final long RETIRE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Lifeline.class);
+
+    private final OutputStream signals = new FileOutputStream(FileDescriptor.out);
+    private volatile boolean mayLeave = true;
+    private volatile boolean ending;
+    private volatile boolean draining;
+    private volatile boolean orphaned;
+
+    /** Returns false if the supervisor goes first. */
+    boolean awaitStart() {
+        for (Optional<Order> order = read(); order.isPresent(); order = read()) {
+            if (order.get() == Order.START) {
+                return true;
+            } else if (order.get() == Order.STAY) {
+                mayLeave = false;
+                send(Signal.PREPARED);
+            }
+        }
+        return false;
+    }
+
+    /** From now on a drain waits for the supervisor's word. */
+    void govern(Drain drain, Problems problems) {
+        drain.leaveOnlyIf(() -> {
+            draining = true;
+            return mayLeave || ending;
+        });
+        problems.watch(
+                "Nothing would replace this agent",
+                () -> orphaned ? Optional.of("its supervisor has gone; start one") : Optional.empty());
+    }
+
+    /** Drains in about a second at most, with or without a successor. */
+    void end(Drain drain) {
+        ending = true;
+        drain.begin(0);
+    }
+
+    /** Never returns. The loop itself never writes, since the pipe of a paused supervisor fills. */
+    void beatFor(EventLoop loop) {
+        while (true) {
+            send(Signal.BEAT);
+            if (draining && !mayLeave && !ending) {
+                send(Signal.NEEDS_SUCCESSOR);
+            }
+            loop.schedule(() -> {}, BEAT_MILLIS, TimeUnit.MILLISECONDS).syncUninterruptibly();
+        }
+    }
+
+    /** Follows one supervisor after another, and returns when none is to come. */
+    void obey(Drain drain, Runnable offerSockets, Runnable withdrawOffer) {
+        for (Optional<Order> order = read(); ; ) {
+            boolean stopping = false;
+            for (; order.isPresent(); order = read()) {
+                switch (order.get()) {
+                    case MAY_LEAVE -> mayLeave = true;
+                    case RETIRE -> drain.begin(RETIRE_LIMIT_NANOS);
+                    case STOPPING -> stopping = true;
+                    case START, STAY -> {}
+                }
+            }
+            mayLeave = false;
+            orphaned = true;
+            offerSockets.run();
+            LOG.warn(
+                    "The supervisor has gone. This process serves on until another takes over{}",
+                    stopping ? ", or for " + TimeUnit.NANOSECONDS.toSeconds(LINGER_NANOS) + " s" : "");
+            long sinceNanos = System.nanoTime();
+            for (order = read(); order.isEmpty(); order = read()) {
+                if (stopping && System.nanoTime() - sinceNanos >= LINGER_NANOS) {
+                    return;
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(BEAT_MILLIS));
+            }
+            orphaned = false;
+            withdrawOffer.run();
+        }
+    }
+
+    /** Blocks, unless no supervisor has the pipe open. */
+    private static Optional<Order> read() {
+        try {
+            int next = System.in.read();
+            return next < 0 ? Optional.empty() : Optional.of(Order.values()[next]);
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void send(Signal signal) {
+        try {
+            signals.write(signal.ordinal());
+        } catch (IOException e) {
+            LOG.trace("No supervisor listens", e);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package io.foreflow.agent.supervisor;
+
+/** What a worker writes to its standard output. Each is one byte, its ordinal, which no text from the JVM itself has. */
+enum Signal {
+    /** Its event loop has answered. */
+    BEAT,
+    /** It has loaded all that it can before {@link Order#START}. */
+    PREPARED,
+    /** A drain waits for {@link Order#MAY_LEAVE}. */
+    NEEDS_SUCCESSOR
+}
