@@ -89,6 +89,11 @@ public final class AgentClient implements Reports, AutoCloseable {
         return receiver().isLeased(nowNanos);
     }
 
+    /** Not positive without a lease. */
+    public long leaseLeftNanos(long nowNanos) {
+        return receiver().leaseLeftNanos(nowNanos);
+    }
+
     public Status status() {
         return new Status(
                 receiver().status(),

@@ -117,7 +117,12 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     /** Whether guidance holds at this instant, even if the timer that would end it is late. */
     public final boolean isLeased(long nowNanos) {
-        return session != null && session.resumed && remainingNanos(session, nowNanos) > 0;
+        return leaseLeftNanos(nowNanos) > 0;
+    }
+
+    /** For how long guidance holds if nothing more is heard. Not positive without a lease. */
+    public final long leaseLeftNanos(long nowNanos) {
+        return session != null && session.resumed ? remainingNanos(session, nowNanos) : 0;
     }
 
     public final Status status() {

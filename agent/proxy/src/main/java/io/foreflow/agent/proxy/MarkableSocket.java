@@ -1,6 +1,7 @@
 package io.foreflow.agent.proxy;
 
 import io.foreflow.agent.proxy.SocketMarks.Flight;
+import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.concurrent.TimeUnit;
@@ -12,8 +13,15 @@ record MarkableSocket(EpollSocketChannel channel) implements SocketMarks.Socket 
 
     @Override
     public void setDscp(int dscp) {
-        if (channel.isOpen()) {
-            channel.config().setTrafficClass(dscp << DSCP_SHIFT);
+        try {
+            if (channel.isOpen()) {
+                channel.config().setTrafficClass(dscp << DSCP_SHIFT);
+            }
+        } catch (ChannelException e) {
+            // Another thread may have closed it just now.
+            if (channel.isOpen()) {
+                throw e;
+            }
         }
     }
 

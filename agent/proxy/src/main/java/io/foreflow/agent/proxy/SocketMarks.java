@@ -6,17 +6,19 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
-import java.util.LinkedHashSet;
-import java.util.List;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Steers ordinary TCP connections by the DSCP of their sockets. A mark applies to all that the kernel sends from then
  * on, so it is taken off again when the lease lapses, when the connection stalls and when it falls idle. One thread
- * owns it, and time is an argument.
+ * owns it, but for {@link #guard}, and time is an argument.
  */
 public final class SocketMarks implements MeterBinder {
     /** How often {@link #review} should be called. */
@@ -37,8 +39,14 @@ public final class SocketMarks implements MeterBinder {
     /** After this an open connection is no longer looked at, until its next fetch. */
     private static final long IDLE_NANOS = 1_000_000_000;
 
+    /** With a lease of 160 ms, these two leave 15 ms of the 200 within which a fallback is promised. */
+    private static final long GUARD_NANOS = 10_000_000;
+
+    private static final long OVERDUE_NANOS = 15_000_000;
+
     /** What is needed of a TCP socket. */
     interface Socket {
+        /** Safe from any thread. */
         void setDscp(int dscp);
 
         Flight flight();
@@ -55,32 +63,60 @@ public final class SocketMarks implements MeterBinder {
     }
 
     private final CodePoints codes;
-    private final LongPredicate isLeased;
+    private final LongUnaryOperator leaseLeftNanos;
     private final LongConsumer onSteered;
     private final SplittableRandom random = new SplittableRandom();
     /** Those that have a mark, or are waiting for one. */
-    private final Set<Mark> watched = new LinkedHashSet<>();
+    private final Set<Mark> watched = ConcurrentHashMap.newKeySet();
+
+    /** The lease's end, when the owner last looked. */
+    private volatile long leasedUntilNanos;
+    /** Whether the guard has found that time long past. */
+    private volatile boolean overdue;
 
     private long stalls;
 
     /** {@code onSteered} hears the time whenever a socket is marked, or is seen to have sent with its mark. */
-    public SocketMarks(CodePoints codes, LongPredicate isLeased, LongConsumer onSteered) {
+    public SocketMarks(CodePoints codes, LongUnaryOperator leaseLeftNanos, LongConsumer onSteered) {
         this.codes = codes;
-        this.isLeased = isLeased;
+        this.leaseLeftNanos = leaseLeftNanos;
         this.onSteered = onSteered;
     }
 
     /** Every connection goes back to hashing until it is steered again. */
     public void clearAll() {
-        List.copyOf(watched).forEach(Mark::forget);
+        watched.forEach(Mark::forget);
     }
 
     public void review(long nowNanos) {
-        if (isLeased.test(nowNanos)) {
-            List.copyOf(watched).forEach(mark -> mark.review(nowNanos));
+        if (isLeased(nowNanos)) {
+            watched.forEach(mark -> mark.review(nowNanos));
         } else {
             clearAll();
         }
+    }
+
+    /** Has a thread of its own call {@link #guard} until the process ends. */
+    public void startGuard() {
+        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("marks", true))
+                .scheduleAtFixedRate(() -> guard(System.nanoTime()), 0, GUARD_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    /** Takes every mark off if the lease has ended while the owner is stalled. The kernel would go on sending with them. */
+    void guard(long nowNanos) {
+        overdue = nowNanos - leasedUntilNanos >= OVERDUE_NANOS;
+        if (overdue) {
+            watched.forEach(mark -> mark.set(CodePoints.UNMARKED));
+        }
+    }
+
+    private boolean isLeased(long nowNanos) {
+        long leftNanos = leaseLeftNanos.applyAsLong(nowNanos);
+        leasedUntilNanos = nowNanos + leftNanos;
+        if (leftNanos > 0) {
+            overdue = false;
+        }
+        return leftNanos > 0;
     }
 
     @Override
@@ -104,7 +140,7 @@ public final class SocketMarks implements MeterBinder {
         private int spine = random.nextInt(codes.spines());
 
         private int wanted;
-        private int present;
+        private volatile int present;
         private long steeredNanos;
         private long keptUntilNanos;
         /** The last time that nothing was known to be in flight. */
@@ -120,7 +156,7 @@ public final class SocketMarks implements MeterBinder {
             spine = placed ? steering.label() - 1 : spine;
             wanted = placed || linkClass > 0 ? codes.of(spine, linkClass) : CodePoints.UNMARKED;
             steeredNanos = nowNanos;
-            if (wanted == present || !isLeased.test(nowNanos)) {
+            if (wanted == present || !isLeased(nowNanos)) {
                 return;
             }
             if (watched.add(this)) {
@@ -168,8 +204,8 @@ public final class SocketMarks implements MeterBinder {
             watched.remove(this);
         }
 
-        private void set(int dscp) {
-            if (dscp != present) {
+        private synchronized void set(int dscp) {
+            if (dscp != present && (dscp == CodePoints.UNMARKED || !overdue)) {
                 present = dscp;
                 socket.setDscp(dscp);
             }

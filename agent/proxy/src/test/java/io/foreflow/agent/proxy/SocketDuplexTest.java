@@ -35,7 +35,7 @@ class SocketDuplexTest {
     void clearingTakesTheMarkOffARealSocket() throws Exception {
         EventLoop loop = Network.nativeLoop("test");
         Sockets sockets = new Sockets(SettingsFile.parse("{}", GatewayConfig.class), BytesInTransit.unlimited(), loop);
-        SocketMarks marks = new SocketMarks(new CodePoints(4, 5), nanos -> true, nanos -> {});
+        SocketMarks marks = new SocketMarks(new CodePoints(4, 5), nanos -> 1, nanos -> {});
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             SocketChannel channel = (SocketChannel) sockets.connector()
                     .connect(server.getLocalSocketAddress())

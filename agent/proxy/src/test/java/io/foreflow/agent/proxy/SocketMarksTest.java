@@ -15,7 +15,7 @@ class SocketMarksTest implements SocketMarks.Socket {
 
     private final List<Long> steered = new ArrayList<>();
     private boolean leased = true;
-    private final SocketMarks marks = new SocketMarks(new CodePoints(4, 5), nanos -> leased, steered::add);
+    private final SocketMarks marks = new SocketMarks(new CodePoints(4, 5), nanos -> leased ? 100 * MILLI : 0, steered::add);
     private final SocketMarks.Mark mark = marks.on(this);
     private Flight flight = FLOWING;
     private int dscp;
@@ -68,6 +68,36 @@ class SocketMarksTest implements SocketMarks.Socket {
         pass(2000);
         assertThat(dscp).isZero();
         assertThat(steered).isEmpty();
+    }
+
+    @Test
+    void theGuardTakesMarksOffWhenTheLeaseEndsWhileTheOwnerIsStalled() {
+        steer(1, 0);
+        marks.guard(nowNanos + 100 * MILLI);
+        assertThat(dscp).isEqualTo(1);
+        marks.guard(nowNanos + 115 * MILLI);
+        assertThat(dscp).isZero();
+
+        pass(2000);
+        assertThat(dscp).isEqualTo(1);
+    }
+
+    @Test
+    void anOwnerThatStallsJustAfterItsLookAtTheLeaseMarksNothing() {
+        marks.on(new SocketMarks.Socket() {
+                    @Override
+                    public void setDscp(int value) {
+                        dscp = value;
+                    }
+
+                    @Override
+                    public Flight flight() {
+                        marks.guard(nowNanos + 300 * MILLI);
+                        return FLOWING;
+                    }
+                })
+                .steer(new Steering(Steering.Basis.ASSIGNMENT, 1, 0, 0), nowNanos);
+        assertThat(dscp).isZero();
     }
 
     @Test

@@ -110,7 +110,7 @@ public final class Agent implements HostService {
                 config.host(),
                 history,
                 statusServer.metrics());
-        this.marks = CodePoints.of(topology).map(codes -> new SocketMarks(codes, control::isLeased, steered::add));
+        this.marks = CodePoints.of(topology).map(codes -> new SocketMarks(codes, control::leaseLeftNanos, steered::add));
         this.dispatcher = new Dispatcher(
                 timers,
                 new Dispatcher.Limits(
@@ -180,6 +180,7 @@ public final class Agent implements HostService {
         service.start(timers);
         marks.ifPresent(present -> {
             present.bindTo(statusServer.metrics());
+            present.startGuard();
             timers.every(SocketMarks.REVIEW_NANOS, () -> present.review(timers.nanoTime()));
         });
         AgentMetrics metrics =
