@@ -7,6 +7,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -179,6 +180,31 @@ public final class Network {
                         doubted.add(address);
                     }
                 });
+    }
+
+    /** Sends one byte to itself on loopback, since a JVM's first connection and handshake take half a second. It blocks. */
+    public void warmUp(EventLoop loop) {
+        ChannelFuture listening = server(loop)
+                .childHandler(initializer(channel -> {
+                    secure(channel, true);
+                    channel.pipeline().addLast(CloseOnError.INSTANCE);
+                    loop.execute(() -> channel.writeAndFlush(channel.alloc().buffer(1).writeByte(0))
+                            .addListener(ChannelFutureListener.CLOSE));
+                }))
+                .bind(InetAddress.getLoopbackAddress(), 0)
+                .awaitUninterruptibly();
+        if (listening.isSuccess()) {
+            client(loop)
+                    .handler(initializer(channel -> {
+                        secure(channel, false);
+                        channel.pipeline().addLast(CloseOnError.INSTANCE);
+                    }))
+                    .connect(listening.channel().localAddress())
+                    .channel()
+                    .closeFuture()
+                    .awaitUninterruptibly();
+            listening.channel().close();
+        }
     }
 
     /** Adds TLS to the end of a pipeline, if there are certificates. */

@@ -131,6 +131,12 @@ public final class Agent implements HostService {
     }
 
     @Override
+    public void warmUp() {
+        network.warmUp(loop);
+        Reply.json(Traffic.of(AgentReport.getDefaultInstance().getTraffic()));
+    }
+
+    @Override
     public void start(ListeningSockets ports, Problems problems) {
         Mode mode = problems.tolerate("The saved mode is ignored", () -> state.flatMap(StateDirectory::loadMode))
                 .flatMap(saved -> saved)

@@ -6,6 +6,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** What carries a host's traffic: an agent, or a forwarder in its place. It ends with its process. */
 public interface HostService {
+    /** Loads what {@link #start} and the first clients will need, and has no other effect. It blocks, and is optional. */
+    default void warmUp() {}
+
     /** Blocks until every address is served. */
     void start(ListeningSockets ports, Problems problems);
 

@@ -34,13 +34,16 @@ final class Lifeline {
     private volatile boolean draining;
     private volatile boolean orphaned;
 
-    /** Returns false if the supervisor goes first. */
-    boolean awaitStart() {
+    /** Warms up first, unless clients are waiting already. Returns false if the supervisor goes before it has said start. */
+    boolean awaitStart(Runnable warmUp) {
         for (Optional<Order> order = read(); order.isPresent(); order = read()) {
             if (order.get() == Order.START) {
                 return true;
             } else if (order.get() == Order.STAY) {
                 mayLeave = false;
+                if (!hasMoreOrders()) {
+                    warmUp.run();
+                }
                 send(Signal.PREPARED);
             }
         }
@@ -102,6 +105,14 @@ final class Lifeline {
             }
             orphaned = false;
             withdrawOffer.run();
+        }
+    }
+
+    private static boolean hasMoreOrders() {
+        try {
+            return System.in.available() > 0;
+        } catch (IOException e) {
+            return false;
         }
     }
 

@@ -57,7 +57,7 @@ public final class Worker {
         HostSettings prepared = readSettings();
         supervisor.reserve(prepared.agent().gateway());
         HostService service = serviceFor(prepared);
-        if (!lifeline.awaitStart()) {
+        if (!lifeline.awaitStart(service::warmUp)) {
             return;
         }
         // A standby may have waited for days.
