@@ -96,8 +96,7 @@ class Cluster:
             Path(f"spark{n}/conf/spark-env.sh").write_text(
                 f"SPARK_LOCAL_DIRS={self.disk}/{n}\n"
                 f'SPARK_WORKER_OPTS="-Dspark.shuffle.service.enabled=true -Dspark.shuffle.service.port={self.server_port}"\n')
-            Path(f"spark{n}/conf/spark-defaults.conf").write_text(f"spark.shuffle.service.enabled true\nspark.shuffle.service.port {self.port}\n"
-                                                                   "spark.shuffle.readHostLocalDisk false\n")
+            Path(f"spark{n}/conf/spark-defaults.conf").write_text(f"spark.shuffle.service.enabled true\nspark.shuffle.service.port {self.port}\n")
             Path(f"etc/agent{n}.yaml").write_text(
                 example("agent.yaml").replace("host: 0", f"host: {n}").replace("agent0", f"agent{n}").replace("/opt/spark", f"{here}/spark{n}")
                 .replace("/var/lib/foreflow-agent", f"{here}/state/agent{n}") + f"history: {here}/history\n" + agent)
@@ -123,7 +122,7 @@ class Cluster:
     def application(self, name, jobs, **settings):
         """Runs one to its end. Spark's retries and timeouts are its defaults."""
         settings = {"master": "spark://master:7077", "app.name": name, "jars": Path("job.jar").resolve(), "ui.enabled": "false",
-                    "shuffle.service.enabled": "true", "shuffle.service.port": self.port, "shuffle.readHostLocalDisk": "false",
+                    "shuffle.service.enabled": "true", "shuffle.service.port": self.port,
                     "executor.memory": "700m", "cores.max": 8,
                     "executor.cores": 2, "executor.extraJavaOptions": LIGHT, "scheduler.minRegisteredResourcesRatio": 1,
                     "shuffle.compress": "false", "sql.autoBroadcastJoinThreshold": -1, "sql.adaptive.advisoryPartitionSizeInBytes": "4m",

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""usage: rig.py OUT faults|marks|nights|upgrade SEED ARCHIVE [OLD_ARCHIVE], as root. Runs real Spark under faults, and keeps the record in OUT."""
+"""usage: rig.py OUT faults|marks|nights|restarts|upgrade SEED ARCHIVE [OLD_ARCHIVE], as root. Runs real Spark under faults, and keeps the record in OUT."""
 import itertools
 import json
 import os
@@ -116,6 +116,36 @@ def faults(archive, disk, marks=False):
         time.sleep(4)
 
 
+def restarts(archive, disk):
+    """Short applications, whose new executors each make the call that Spark never repeats, under every kind of planned restart
+    and the deaths of supervisors."""
+    cluster = Cluster(archive, disk)
+    end = time.time() + 240
+    going = lambda: time.time() < end
+
+    def line(name):
+        while going():
+            cluster.application(name, ["small"], **{"executor.cores": 1})
+
+    def host(n, dice):
+        kinds = ["kill_supervisor", "stop_supervisor", "drain", "upgrade"]
+        for kind in itertools.takewhile(lambda _: going(), itertools.cycle(dice.sample(kinds, len(kinds)))):
+            time.sleep(dice.uniform(8, 20))
+            supervisor = cluster.running[f"supervisor{n}"]
+            if kind == "upgrade":
+                cluster.install(archive, f"version{next(fault_numbers)}")
+                strike_host(cluster, n, "drain", 0)
+            elif kind == "stop_supervisor":
+                fault(cluster, "kill_supervisor", [f"agent{n}"], lambda: (supervisor.terminate(), supervisor.wait()), 2, lambda: cluster.supervisor(n))
+            else:
+                strike_host(cluster, n, kind, 0)
+
+    cluster.watch()
+    lines = [background(line, name) for name in ("first", "second")] + [background(host, n, random.Random(random.random())) for n in range(4)]
+    [line.join() for line in lines]
+    report(cluster)
+
+
 def nights(archive, disk):
     """Extract, transform and publish run in a chain each night, and audit beside them."""
     cluster = Cluster(archive, disk, controller=f"jobs: {{sources: ['http://master:8080/json/'], nights: {{period: {NIGHT_S}s}}}}\n")
@@ -225,6 +255,6 @@ if __name__ == "__main__":
     sh(f"mkdir -p {out} {disk}/memory && mount -t tmpfs none {disk}/memory")
     os.chdir(f"{disk}/memory")
     try:
-        {"faults": faults, "marks": lambda *given: faults(*given, marks=True), "nights": nights, "upgrade": upgrade}[story](archives[0], disk, *archives[1:])
+        {"faults": faults, "marks": lambda *given: faults(*given, marks=True), "nights": nights, "restarts": restarts, "upgrade": upgrade}[story](archives[0], disk, *archives[1:])
     finally:
         sh(f"cp -r history records logs {out}; cat spark?/work/*/*/stderr | grep -E 'WARN|ERROR|Retrying' >{out}/logs/executors.log || true")

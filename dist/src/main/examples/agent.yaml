@@ -5,7 +5,6 @@ framework_conf: /opt/spark/conf
 gateway:
   services:
     # The shuffle service keeps its port. Only jobs that set spark.shuffle.service.port=7339 come through the agent.
-    # They also need spark.shuffle.readHostLocalDisk=false.
     - {port: 7339, listen: "0.0.0.0:7339", server: 7337}
 # It measures and changes nothing, until `foreflow mode active`.
 mode: observe

@@ -188,7 +188,8 @@ public final class Network {
                 .childHandler(initializer(channel -> {
                     secure(channel, true);
                     channel.pipeline().addLast(CloseOnError.INSTANCE);
-                    loop.execute(() -> channel.writeAndFlush(channel.alloc().buffer(1).writeByte(0))
+                    loop.execute(() -> channel.writeAndFlush(
+                                    channel.alloc().buffer(1).writeByte(0))
                             .addListener(ChannelFutureListener.CLOSE));
                 }))
                 .bind(InetAddress.getLoopbackAddress(), 0)

@@ -15,7 +15,8 @@ class SocketMarksTest implements SocketMarks.Socket {
 
     private final List<Long> steered = new ArrayList<>();
     private boolean leased = true;
-    private final SocketMarks marks = new SocketMarks(new CodePoints(4, 5), nanos -> leased ? 100 * MILLI : 0, steered::add);
+    private final SocketMarks marks =
+            new SocketMarks(new CodePoints(4, 5), nanos -> leased ? 100 * MILLI : 0, steered::add);
     private final SocketMarks.Mark mark = marks.on(this);
     private Flight flight = FLOWING;
     private int dscp;

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 final class SparkChecks {
     private static final String PORT = "spark.shuffle.service.port";
     private static final String SERVICE = "spark.shuffle.service.enabled";
-    private static final String LOCAL_READS = "spark.shuffle.readHostLocalDisk";
     private static final int USUAL_PORT = 7337;
     /** A hung agent is noticed and replaced well within this. */
     private static final long RETRIES_MIN_MILLIS = 10_000;
@@ -43,15 +42,6 @@ final class SparkChecks {
     /** Returns whether every job is meant to go through the agent. */
     boolean run() {
         boolean whole = checkPort();
-        if (whole
-                && conf.hasSparkDefaults()
-                && spark.isOn(SERVICE)
-                && spark.get(LOCAL_READS).filter("false"::equalsIgnoreCase).isEmpty()) {
-            findings.add(
-                    Level.FAIL,
-                    "Spark does not retry the call that finds same-host files, so a supervisor's restart can fail a job",
-                    "set " + LOCAL_READS + "=false");
-        }
         long retriesMillis = spark.number("spark.shuffle.io.maxRetries").orElse(3L)
                 * millis("spark.shuffle.io.retryWait").orElse(5_000L);
         if (retriesMillis < RETRIES_MIN_MILLIS) {
@@ -113,7 +103,7 @@ final class SparkChecks {
             findings.add(
                     Level.NOTE,
                     "canary: a Spark job goes through the agent only if it or its defaults set " + optIn,
-                    "set " + LOCAL_READS + "=false with it, and put both in spark-defaults.conf to take every job");
+                    "put it in spark-defaults.conf to take every job");
             return false;
         }
         findings.add(

@@ -110,7 +110,8 @@ public final class Agent implements HostService {
                 config.host(),
                 history,
                 statusServer.metrics());
-        this.marks = CodePoints.of(topology).map(codes -> new SocketMarks(codes, control::leaseLeftNanos, steered::add));
+        this.marks =
+                CodePoints.of(topology).map(codes -> new SocketMarks(codes, control::leaseLeftNanos, steered::add));
         this.dispatcher = new Dispatcher(
                 timers,
                 new Dispatcher.Limits(

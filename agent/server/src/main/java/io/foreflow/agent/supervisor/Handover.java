@@ -36,7 +36,8 @@ final class Handover {
 
     Handover(Path settingsFile, GatewayConfig gateway) {
         names = Stream.concat(Stream.of(settingsFile.toAbsolutePath().normalize()), gateway.addresses())
-                .map(key -> "foreflow-orphan-" + UUID.nameUUIDFromBytes(key.toString().getBytes(UTF_8)))
+                .map(key -> "foreflow-orphan-"
+                        + UUID.nameUUIDFromBytes(key.toString().getBytes(UTF_8)))
                 .toList();
     }
 

@@ -48,7 +48,8 @@ public final class SupervisorCommand implements Callable<Integer> {
 
     @Option(
             names = "--no-standby",
-            description = "Keep no second agent loaded, even with memory to spare. A dead agent's successor then takes longer.")
+            description =
+                    "Keep no second agent loaded, even with memory to spare. A dead agent's successor then takes longer.")
     private boolean noStandby;
 
     private volatile @Nullable ProxyFront front;
@@ -62,11 +63,8 @@ public final class SupervisorCommand implements Callable<Integer> {
         History history = HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host());
         RelayKeeper relay = new RelayKeeper();
         Supervisor supervisor = new Supervisor(
-                new Supervisor.Options(file, config.gateway(), !noStandby),
-                sockets,
-                last,
-                history,
-                () -> parse(last).ifPresent(settings -> follow(settings, relay)));
+                new Supervisor.Options(file, config.gateway(), !noStandby), sockets, last, history, () -> parse(last)
+                        .ifPresent(settings -> follow(settings, relay)));
         Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopping));
         ProgramFiles.keepCached(ChildJvm::classPath);
         if (ChildJvm.isMonitored()) {
@@ -77,8 +75,7 @@ public final class SupervisorCommand implements Callable<Integer> {
         config.gateway().proxy().flatMap(GatewayConfig.Proxy::front).ifPresent(address -> new Problems()
                 .keepTrying(
                         "This host's reducers have no proxy",
-                        () -> front =
-                                new ProxyFront(config.gateway(), sockets.openOwn(address), FRONT_PATIENCE)));
+                        () -> front = new ProxyFront(config.gateway(), sockets.openOwn(address), FRONT_PATIENCE)));
         return supervisor.run();
     }
 

@@ -78,8 +78,7 @@ final class SupervisorSocket implements AutoCloseable {
                                 String[] words =
                                         request.toString(StandardCharsets.UTF_8).split(" ", 2);
                                 answer(Request.valueOf(words[0]), words[1]).forEach(context::write);
-                                context.writeAndFlush(Unpooled.EMPTY_BUFFER)
-                                        .addListener(ChannelFutureListener.CLOSE);
+                                context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
                             }
                         },
                         CloseOnError.INSTANCE);

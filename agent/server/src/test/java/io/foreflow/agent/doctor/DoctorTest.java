@@ -149,14 +149,6 @@ class DoctorTest {
     }
 
     @Test
-    void failsWithoutTheSettingThatLetsJobsOutlastASupervisorsRestart() throws IOException {
-        host.write(
-                "conf/spark-defaults.conf",
-                "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + host.port);
-        assertProblems("", "set spark.shuffle.readHostLocalDisk=false");
-    }
-
-    @Test
     void failsForEachSettingThatReducersNeedBesideTheProxy() throws IOException {
         String site = """
                 <configuration>
@@ -203,8 +195,7 @@ class DoctorTest {
                 "<configuration><property name='spark.shuffle.service.port' value='%d'/></configuration>"
                         .formatted(host.server.getLocalPort()));
         String defaults =
-                "spark.master yarn\nspark.shuffle.readHostLocalDisk false\nspark.shuffle.service.enabled true\n%sspark.shuffle.service.port "
-                        + host.port;
+                "spark.master yarn\nspark.shuffle.service.enabled true\n%sspark.shuffle.service.port " + host.port;
         String framework = "framework: {name: spark, disks: [disk], logs: [work]}";
         host.write("conf/spark-defaults.conf", defaults.formatted(""));
         assertProblems(framework, "FAIL Spark's fetches would go around the agent, to the service's own port");

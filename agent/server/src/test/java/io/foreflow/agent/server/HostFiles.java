@@ -34,10 +34,7 @@ public final class HostFiles implements AutoCloseable {
                 "conf/spark-env.sh",
                 "export SPARK_LOCAL_DIRS=" + directory.resolve("disk")
                         + "\nSPARK_WORKER_OPTS=-Dspark.shuffle.service.port=" + server.getLocalPort());
-        write(
-                "conf/spark-defaults.conf",
-                "spark.shuffle.readHostLocalDisk false\nspark.shuffle.service.enabled true\nspark.shuffle.service.port "
-                        + port);
+        write("conf/spark-defaults.conf", "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + port);
     }
 
     /** Writes the agent's settings, with more keys if given. */

@@ -118,10 +118,8 @@ class HandoverIT {
             for (Step step : meanwhile) {
                 step.run();
             }
-            long now = Json.MAPPER
-                    .readTree(get("/api/status"))
-                    .path("incarnation")
-                    .asLong(before);
+            long now =
+                    Json.MAPPER.readTree(get("/api/status")).path("incarnation").asLong(before);
             if (now != before) {
                 started.addAll(started.stream().flatMap(ProcessHandle::children).toList());
                 return now;

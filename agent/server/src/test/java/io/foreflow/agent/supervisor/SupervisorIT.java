@@ -186,7 +186,11 @@ class SupervisorIT {
             }
         };
         return new Supervisor(
-                new Supervisor.Options(config, SettingsFile.parse("{}", GatewayConfig.class), false), new HeldSockets(), new LastSettings(Optional.of(host.directory)), history, () -> {});
+                new Supervisor.Options(config, SettingsFile.parse("{}", GatewayConfig.class), false),
+                new HeldSockets(),
+                new LastSettings(Optional.of(host.directory)),
+                history,
+                () -> {});
     }
 
     /** Waits for a new worker, and checks that it carries bytes which are not Spark's at all. */
