@@ -20,8 +20,8 @@ public interface Adapter extends AutoCloseable {
     /** Starts watching files and logs, and reports the map outputs that are already there. */
     void watch();
 
-    /** While set, news of files and logs is gathered for some tens of milliseconds, which saves processor time. */
-    default void setRelaxed(boolean relaxed) {}
+    /** While set, news of files, or of logs, is gathered for some tens of milliseconds, which saves processor time. */
+    default void setRelaxed(boolean files, boolean logs) {}
 
     /** Follows one connection to this host's shuffle server. Works without {@link #watch}. */
     Conversation serve(Conversation.Listener listener);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CacheProbe {
     /** Each probe wakes two threads, which costs as much as passing some blocks on. */
-    private static final long INTERVAL_NANOS = 20_000_000;
+    private static final long INTERVAL_NANOS = 50_000_000;
 
     /** One that takes longer is waiting for a disk. */
     private static final long PATIENCE_NANOS = 200_000_000;

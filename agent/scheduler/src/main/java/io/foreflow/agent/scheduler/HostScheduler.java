@@ -53,9 +53,14 @@ public interface HostScheduler extends Observer, Guidance {
         long memoryBytes();
     }
 
-    /** Whether all that is being read seems to be in memory. If so, news of files and reducers can wait a little. */
+    /** Whether all that is being read seems to be in memory. If so, news of files can wait a little. */
     default boolean hasNothingToGain() {
         return false;
+    }
+
+    /** Whether fetches that are large enough to be steered may come, so that it should hear of reducers at once. */
+    default boolean expectsTransfers(long nowNanos) {
+        return true;
     }
 
     /**

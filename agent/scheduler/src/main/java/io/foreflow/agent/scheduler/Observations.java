@@ -20,12 +20,25 @@ final class Observations {
 
     private static final long DEMAND_INTERVAL_NANOS = 10_000_000;
 
+    /** A message's own hash would load the protocol's descriptors, which stalls the loop for 150 ms. */
+    private record Sighting(long shuffle, int firstPartition, int endPartition, int host, int earlierReads) {
+        Reducer toMessage() {
+            return Reducer.newBuilder()
+                    .setEarlierReads(earlierReads)
+                    .setShuffle(shuffle)
+                    .setFirstPartition(firstPartition)
+                    .setEndPartition(endPartition)
+                    .setHost(host)
+                    .build();
+        }
+    }
+
     private final Reports reports;
     private final Inventory inventory;
     private final Predictor predictor;
     private final List<DiskGate> gates;
     private final GangReads gangs;
-    private final Object2LongLinkedOpenHashMap<Reducer> seenNanos = new Object2LongLinkedOpenHashMap<>();
+    private final Object2LongLinkedOpenHashMap<Sighting> seenNanos = new Object2LongLinkedOpenHashMap<>();
     private final List<Reducer> unreported = new ArrayList<>();
     private boolean disksDue;
     private boolean sent;
@@ -41,15 +54,10 @@ final class Observations {
 
     void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, int host, long nowNanos) {
         LocalShuffle local = inventory.shuffle(shuffle.key());
-        Reducer reducer = Reducer.newBuilder()
-                .setEarlierReads(local == null ? 0 : local.earlierReads)
-                .setShuffle(shuffle.key())
-                .setFirstPartition(firstPartition)
-                .setEndPartition(endPartition)
-                .setHost(host)
-                .build();
+        Sighting reducer =
+                new Sighting(shuffle.key(), firstPartition, endPartition, host, local == null ? 0 : local.earlierReads);
         if (!seenNanos.containsKey(reducer)) {
-            unreported.add(reducer);
+            unreported.add(reducer.toMessage());
             seenNanos.put(reducer, nowNanos);
             if (seenNanos.size() > REDUCERS_MAX) {
                 seenNanos.removeFirstLong();
@@ -75,9 +83,9 @@ final class Observations {
     void reportAllAgain(long nowNanos) {
         inventory.reportAllAgain();
         unreported.clear();
-        for (Reducer reducer : seenNanos.keySet()) {
+        for (Sighting reducer : seenNanos.keySet()) {
             if (nowNanos - seenNanos.getLong(reducer) < REPEAT_NANOS) {
-                unreported.add(reducer);
+                unreported.add(reducer.toMessage());
             }
         }
         disksDue = true;

@@ -177,6 +177,11 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public boolean expectsTransfers(long nowNanos) {
+        return predictor.expectsTransfers(nowNanos);
+    }
+
+    @Override
     public boolean letPass(List<Block> blocks, int destination, long nowNanos) {
         if (!hasNothingToGain()) {
             return false;

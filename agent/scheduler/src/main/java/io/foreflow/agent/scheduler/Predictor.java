@@ -15,6 +15,9 @@ import java.util.Arrays;
  * hints and requests are the truth: a request cancels whatever was predicted otherwise for its partitions.
  */
 final class Predictor {
+    /** A host that has had large blocks this lately may have more. */
+    private static final long LARGE_MEMORY_NANOS = 60_000_000_000L;
+
     /** A transfer of several partitions that is being asked for in pieces. It ends with the last of them. */
     private static final class Pieces {
         long unaskedBytes;
@@ -31,6 +34,9 @@ final class Predictor {
     private final int host;
     /** Spark reads its own host's blocks straight from the disk, so they are predicted only once one is fetched. */
     private boolean servesOwnHost;
+
+    private boolean hadLarge;
+    private long largeNanos;
 
     private long newestArrival = Read.UNANNOUNCED;
     private long arrivedBytes;
@@ -56,6 +62,9 @@ final class Predictor {
         servesOwnHost |= output.file.isFetchedByOwnHost();
         LocalShuffle shuffle = output.shuffle;
         shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes(output));
+        if (shuffle.partitionMaxBytes >= largeBytes) {
+            sawLarge(nowNanos);
+        }
         readers.outputWritten(output, nowNanos);
     }
 
@@ -107,6 +116,7 @@ final class Predictor {
         int destination = read.fetch.destination();
         if (read.large) {
             arrivedBytes += read.sizeBytes;
+            sawLarge(nowNanos);
         }
         askedBy(destination);
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
@@ -172,6 +182,10 @@ final class Predictor {
         }
     }
 
+    boolean expectsTransfers(long nowNanos) {
+        return hadLarge && nowNanos - largeNanos < LARGE_MEMORY_NANOS;
+    }
+
     void askedBy(int destination) {
         servesOwnHost |= destination == host;
     }
@@ -209,6 +223,11 @@ final class Predictor {
                 moves,
                 holdMaxNanos,
                 deadlinesExpired);
+    }
+
+    private void sawLarge(long nowNanos) {
+        hadLarge = true;
+        largeNanos = nowNanos;
     }
 
     private boolean isWorthPredicting(LocalShuffle shuffle, int first, int end) {

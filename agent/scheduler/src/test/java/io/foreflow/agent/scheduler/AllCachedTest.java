@@ -31,6 +31,7 @@ class AllCachedTest {
     @Test
     void smallBlocksPassAndOnlyOneProbeIsRead() {
         assertThat(letPass(files, 0)).isTrue();
+        assertThat(host.scheduler.expectsTransfers(host.nowNanos)).isFalse();
         assertThat(host.loads)
                 .singleElement()
                 .extracting(load -> load.range().sizeBytes())
@@ -67,6 +68,7 @@ class AllCachedTest {
         List<MapOutput> large = host.find(2, 2, 4, 2 * MB);
         host.launch(large.get(0), 0, 1);
         assertThat(letPass(large, 0)).isFalse();
+        assertThat(host.scheduler.expectsTransfers(host.nowNanos)).isTrue();
     }
 
     @Test

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Dispatcher {
     private static final long SAMPLE_NANOS = 30_000_000;
+    /** With less, a few running maps can fill the page cache before any of their outputs shows that. */
+    private static final long PLENTY_BYTES = 1_000_000_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
     private static final long NO_ALARM = Long.MIN_VALUE;
@@ -78,7 +81,8 @@ final class Dispatcher {
         timers.every(SAMPLE_NANOS, () -> {
             readClock();
             connections.forEach(ServedConnection::tick);
-            adapter.setRelaxed(scheduler.hasNothingToGain());
+            boolean relaxed = scheduler.hasNothingToGain() && actions.memoryBytes() >= PLENTY_BYTES;
+            adapter.setRelaxed(relaxed, relaxed && !scheduler.expectsTransfers(nowNanos));
             settle.request();
         });
     }

@@ -37,7 +37,10 @@ public final class Deployment implements AutoCloseable {
     /** For paths that jobs name, which may be on any disk. */
     private final Lookups elsewhere;
 
-    private @Nullable Inotify inotify;
+    /** Apart, so that a pause for maps' many temporary files does not delay the news of a reducer. */
+    private final Events diskEvents = new Events();
+
+    private final Events logEvents = new Events();
 
     private Deployment(
             List<Path> disks,
@@ -47,8 +50,8 @@ public final class Deployment implements AutoCloseable {
             Function<Path, Lookups> lookups,
             Lookups elsewhere) {
         Libc.load();
-        this.disks = volumes(disks, lookups, loop);
-        this.logs = volumes(logs, lookups, loop);
+        this.disks = volumes(disks, diskEvents, lookups, loop);
+        this.logs = volumes(logs, logEvents, lookups, loop);
         this.quota = quota;
         this.elsewhere = elsewhere;
     }
@@ -124,10 +127,9 @@ public final class Deployment implements AutoCloseable {
     }
 
     /** See {@link io.foreflow.agent.frameworks.Adapter#setRelaxed}. */
-    public void setRelaxed(boolean relaxed) {
-        if (inotify != null) {
-            inotify.setRelaxed(relaxed);
-        }
+    public void setRelaxed(boolean files, boolean logs) {
+        diskEvents.started().ifPresent(inotify -> inotify.setRelaxed(files));
+        logEvents.started().ifPresent(inotify -> inotify.setRelaxed(logs));
     }
 
     /** How often a directory was listed again because its events were lost. */
@@ -139,9 +141,8 @@ public final class Deployment implements AutoCloseable {
     public void close() {
         all().forEach(Volume::close);
         elsewhere.close();
-        if (inotify != null) {
-            inotify.close();
-        }
+        diskEvents.started().ifPresent(Inotify::close);
+        logEvents.started().ifPresent(Inotify::close);
     }
 
     private void locateReal(Path path, Consumer<Volume> found, Runnable onNone) {
@@ -165,19 +166,28 @@ public final class Deployment implements AutoCloseable {
         return Stream.concat(disks.stream(), logs.stream());
     }
 
-    private List<Volume> volumes(List<Path> roots, Function<Path, Lookups> lookups, Executor loop) {
+    private List<Volume> volumes(List<Path> roots, Events events, Function<Path, Lookups> lookups, Executor loop) {
         return IntStream.range(0, roots.size())
                 .mapToObj(number -> {
                     Path root = roots.get(number).toAbsolutePath();
-                    return new Volume(root, number, lookups.apply(root), this::newWatcher, loop);
+                    return new Volume(root, number, lookups.apply(root), events::newWatcher, loop);
                 })
                 .toList();
     }
 
-    private TreeWatcher newWatcher() {
-        if (inotify == null) {
-            inotify = new Inotify();
+    /** The kernel's news for some of the volumes. It is opened when the first is watched. */
+    private final class Events {
+        private @Nullable Inotify inotify;
+
+        Optional<Inotify> started() {
+            return Optional.ofNullable(inotify);
         }
-        return new TreeWatcher(inotify, subdirectories);
+
+        TreeWatcher newWatcher() {
+            if (inotify == null) {
+                inotify = new Inotify();
+            }
+            return new TreeWatcher(inotify, subdirectories);
+        }
     }
 }

@@ -39,7 +39,7 @@ final class Inotify implements AutoCloseable {
     private static final long PAUSE_NANOS = 2_000_000;
 
     /** After any events, while relaxed. A busy executor logs hundreds of lines a second, and each would wake three threads. */
-    private static final long RELAXED_PAUSE_NANOS = 50_000_000;
+    private static final long RELAXED_PAUSE_NANOS = 40_000_000;
 
     /** Called on the reading thread, which it must not block. */
     interface Subscriber {

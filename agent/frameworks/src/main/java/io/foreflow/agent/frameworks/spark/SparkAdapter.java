@@ -51,8 +51,8 @@ public final class SparkAdapter implements Adapter {
     }
 
     @Override
-    public void setRelaxed(boolean relaxed) {
-        deployment.setRelaxed(relaxed);
+    public void setRelaxed(boolean files, boolean logs) {
+        deployment.setRelaxed(files, logs);
     }
 
     @Override

@@ -34,8 +34,8 @@ public final class YarnAdapter implements Adapter {
     }
 
     @Override
-    public void setRelaxed(boolean relaxed) {
-        deployment.setRelaxed(relaxed);
+    public void setRelaxed(boolean files, boolean logs) {
+        deployment.setRelaxed(files, logs);
     }
 
     @Override

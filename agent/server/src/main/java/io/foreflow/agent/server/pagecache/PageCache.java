@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /** The operating system's page cache. The agent holds none of its bytes, and none of these methods waits. */
 public final class PageCache implements Cache {
     private static final long MEMORY_PERIOD_MILLIS = 200;
+
+    /** With gigabytes to spare it looks less often: it waits a period for each, up to this many. */
+    private static final long MEMORY_PERIODS_MAX = 5;
 
     /** Where the kernel hides its figures, as under systemd's {@code ProcSubset}. */
     private static final long UNKNOWN_SPARE_BYTES = 1_000_000_000;
@@ -34,10 +38,7 @@ public final class PageCache implements Cache {
     private boolean warned;
 
     public PageCache() {
-        readSpareMemory();
-        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spare-memory", true))
-                .scheduleWithFixedDelay(
-                        this::readSpareMemory, MEMORY_PERIOD_MILLIS, MEMORY_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        watchSpareMemory(Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spare-memory", true)));
     }
 
     @Override
@@ -87,6 +88,12 @@ public final class PageCache implements Cache {
 
     private DiskPages diskOf(Range range) {
         return disks.computeIfAbsent(range.disk(), disk -> new DiskPages(disk, lostBytes));
+    }
+
+    private void watchSpareMemory(ScheduledExecutorService thread) {
+        readSpareMemory();
+        long periods = Math.max(1, Math.min(MEMORY_PERIODS_MAX, spareBytes >> 30));
+        thread.schedule(() -> watchSpareMemory(thread), periods * MEMORY_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void readSpareMemory() {
