@@ -91,7 +91,7 @@ final class BundleAdmission {
                 .distinct()
                 .allMatch(disk ->
                         onDisks.stream().filter(bundle -> bundle.needs(disk)).count()
-                                < gates.of(disk).profile.limit(true));
+                                < gates.of(disk).profile.limit());
     }
 
     private void begin(Bundle bundle, Bundle.Stage stage, List<Bundle> running) {

@@ -61,6 +61,9 @@ final class DiskGate {
     /** A limit that was told is never exceeded. */
     private final boolean mayOverfill;
 
+    /** The kernel takes loads one after the other, so together they are one stream. */
+    private final boolean queuesLoads;
+
     private long turns;
     long waitingBytes;
     /** This disk's part of the host's link, if every disk's queue were to drain together. */
@@ -72,7 +75,8 @@ final class DiskGate {
     /** A load has failed since the last tick, and so would the next. */
     boolean loadFailed;
 
-    DiskGate(int disk, SchedulerSettings settings, double nicBytesPerSecond, Valve valve) {
+    DiskGate(int disk, SchedulerSettings settings, double nicBytesPerSecond, boolean queuesLoads, Valve valve) {
+        this.queuesLoads = queuesLoads;
         this.disk = disk;
         this.profile = new DiskProfile(
                 settings.streamsPerDisk(),
@@ -111,21 +115,21 @@ final class DiskGate {
 
     /** Returns whether there is something to decide. */
     boolean progressed(Read read, long bytes, long nowNanos) {
-        if (bytes > 0) {
-            activeNanos = nowNanos;
-            meter.progressed(bytes, nowNanos);
-            if (stalls.progressed(read, nowNanos)) {
-                running.add(read);
-                return true;
-            }
+        if (bytes <= 0) {
+            return false;
         }
-        return profile.isCurious(running.size()) && meter.isRipe();
+        activeNanos = nowNanos;
+        boolean resumed = stalls.progressed(read, nowNanos);
+        if (resumed) {
+            running.add(read);
+        }
+        return meter.progressed(bytes, nowNanos) || resumed;
     }
 
-    void heldBack(Read read, boolean heldBack) {
+    void heldBack(Read read, boolean heldBack, long nowNanos) {
         read.heldBack = heldBack;
         if (heldBack) {
-            meter.streamHeldBack();
+            meter.streamHeldBack(nowNanos);
         }
     }
 
@@ -133,7 +137,7 @@ final class DiskGate {
     void ended(DiskStream stream, boolean wasRead, long nowNanos) {
         activeNanos = nowNanos;
         if (running.remove(stream)) {
-            meter.ended(stream, wasRead, areAllRunning(CacheRead.class::isInstance), nowNanos);
+            meter.ended(stream, wasRead, measuredStreams(), nowNanos);
         } else if (stream instanceof Read read) {
             stalls.ended(read);
         }
@@ -142,7 +146,7 @@ final class DiskGate {
     void tick(double linkShareBytesPerSecond, long nowNanos) {
         linkBytesPerSecond = linkShareBytesPerSecond;
         loadFailed = false;
-        stalls.takeFrom(running, waiting, profile.limit(true), nowNanos);
+        stalls.takeFrom(running, waiting, profile.limit(), nowNanos);
     }
 
     /** Whether nothing has begun, moved or ended for a long time. */
@@ -160,12 +164,7 @@ final class DiskGate {
 
     /** Whether there is a place for a stream that no fetch waits for, and no fetch is using the disk. */
     boolean hasSpareTurn() {
-        for (int i = 0; i < running.size(); i++) {
-            if (running.get(i) instanceof Read read && !read.heldBack) {
-                return false;
-            }
-        }
-        return running.size() < profile.limit(true);
+        return !any(stream -> stream instanceof Read && !stream.heldBack) && running.size() < places(true);
     }
 
     void forEachRead(Consumer<Read> action) {
@@ -178,15 +177,6 @@ final class DiskGate {
         waiting.forEach(action);
     }
 
-    private boolean areAllRunning(Predicate<DiskStream> test) {
-        for (int i = 0; i < running.size(); i++) {
-            if (!test.test(running.get(i))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     int streams() {
         return running.size();
     }
@@ -196,7 +186,7 @@ final class DiskGate {
                 disk,
                 running.size(),
                 waiting.size(),
-                profile.limit(true),
+                profile.limit(),
                 (long) profile.bytesPerSecond(),
                 profile.seeks(),
                 remainingBytes,
@@ -206,7 +196,7 @@ final class DiskGate {
     }
 
     void decide(long nowNanos) {
-        meter.account(nowNanos);
+        meter.account(loadingBytes(), any(stream -> stream instanceof Read), nowNanos);
         Read next = next(nowNanos);
         while ((next == null ? hasSpareTurn() : admits(next)) && valve.use(disk, next, nowNanos)) {
             next = next(nowNanos);
@@ -225,8 +215,8 @@ final class DiskGate {
         if (!firstCome) {
             pace(next != null && room(next) <= 0 ? next : null, nowNanos);
         }
-        boolean idleWithWork = !waiting.isEmpty() && areAllRunning(stream -> stream.heldBack);
-        meter.enter(regime(), running.size(), next != null, idleWithWork, nowNanos);
+        boolean saturated = any(stream -> !stream.heldBack && !(stream instanceof Read read && read.yielding));
+        meter.enter(measuredStreams(), saturated, next != null, !waiting.isEmpty() && !isBusy());
         undecided = false;
     }
 
@@ -235,7 +225,7 @@ final class DiskGate {
      * keep out more urgent reads, which the network will carry, and which therefore test the disk as well.
      */
     private void admitUrgentBeyondLimit(long nowNanos) {
-        int limit = profile.limit(true);
+        int limit = profile.limit();
         while (!waiting.isEmpty() && running.size() < 2 * limit) {
             Read best = Collections.min(waiting, Comparator.comparingLong(read -> read.rank));
             if (running.stream().filter(stream -> stream.rank <= best.rank).count() >= limit
@@ -294,11 +284,11 @@ final class DiskGate {
     }
 
     private int room(Read next) {
-        boolean busy = false;
-        for (int i = 0; next.large && i < running.size(); i++) {
-            busy |= !running.get(i).heldBack;
-        }
-        return (busy ? profile.busyLimit() : profile.limit(next.large)) - running.size();
+        return places(next.large) - running.size();
+    }
+
+    private int places(boolean forLargeRead) {
+        return isBusy() ? profile.busyLimit(forLargeRead || any(stream -> stream.large)) : profile.limit();
     }
 
     private boolean admits(Read next) {
@@ -306,7 +296,7 @@ final class DiskGate {
         if (room <= 0) {
             return false;
         }
-        if (firstCome || !next.large || profile.isRoomy()) {
+        if (firstCome || !next.large || !profile.seeks()) {
             return true;
         }
         int flowing = 0;
@@ -320,7 +310,7 @@ final class DiskGate {
         }
         // A mere standby leaves the last place free for something more urgent.
         return asUrgent < profile.width()
-                || (flowing < profile.flowingTarget() && (room > 1 || running.size() < 2 || !profile.isWidthKnown()));
+                || (flowing < profile.width() + 1 && (room > 1 || running.size() < 2 || !profile.isWidthKnown()));
     }
 
     private void pace(@Nullable Read blocked, long nowNanos) {
@@ -370,17 +360,25 @@ final class DiskGate {
         }
     }
 
-    private DiskMeter.Regime regime() {
-        boolean saturated = false;
-        for (int i = 0; i < running.size(); i++) {
-            if (!(running.get(i) instanceof Read read)) {
-                return DiskMeter.Regime.LOADING;
-            } else if (!read.large) {
-                return DiskMeter.Regime.SMALL_READS;
-            }
-            saturated |= !read.heldBack && !read.yielding;
+    private int measuredStreams() {
+        int loads = 0;
+        for (int i = 0; queuesLoads && i < running.size(); i++) {
+            loads += running.get(i) instanceof CacheRead ? 1 : 0;
         }
-        return saturated ? DiskMeter.Regime.SATURATED : DiskMeter.Regime.SLACK;
+        return running.size() - Math.max(0, loads - 1);
+    }
+
+    private boolean isBusy() {
+        return any(stream -> !stream.heldBack);
+    }
+
+    private boolean any(Predicate<DiskStream> test) {
+        for (int i = 0; i < running.size(); i++) {
+            if (test.test(running.get(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static long rankOf(DiskStream stream) {

@@ -1,68 +1,46 @@
 package io.foreflow.agent.scheduler;
 
 /**
- * Measures one disk for its profile, in two ways. A stretch lasts while the streams stay the same in number and kind,
- * and tells what the disk gives when it sets the pace. A window lasts a fixed time, and tells what it gave at least.
+ * Cuts the time in which one disk has streams into samples for its profile. Fetches and loads count alike, small or
+ * large. A sample ends only at a moment up to which the bytes are known.
  */
 final class DiskMeter {
-    /** What set the pace. */
-    enum Regime {
-        /** Not the disk. */
-        SLACK,
-        /** A read into the cache. It waits for nothing but the disk, and reports no progress. */
-        LOADING,
-        /** Some large stream waited for the disk. */
-        SATURATED,
-        SMALL_READS
-    }
+    /**
+     * What a disk did for a while.
+     *
+     * @param streams how many were open, on average
+     * @param saturatedNanos for how long some stream waited for the disk, and not for the network
+     * @param waitedNanos for how long the gate kept fetches waiting
+     */
+    record Sample(long nanos, long bytes, int reads, double streams, long saturatedNanos, long waitedNanos) {}
 
-    /** A stream is found to be held back only a little after it has begun to be, so shorter stretches prove nothing. */
-    private static final long DOUBT_NANOS = 70_000_000;
+    private static final long SAMPLE_NANOS = 250_000_000;
 
-    /** Progress may be reported late, so a rate is taken between two reports. */
-    private static final class Tally {
-        private boolean reported;
-        private long firstNanos;
-        private long lastNanos;
-        private long bytes;
-
-        void add(long moreBytes, long nowNanos) {
-            if (!reported) {
-                reported = true;
-                firstNanos = nowNanos;
-            }
-            bytes += nowNanos == firstNanos ? 0 : moreBytes;
-            lastNanos = nowNanos;
-        }
-
-        long nanos() {
-            return reported ? lastNanos - firstNanos : 0;
-        }
-
-        void restart(long nowNanos) {
-            reported &= lastNanos == nowNanos;
-            firstNanos = nowNanos;
-            bytes = 0;
-        }
-    }
+    /** A stream is found to be held back only up to this long after it has begun to be. */
+    private static final long DOUBT_NANOS = 50_000_000;
 
     private final DiskProfile profile;
-    private Regime regime = Regime.SLACK;
-    private int streams;
-    private boolean keptWaiting;
 
-    private final Tally stretch = new Tally();
-    private long stretchStartNanos;
-    private int stretchReads;
-
-    private final Tally window = new Tally();
-    private long windowStartNanos;
+    // How things have stood since the last decision.
     private long accountedNanos;
-    private double streamNanos;
-    private long waitedNanos;
-    private long diskBoundNanos;
-    private long loadEndedNanos;
+    private int streams;
+    private boolean saturated;
+    private boolean keptWaiting;
     private boolean idleWithWork;
+
+    // The sample so far.
+    private long nanos;
+    private long bytes;
+    private int sampleReads;
+    private double streamNanos;
+    private long saturatedNanos;
+    private long waitedNanos;
+
+    /** The latest saturated time, which may yet turn out to have been the network's doing. */
+    private long doubtfulNanos;
+
+    /** Fetches have just told their progress, which they may do late. */
+    private boolean reported;
 
     // Totals, for operators.
     long reads;
@@ -73,95 +51,68 @@ final class DiskMeter {
         this.profile = profile;
     }
 
-    void progressed(long bytes, long nowNanos) {
-        stretch.add(bytes, nowNanos);
-        window.add(bytes, nowNanos);
+    /** Returns whether a sample is due. */
+    boolean progressed(long moreBytes, long nowNanos) {
+        bytes += moreBytes;
+        reported = isRipe(nanos + (nowNanos - accountedNanos));
+        return reported;
     }
 
-    /** @param amongLoads whether nothing but loads shared the disk with it */
-    void ended(DiskStream stream, boolean wasRead, boolean amongLoads, long nowNanos) {
-        stretchReads++;
-        reads += wasRead ? 1 : 0;
-        readBytes += wasRead ? stream.sizeBytes : 0;
-        if (stream instanceof CacheRead load) {
-            // Loads that overlap are counted one after the other.
-            long nanos = Math.min(nowNanos - load.startedNanos, Math.abs(nowNanos - loadEndedNanos));
-            loadEndedNanos = nowNanos;
-            if (wasRead && amongLoads) {
-                profile.loaded(load.sizeBytes, nanos);
-            }
+    /** @param wasRead whether the disk gave all of its bytes */
+    void ended(DiskStream stream, boolean wasRead, int streamsLeft, long nowNanos) {
+        elapse(nowNanos);
+        streams = streamsLeft;
+        if (wasRead) {
+            reads++;
+            readBytes += stream.sizeBytes;
+            sampleReads++;
+            bytes += stream instanceof CacheRead ? stream.sizeBytes : 0;
         }
     }
 
-    /** The stretch may not have been the disk's doing. */
-    void streamHeldBack() {
-        if (regime == Regime.SATURATED) {
-            regime = Regime.SLACK;
-        }
+    void streamHeldBack(long nowNanos) {
+        elapse(nowNanos);
+        saturatedNanos -= doubtfulNanos;
+        doubtfulNanos = 0;
     }
 
-    /** Whether there is enough to learn from. */
-    boolean isRipe() {
-        return window.nanos() >= DiskProfile.SAMPLE_NANOS;
+    /**
+     * Call it before the streams change.
+     *
+     * @param loadingBytes the size of the open loads, which tell no progress
+     */
+    void account(long loadingBytes, boolean hasFetches, long nowNanos) {
+        elapse(nowNanos);
+        if (isRipe(nanos) && (reported || !hasFetches) && loadingBytes <= bytes / 8) {
+            profile.learn(new Sample(nanos, bytes, sampleReads, streamNanos / nanos, saturatedNanos, waitedNanos));
+            nanos = bytes = saturatedNanos = waitedNanos = sampleReads = 0;
+            streamNanos = 0;
+        }
+        reported = false;
     }
 
-    /** Call before the streams change. */
-    void account(long nowNanos) {
-        long nanos = nowNanos - accountedNanos;
-        accountedNanos = nowNanos;
-        streamNanos += (double) streams * (double) nanos;
-        waitedNanos += keptWaiting ? nanos : 0;
-        idleWithWorkNanos += idleWithWork ? nanos : 0;
-        if (streams == 0) {
-            restartWindow(nowNanos);
-        } else if (isRipe()) {
-            if (stretch.nanos() >= DOUBT_NANOS) {
-                closeStretch(nowNanos);
-            }
-            double windowNanos = (double) (nowNanos - windowStartNanos);
-            profile.window(
-                    streamNanos / windowNanos,
-                    (double) window.bytes * 1e9 / (double) window.nanos(),
-                    Math.min(1, (double) diskBoundNanos / windowNanos),
-                    waitedNanos);
-            restartWindow(nowNanos);
-        }
-    }
-
-    /** Call after the streams may have changed. */
-    void enter(Regime next, int nextStreams, boolean nextKeptWaiting, boolean nextIdleWithWork, long nowNanos) {
-        if (regime != next || (streams != nextStreams && next == Regime.SATURATED)) {
-            closeStretch(nowNanos);
-        }
-        regime = next;
+    /** Call it after the streams may have changed. */
+    void enter(int nextStreams, boolean nextSaturated, boolean nextKeptWaiting, boolean nextIdleWithWork) {
         streams = nextStreams;
+        saturated = nextSaturated;
         keptWaiting = nextKeptWaiting;
         idleWithWork = nextIdleWithWork;
     }
 
-    private void closeStretch(long nowNanos) {
-        long nanos = nowNanos - stretchStartNanos;
-        if (regime == Regime.LOADING) {
-            diskBoundNanos += nanos;
-        } else if (regime == Regime.SMALL_READS) {
-            profile.busyWithSmallReads(stretchReads, nanos);
-            diskBoundNanos += profile.isSeekless() ? 0 : nanos;
-        } else if (regime == Regime.SATURATED && nanos >= DOUBT_NANOS) {
-            diskBoundNanos += nanos;
-            if (stretch.nanos() >= DOUBT_NANOS) {
-                profile.saturated(streams, stretch.bytes, stretch.nanos());
-            }
+    private void elapse(long nowNanos) {
+        long moreNanos = nowNanos - accountedNanos;
+        accountedNanos = nowNanos;
+        idleWithWorkNanos += idleWithWork ? moreNanos : 0;
+        if (streams > 0) {
+            nanos += moreNanos;
+            streamNanos += (double) streams * (double) moreNanos;
+            saturatedNanos += saturated ? moreNanos : 0;
+            doubtfulNanos = Math.min(DOUBT_NANOS, doubtfulNanos + (saturated ? moreNanos : 0));
+            waitedNanos += keptWaiting ? moreNanos : 0;
         }
-        stretchStartNanos = nowNanos;
-        stretchReads = 0;
-        stretch.restart(nowNanos);
     }
 
-    private void restartWindow(long nowNanos) {
-        window.restart(nowNanos);
-        windowStartNanos = nowNanos;
-        streamNanos = 0;
-        waitedNanos = 0;
-        diskBoundNanos = 0;
+    private boolean isRipe(long ageNanos) {
+        return ageNanos >= SAMPLE_NANOS || (ageNanos > 0 && profile.isSurprisedBy(ageNanos, bytes, sampleReads));
     }
 }

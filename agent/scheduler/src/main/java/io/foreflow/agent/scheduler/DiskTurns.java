@@ -39,7 +39,7 @@ final class DiskTurns implements DiskGate.Valve {
         this.cache = cache;
         this.guide = guide;
         this.inventory = inventory;
-        gates = new Gates(settings, nicBytesPerSecond, inventory, this);
+        gates = new Gates(settings, nicBytesPerSecond, cache.queuesLoads(), inventory, this);
         readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
         steerer = new Steerer(actions, gates, readAhead);
         fetches = new Fetches(settings, actions, cache, guide, gates, readAhead, steerer);

@@ -20,10 +20,15 @@ final class Gates {
     private final double nicBytesPerSecond;
     private final Inventory inventory;
 
-    Gates(SchedulerSettings settings, double nicBytesPerSecond, Inventory inventory, DiskGate.Valve valve) {
+    Gates(
+            SchedulerSettings settings,
+            double nicBytesPerSecond,
+            boolean queuesLoads,
+            Inventory inventory,
+            DiskGate.Valve valve) {
         this.nicBytesPerSecond = nicBytesPerSecond;
         this.inventory = inventory;
-        gates = new PerDisk<>(disk -> new DiskGate(disk, settings, nicBytesPerSecond, valve));
+        gates = new PerDisk<>(disk -> new DiskGate(disk, settings, nicBytesPerSecond, queuesLoads, valve));
         all = gates.all();
     }
 

@@ -43,6 +43,16 @@ class DiskGateTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {8, 45, 120})
+    void aDiskThatLosesAQuarterToASecondStreamSoonGetsOneAtATime(int blockMegabytes) {
+        host.diskRate = TestHost.disk(1, 95);
+        backlog(host, host.write(0, blockMegabytes * MB), 200);
+        host.run(3);
+
+        assertThat(host.disk().limit()).isOne();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 8})
     void theKneeIsFoundThoughTheNetworkHoldsStreamsBack(int knee) {
         host.diskRate = TestHost.disk(knee, 40);
