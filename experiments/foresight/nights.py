@@ -10,7 +10,7 @@ name = lambda job: re.search(r"name: (\w+)", job)[1]
 def after(job):
     found = re.search(r"after: \[(.*?)\]", job)
     return found[1].split(", ") if found else []
-for night in range(4):
+for night in range(int(sys.argv[3]) if len(sys.argv) > 3 else 4):
     d = random.Random(f"{head}{night}")
     gone = {name(job): after(job) for job in d.sample(jobs, len(jobs) // 20)}
     new = {name(job): f"new{night}x{name(job)}" for job in d.sample(jobs, len(jobs) // 20)}

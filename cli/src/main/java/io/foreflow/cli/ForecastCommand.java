@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import io.foreflow.controller.planner.jobs.Forecast;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -24,8 +25,12 @@ final class ForecastCommand implements Callable<Integer> {
     }
 
     static String tell(Forecast forecast) {
+        String warnings = forecast.unmatchedRules().stream()
+                .map(pattern -> "WARNING: '" + pattern + "' in a rule matches no job.\n")
+                .collect(Collectors.joining());
         if (forecast.nightsLearnt() == 0) {
-            return "There is no forecast until the controllers have watched one night, through jobs.sources in their settings.\n";
+            return "There is no forecast until the controllers have watched one night, through jobs.sources in their settings.\n"
+                    + warnings;
         }
         StringBuilder text = new StringBuilder(
                 "Tonight is expected to end at %s, between %s and %s, judging by %d earlier night(s).%n"
@@ -35,7 +40,8 @@ final class ForecastCommand implements Callable<Integer> {
                                 moment(forecast.latestEndMillis()),
                                 forecast.nightsLearnt()));
         if (!forecast.resemblesEarlierNights()) {
-            text.append("Most of tonight's jobs are new or out of their usual order, so do not rely on this.\n");
+            text.append(
+                    "Many of tonight's jobs are new, or far from their usual order or size, so do not rely on this.\n");
         }
         text.append("\nThe critical path, with each job's end:\n");
         forecast.criticalPath()
@@ -48,8 +54,6 @@ final class ForecastCommand implements Callable<Integer> {
                                 moment(job.deadlineMillis()),
                                 moment(job.expectedEndMillis()),
                                 moment(job.latestEndMillis()))));
-        forecast.unmatchedRules()
-                .forEach(match -> text.append("WARNING: the rule for '" + match + "' matches no job.\n"));
-        return text.toString();
+        return text + warnings;
     }
 }

@@ -20,7 +20,7 @@ final class Backlog {
     private final DiskReadings disks;
     private final double[] upSecondsPerByte;
     private final double[] downSecondsPerByte;
-    private final double reducerBytesPerSecond;
+    private double reducerBytesPerSecond;
     private double diskRateMin;
     private double longestSeconds;
 
@@ -41,10 +41,14 @@ final class Backlog {
         reducerBytesPerSecond = Math.min(layout.nicBytesPerSecond, REDUCER_DISKS * disks.typicalRate());
     }
 
-    /** An empty one in which no disk is slower than the typical, since one reading says little of the rest of a night. */
-    Backlog withHealthyDisks() {
+    /**
+     * An empty one for looking ahead. No disk is slower than the typical, since one reading says little of the rest of a
+     * night. A reducer fills its link, as one that its shuffle waits for does once its blocks are read ahead.
+     */
+    Backlog atBestRates() {
         Backlog copy = emptyCopy();
         copy.diskRateMin = disks.typicalRate();
+        copy.reducerBytesPerSecond = layout.nicBytesPerSecond;
         return copy;
     }
 

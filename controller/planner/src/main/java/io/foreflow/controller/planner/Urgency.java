@@ -3,6 +3,7 @@ package io.foreflow.controller.planner;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Outlook;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
+import io.foreflow.controller.planner.jobs.Pressure;
 import io.foreflow.controller.planner.jobs.ShuffleProgress;
 import io.foreflow.controller.planner.jobs.Work;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ final class Urgency {
                         shuffle.job,
                         !shuffle.hints.isEmpty() || !shuffle.reducers.isEmpty(),
                         shuffle.remainingBytes,
-                        timed ? backlog.withHealthyDisks().add(shuffle) : 0))
+                        timed ? backlog.atBestRates().add(shuffle) : 0))
                 .toList();
         Outlook outlook = foresight.outlook(progress);
         for (int i = 0; i < shuffles.size(); i++) {
@@ -55,7 +56,7 @@ final class Urgency {
         if (!timed) {
             return;
         }
-        double nightSeconds = nightSeconds(shuffles, outlook, backlog.withHealthyDisks());
+        double nightSeconds = nightSeconds(shuffles, outlook, backlog.atBestRates());
         if (outlook.isInformed() && nightSeconds > 0) {
             for (ShuffleState shuffle : shuffles) {
                 shuffle.weight = WEIGHT_MIN + Math.exp((shuffle.chainSeconds / nightSeconds - 1) / WEIGHT_SCALE);
@@ -74,8 +75,10 @@ final class Urgency {
             seconds = Math.max(seconds, Math.max(shuffle.chainSeconds, backlog.add(shuffle) + shuffle.tailSeconds));
             bytes += (double) shuffle.remainingBytes;
         }
-        double leastSeconds = Math.max(backlog.longestSeconds(), backlog.secondsIfSpread(bytes));
-        foresight.setLeastSeconds(leastSeconds);
-        return Math.max(seconds, leastSeconds);
+        double spreadSeconds = backlog.secondsIfSpread(bytes);
+        seconds = Math.max(seconds, spreadSeconds);
+        foresight.setPressure(new Pressure(
+                Math.max(backlog.longestSeconds(), spreadSeconds), seconds > 0 ? spreadSeconds / seconds : 0));
+        return seconds;
     }
 }

@@ -104,7 +104,7 @@ public final class JobWatch implements AutoCloseable {
         next.stream()
                 .flatMap(now -> now.unmatchedRules().stream())
                 .filter(match -> !known.contains(match))
-                .forEach(match -> LOG.warn("The job rule for '{}' matches no job of the last nights", match));
+                .forEach(match -> LOG.warn("'{}' in a job rule matches no job of the last nights", match));
         forecast = next;
     }
 

@@ -163,8 +163,8 @@ function tonight(forecast) {
     listProblems([
       ...forecast.at_risk.map(job => ({ serious: job.expected_end_millis > job.deadline_millis,
         text: `${job.job} is due at ${clock(job.deadline_millis)}, and is expected at ${clock(job.expected_end_millis)}` })),
-      ...forecast.resembles_earlier_nights ? [] : [{ text: 'Most of tonight’s jobs are new or out of their usual order, so do not rely on this.' }],
-      ...forecast.unmatched_rules.map(match => ({ text: `The rule for “${match}” matches no job.` })),
+      ...forecast.resembles_earlier_nights ? [] : [{ text: 'Many of tonight’s jobs are new, or far from their usual order or size, so do not rely on this.' }],
+      ...forecast.unmatched_rules.map(match => ({ text: `“${match}” in a rule matches no job.` })),
     ]),
     ahead.length ? table(['On the critical path', 'State', 'Expected end'], ahead.map(job => [name(job.job), job.state, clock(job.end_millis)])) : '');
 }

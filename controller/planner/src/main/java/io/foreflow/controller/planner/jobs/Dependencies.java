@@ -4,6 +4,7 @@ import io.foreflow.wire.JobRun;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
@@ -27,7 +29,12 @@ final class Dependencies {
 
     private static final double LAG_MAX_SECONDS = 300;
     /** Of the typical lag. */
-    private static final double LAG_SPREAD = 2;
+    private static final double LAG_SPREAD = 3;
+    /** From so many nights on, the steadiness of a gap tells a predecessor from a job that merely ends beside it. */
+    private static final int STEADY_NIGHTS_MIN = 3;
+    /** Of the lag. Gaps that vary by this much more are just as steady. */
+    private static final double STEADY_SLACK = 0.1;
+
     /** So that a crowd of jobs that end together costs no more than its size. */
     private static final int CANDIDATES_MAX = 64;
 
@@ -46,14 +53,15 @@ final class Dependencies {
         endsByNight.values().forEach(ends -> ends.sort(Comparator.comparingLong(End::millis)));
         // Jobs whose start moves from night to night wait for something, and most of them for one job alone.
         List<Double> lags = jobs.stream()
-                .filter(job -> job.runs.size() == 1 || !isTimed(job, LAG_MIN_SECONDS))
+                .filter(job -> endsByNight.size() == 1 || !isTimed(job, LAG_MIN_SECONDS))
                 .flatMap(job -> candidates(job, LAG_MAX_SECONDS).stream()
                         .map(before -> longestGapSeconds(before, job))
                         .min(Double::compare)
                         .stream())
                 .sorted()
                 .toList();
-        double typical = lags.isEmpty() ? 0 : lags.get(lags.size() / 4);
+        // After one night, jobs that start by the clock are among them, with gaps that are chance.
+        double typical = lags.isEmpty() ? 0 : lags.get(lags.size() / (endsByNight.size() > 1 ? 2 : 4));
         lagSeconds = Math.min(LAG_MAX_SECONDS, Math.max(LAG_MIN_SECONDS, LAG_SPREAD * typical));
     }
 
@@ -76,11 +84,48 @@ final class Dependencies {
             if (byNights.isEmpty() || byNights.lastKey() < least) {
                 return predecessors;
             }
-            for (RecurringJob before : byNights.lastEntry().getValue()) {
+            List<RecurringJob> best = byNights.lastEntry().getValue();
+            for (RecurringJob before : byNights.lastKey() < STEADY_NIGHTS_MIN ? best : steadiest(best, job)) {
                 predecessors.add(before);
                 unexplained.removeAll(justBefore(before, job, unexplained));
             }
         }
+    }
+
+    /** Once its predecessors are settled, learns how long it waits after them, and whether the clock holds it too. */
+    void timeStart(RecurringJob job) {
+        List<Double> lags = new ArrayList<>();
+        List<JobRun> released = new ArrayList<>();
+        job.runs.forEach((night, run) -> {
+            double gap = job.predecessors.stream()
+                    .flatMapToDouble(before -> gapSeconds(before, job, night).stream())
+                    .min()
+                    .orElse(Double.POSITIVE_INFINITY);
+            if (gap <= lagSeconds) {
+                lags.add(Math.max(0, gap));
+            } else {
+                released.add(run);
+            }
+        });
+        job.lagSeconds = RecurringJob.median(lags, lag -> lag);
+        double releaseSeconds = RecurringJob.median(released, run -> nights.secondsInto(run.getStartMillis()));
+        boolean holds = lags.isEmpty()
+                || (!released.isEmpty()
+                        && job.runs.values().stream()
+                                .allMatch(
+                                        run -> nights.secondsInto(run.getStartMillis()) > releaseSeconds - lagSeconds));
+        job.releaseSeconds = holds ? releaseSeconds : Double.NEGATIVE_INFINITY;
+    }
+
+    private List<RecurringJob> steadiest(List<RecurringJob> befores, RecurringJob job) {
+        ToDoubleFunction<RecurringJob> unsteadiness = before -> {
+            DoubleSummaryStatistics gaps = gapsSeconds(before, job).summaryStatistics();
+            return gaps.getMax() - gaps.getMin();
+        };
+        double most = 2 * befores.stream().mapToDouble(unsteadiness).min().orElseThrow() + STEADY_SLACK * lagSeconds;
+        return befores.stream()
+                .filter(before -> unsteadiness.applyAsDouble(before) <= most)
+                .toList();
     }
 
     /** Those that ended within the lag before it on some night, and after its start on none. */

@@ -3,14 +3,10 @@ package io.foreflow.controller.planner.jobs;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.controller.planner.jobs.Tonight.Part;
 import io.foreflow.controller.planner.jobs.Tonight.State;
-import io.foreflow.wire.JobRun;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.function.Function;
 
 /**
  * When tonight's jobs are expected to end. Moments are in milliseconds since 1970.
@@ -19,7 +15,7 @@ import java.util.function.Function;
  * @param resemblesEarlierNights if not, the planner ignores them, and the times cover only the jobs that are known
  * @param criticalPath the chain of jobs that ends last
  * @param atRisk jobs that may end after their deadlines
- * @param unmatchedRules the {@code match} of each rule that names no job of tonight or the nights before
+ * @param unmatchedRules each {@code match} or {@code after} of a rule that names no job of tonight or the nights before
  */
 public record Forecast(
         int nightsLearnt,
@@ -31,56 +27,51 @@ public record Forecast(
         List<AtRisk> atRisk,
         List<String> unmatchedRules) {
 
-    /** A job on the critical path, whose state is waiting, running or ended. */
+    /** A job on the critical path, whose state is waiting, late, running or ended. */
     public record Expected(String job, String state, long endMillis) {}
 
     public record AtRisk(String job, long deadlineMillis, long expectedEndMillis, long latestEndMillis) {}
 
-    /** @param leastSeconds what the bytes that are left need, whatever their order */
-    static Forecast of(
-            Tonight tonight,
-            int nightsLearnt,
-            double leastSeconds,
-            Function<JobRun, OptionalDouble> deadlineSeconds,
-            List<String> unmatchedRules,
-            long nowMillis) {
+    static Forecast of(Tonight tonight, Pressure pressure, List<String> unmatchedRules) {
+        Outcomes outcomes = new Outcomes(tonight, pressure);
         List<Part> present = tonight.parts.stream()
                 .filter(part -> part.state != State.ABSENT)
                 .toList();
-        Optional<Part> last = present.stream().max(Comparator.comparingDouble(part -> part.end.expected()));
-        Estimate end =
-                present.stream().map(part -> part.end).reduce(Estimate::max).orElse(Estimate.exactly(0));
-        double floorSeconds = leastSeconds > 0 ? leastSeconds : Double.NEGATIVE_INFINITY;
         List<Expected> path = new ArrayList<>();
-        for (Part part = last.orElse(null); part != null; part = part.gate) {
+        for (Optional<Part> last = outcomes.lastOf(present.stream());
+                last.isPresent();
+                last = outcomes.lastOf(tonight.predecessors(last.get()))) {
+            Part part = last.get();
             if (part.state != State.ABSENT) {
                 path.add(new Expected(
-                        part.job.identity.toString(), Scalars.format(part.state), at(nowMillis, part.end.expected())));
+                        part.name(),
+                        Scalars.format(part.state),
+                        tonight.millisAt(outcomes.endOf(part).expected())));
             }
         }
         Collections.reverse(path);
         List<AtRisk> atRisk = new ArrayList<>();
         for (Part part : present) {
-            deadlineSeconds.apply(part.sample()).stream()
-                    .filter(deadline -> part.end.latest() > deadline)
-                    .forEach(deadline -> atRisk.add(new AtRisk(
-                            part.job.identity.toString(),
-                            at(nowMillis, deadline),
-                            at(nowMillis, part.end.expected()),
-                            at(nowMillis, part.end.latest()))));
+            if (Double.isFinite(part.deadlineSeconds)) {
+                Estimate end = outcomes.endOf(part);
+                if (end.latest() > part.deadlineSeconds) {
+                    atRisk.add(new AtRisk(
+                            part.name(),
+                            tonight.millisAt(part.deadlineSeconds),
+                            tonight.millisAt(end.expected()),
+                            tonight.millisAt(end.latest())));
+                }
+            }
         }
+        Estimate end = outcomes.night();
         return new Forecast(
-                nightsLearnt,
+                tonight.routine.nightCount,
                 tonight.resemblesRoutine(),
-                at(nowMillis, Math.max(floorSeconds, end.earliest())),
-                at(nowMillis, Math.max(floorSeconds, end.expected())),
-                at(nowMillis, end.max(Estimate.exactly(floorSeconds)).latest()),
+                tonight.millisAt(end.earliest()),
+                tonight.millisAt(end.expected()),
+                tonight.millisAt(end.latest()),
                 path,
                 atRisk,
                 unmatchedRules);
-    }
-
-    private static long at(long nowMillis, double seconds) {
-        return nowMillis + Math.round(1e3 * seconds);
     }
 }

@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -52,7 +51,7 @@ public final class Foresight {
     private final Map<String, Long> listedMillisById = new HashMap<>();
     private ShuffleTimes times;
     private List<ShuffleProgress> shuffles = List.of();
-    private double leastSeconds;
+    private volatile Pressure pressure = Pressure.NONE;
 
     // Derived from the log, the rules and the night's number, and kept while those stay the same.
     private List<JobRun> runs = List.of();
@@ -85,6 +84,7 @@ public final class Foresight {
     public synchronized void watchAfresh() {
         times = new ShuffleTimes(wallMillis.getAsLong());
         shuffles = List.of();
+        pressure = Pressure.NONE;
         listedMillisById.clear();
     }
 
@@ -136,35 +136,29 @@ public final class Foresight {
                 tonight.comingBytes);
     }
 
-    /** The planner says how long the bytes that are left, seen and unseen, need at the least. */
-    public synchronized void setLeastSeconds(double seconds) {
-        leastSeconds = seconds;
+    /** For the planner, once it has added the bytes that are coming to those that it sees. */
+    public void setPressure(Pressure newest) {
+        pressure = newest;
     }
 
     public Forecast forecast() {
         long nowMillis = wallMillis.getAsLong();
         learner.learn(nowMillis);
         List<JobRun> all = log.runs();
-        return forecastAt(
-                rules.get().stream()
-                        .filter(rule -> all.stream().noneMatch(rule::matches))
-                        .toList(),
-                nowMillis);
+        List<String> unmatched = new ArrayList<>();
+        for (JobRule rule : rules.get()) {
+            if (all.stream().noneMatch(rule::matches) && !matchesAShuffle(rule)) {
+                unmatched.add(rule.match());
+            }
+            rule.after().stream()
+                    .filter(pattern -> all.stream().noneMatch(run -> JobNames.matches(pattern, run)))
+                    .forEach(unmatched::add);
+        }
+        return Forecast.of(tonight(nowMillis), pressure, unmatched);
     }
 
-    private synchronized Forecast forecastAt(List<JobRule> rulesWithoutRuns, long nowMillis) {
-        Tonight tonight = tonight(nowMillis);
-        List<String> unmatched = rulesWithoutRuns.stream()
-                .filter(rule -> shuffles.stream().noneMatch(shuffle -> rule.matches(runOf(shuffle.jobId()))))
-                .map(JobRule::match)
-                .toList();
-        return Forecast.of(
-                tonight,
-                routine.nightCount,
-                leastSeconds,
-                run -> deadlineSeconds(run, nowMillis),
-                unmatched,
-                nowMillis);
+    private synchronized boolean matchesAShuffle(JobRule rule) {
+        return shuffles.stream().anyMatch(shuffle -> rule.matches(runOf(shuffle.jobId())));
     }
 
     /** Each after those that it waits for. */
@@ -220,11 +214,10 @@ public final class Foresight {
         return failed.stream();
     }
 
-    private Tonight tonight(long nowMillis) {
+    private synchronized Tonight tonight(long nowMillis) {
         refresh(nights.numberAt(nowMillis));
-        Tonight tonight = new Tonight(routine, tonightsRuns, shuffles, times, nights, nowMillis);
-        tonight.meetDeadlines(run -> deadlineSeconds(run, nowMillis));
-        return tonight;
+        return new Tonight(
+                routine, tonightsRuns, shuffles, times, nights, run -> secondsUntil(ruleOf(run), nowMillis), nowMillis);
     }
 
     private Prospect prospectOf(ShuffleProgress shuffle, Tonight tonight, long nowMillis) {
@@ -235,8 +228,7 @@ public final class Foresight {
                     double restSeconds = tonight.restOfJob(part, shuffle).seconds();
                     return new Prospect(rule, restSeconds + part.chainSeconds, part.dueSeconds - restSeconds);
                 })
-                .orElseGet(() ->
-                        new Prospect(rule, 0, secondsUntil(rule, nowMillis).orElse(Double.POSITIVE_INFINITY)));
+                .orElseGet(() -> new Prospect(rule, 0, secondsUntil(rule, nowMillis)));
     }
 
     private JobRun runOf(String jobId) {
@@ -248,14 +240,12 @@ public final class Foresight {
         return rulesByRun.computeIfAbsent(run, key -> JobRule.of(run, rulesInForce));
     }
 
-    private OptionalDouble deadlineSeconds(JobRun run, long nowMillis) {
-        return secondsUntil(ruleOf(run), nowMillis);
-    }
-
-    private OptionalDouble secondsUntil(JobRule rule, long nowMillis) {
-        return rule.deadline().flatMap(Deadline::timeOfDay).stream()
-                .mapToDouble(time -> nights.secondsInto(time) - nights.secondsInto(nowMillis))
-                .findFirst();
+    /** Its time of day, or infinity. */
+    private double secondsUntil(JobRule rule, long nowMillis) {
+        return rule.deadline()
+                .flatMap(Deadline::timeOfDay)
+                .map(time -> nights.secondsInto(time) - nights.secondsInto(nowMillis))
+                .orElse(Double.POSITIVE_INFINITY);
     }
 
     @SuppressWarnings("ReferenceEquality") // The log gives the same list until it changes.

@@ -95,7 +95,7 @@ public record NightReport(
         return path;
     }
 
-    private static long endOf(List<JobRun> night) {
+    static long endOf(List<JobRun> night) {
         return night.stream().mapToLong(JobRun::getEndMillis).max().orElse(0);
     }
 }

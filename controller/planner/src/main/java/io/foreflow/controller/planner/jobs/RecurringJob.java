@@ -4,10 +4,12 @@ import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleStep;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -21,13 +23,19 @@ final class RecurringJob {
     /** From its start to its end, as it really went. */
     final double tookSeconds;
 
-    private final double longestSeconds;
+    /** How much its own work varies between nights: the variance of the logarithm. Empty after one night. */
+    final OptionalDouble variance;
+
     final List<ShuffleStep> shuffles;
     final Set<RecurringJob> predecessors = new LinkedHashSet<>();
     final List<RecurringJob> successors = new ArrayList<>();
 
-    /** How far into a night it starts, if it waits for no job. */
+    /** How far into a night it starts. */
     double startSeconds;
+    /** How far into a night the clock lets it start. Minus infinity if only its predecessors have ever held it. */
+    double releaseSeconds;
+    /** From its last predecessor's end to its start. */
+    double lagSeconds;
     /** Its place in the routine, after all its predecessors. */
     int index;
 
@@ -35,13 +43,13 @@ final class RecurringJob {
     private final double[] computeSeconds;
 
     private final double[] aloneSeconds;
+    /** By shuffle: see {@link Crowding#ownDelaySeconds}. It counts as compute. */
+    private final double[] ownDelaySeconds;
 
-    RecurringJob(Identity identity, NavigableMap<Long, JobRun> runs) {
+    RecurringJob(Identity identity, NavigableMap<Long, JobRun> runs, Crowding crowding) {
         this.identity = identity;
         this.runs = runs;
         tookSeconds = median(runs.values(), RecurringJob::seconds);
-        longestSeconds =
-                runs.values().stream().mapToDouble(RecurringJob::seconds).max().orElse(0);
 
         int count = runs.descendingMap().values().stream()
                 .mapToInt(JobRun::getShufflesCount)
@@ -61,11 +69,18 @@ final class RecurringJob {
                                 alike, run -> (double) run.getShuffles(step).getBytes()))
                         .build())
                 .toList();
+        ownDelaySeconds = IntStream.range(0, count)
+                .mapToDouble(step -> median(alike, run -> crowding.ownDelaySeconds(run, step)))
+                .toArray();
+        variance = variance(alike.stream()
+                .mapToDouble(run -> Math.log1p(ownSeconds(run, crowding)))
+                .toArray());
         computeSeconds = new double[count + 1];
         aloneSeconds = new double[count + 1];
         computeSeconds[count] = median(alike, RecurringJob::trailSeconds);
         for (int step = count - 1; step >= 0; step--) {
-            computeSeconds[step] = computeSeconds[step + 1] + shuffles.get(step).getLeadSeconds();
+            computeSeconds[step] =
+                    computeSeconds[step + 1] + shuffles.get(step).getLeadSeconds() + ownDelaySeconds[step];
             aloneSeconds[step] = aloneSeconds[step + 1] + shuffles.get(step).getAloneSeconds();
         }
     }
@@ -76,11 +91,13 @@ final class RecurringJob {
         return new Work(computeSeconds[done], aloneSeconds[done]);
     }
 
-    /** How long that much of it takes, in proportion to the whole. */
-    Estimate timeFor(Work left) {
-        double share = left.seconds() / Math.max(1e-3, workAfter(0).seconds());
-        return new Estimate(
-                Math.min(left.bestSeconds(), share * tookSeconds), share * tookSeconds, share * longestSeconds);
+    double ownDelaySeconds(int shuffle) {
+        return shuffle < ownDelaySeconds.length ? ownDelaySeconds[shuffle] : 0;
+    }
+
+    /** The compute before that shuffle's first fetch, or after the last shuffle. */
+    double leadSeconds(int shuffle) {
+        return shuffle < shuffles.size() ? shuffles.get(shuffle).getLeadSeconds() : computeSeconds[shuffles.size()];
     }
 
     long bytesAfter(int shufflesDone) {
@@ -97,6 +114,26 @@ final class RecurringJob {
     static <T> double median(Collection<T> items, ToDoubleFunction<T> measure) {
         double[] sorted = items.stream().mapToDouble(measure).sorted().toArray();
         return sorted.length == 0 ? 0 : (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+    }
+
+    private static OptionalDouble variance(double[] values) {
+        double mean = Arrays.stream(values).average().orElse(0);
+        return values.length < 2
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(Arrays.stream(values)
+                                .map(value -> Math.pow(value - mean, 2))
+                                .sum()
+                        / (values.length - 1));
+    }
+
+    /** What it would have taken with no other job in its way. */
+    private static double ownSeconds(JobRun run, Crowding crowding) {
+        double seconds = seconds(run);
+        for (int i = 0; i < run.getShufflesCount(); i++) {
+            ShuffleStep step = run.getShuffles(i);
+            seconds -= step.getFetchSeconds() - step.getAloneSeconds() - crowding.ownDelaySeconds(run, i);
+        }
+        return Math.max(0, seconds);
     }
 
     private static double seconds(JobRun run) {

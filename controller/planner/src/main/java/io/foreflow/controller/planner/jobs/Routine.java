@@ -21,12 +21,19 @@ final class Routine {
     /** Fewer nights give more false edges, and more are slower to follow a change. */
     private static final int NIGHTS_MAX = 5;
 
+    /** Until there are two nights to compare. */
+    private static final double VARIATION_ASSUMED = 0.25;
+
     final JobNames names;
     /** Each after its predecessors. */
     final List<RecurringJob> jobs;
 
     final double lagSeconds;
     final int nightCount;
+    /** From the first start to the last end. */
+    final double nightSeconds;
+    /** How much a job's own work varies between nights: the deviation of the logarithm. Long jobs count for more. */
+    final double variation;
 
     private final Map<Identity, RecurringJob> byIdentity = new LinkedHashMap<>();
     private final long lastNight;
@@ -46,9 +53,14 @@ final class Routine {
                 runs.computeIfAbsent(identity, key -> new TreeMap<>()).put(night, run);
             }
         }));
-        runs.forEach((identity, ofJob) -> byIdentity.put(identity, new RecurringJob(identity, ofJob)));
+        Crowding crowding = new Crowding(earlier);
+        runs.forEach((identity, ofJob) -> byIdentity.put(identity, new RecurringJob(identity, ofJob, crowding)));
+        nightSeconds = RecurringJob.median(
+                byNight.values(),
+                night -> (NightReport.endOf(night) - night.get(0).getStartMillis()) / 1e3);
 
         List<RecurringJob> all = List.copyOf(byIdentity.values());
+        variation = variationOf(all);
         Dependencies dependencies = new Dependencies(all, nights);
         lagSeconds = dependencies.lagSeconds();
         for (RecurringJob job : all) {
@@ -61,6 +73,7 @@ final class Routine {
             }
         }
         jobs = inOrder(all);
+        jobs.forEach(dependencies::timeStart);
     }
 
     Optional<RecurringJob> find(Identity identity) {
@@ -69,8 +82,20 @@ final class Routine {
 
     /** Whether it is likely to run tonight. A weekly job is not, though it is known when it comes. */
     boolean expects(RecurringJob job) {
-        return 2 * job.runs.size() > nightCount
+        return 2 * job.runs.size() >= nightCount
                 || job.runs.tailMap(lastNight - 1).size() == 2;
+    }
+
+    private static double variationOf(List<RecurringJob> all) {
+        double weighted = 0;
+        double weights = 0;
+        for (RecurringJob job : all) {
+            if (job.variance.isPresent()) {
+                weighted += job.workAfter(0).bestSeconds() * job.variance.getAsDouble();
+                weights += job.workAfter(0).bestSeconds();
+            }
+        }
+        return weights > 0 ? Math.sqrt(weighted / weights) : VARIATION_ASSUMED;
     }
 
     /** A cycle is broken at the job that starts earliest. */

@@ -4,6 +4,7 @@ import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleStep;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Times the shuffles of each running job, round by round. It is soft state, which a new leader lacks. */
 final class ShuffleTimes {
@@ -48,6 +49,11 @@ final class ShuffleTimes {
         timed.aloneSeconds = Math.max(timed.aloneSeconds, shuffle.aloneSeconds());
     }
 
+    /** False for a run that an earlier leader began to watch, whose shuffles cannot be counted. */
+    boolean sawStart(JobRun run) {
+        return run.getStartMillis() >= sinceMillis;
+    }
+
     /** How many of the job's shuffles have been seen. */
     int count(String jobId) {
         return byJob.getOrDefault(jobId, Map.of()).size();
@@ -60,6 +66,20 @@ final class ShuffleTimes {
                 .reduce(run.getStartMillis(), Math::max);
     }
 
+    /** The part of its bytes that has yet to be fetched. */
+    double shareLeft(ShuffleProgress shuffle) {
+        Timed timed = byJob.getOrDefault(shuffle.jobId(), Map.of()).get(shuffle.key());
+        return timed == null || timed.bytes == 0 ? 1 : (double) shuffle.remainingBytes() / (double) timed.bytes;
+    }
+
+    /** The size of the run's first shuffle, if that was watched from its start. */
+    Optional<Long> firstBytes(JobRun run) {
+        return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+                .findFirst()
+                .filter(timed -> sawStart(run))
+                .map(timed -> timed.bytes);
+    }
+
     /** How many of its job's shuffles came before it. */
     int positionOf(ShuffleProgress shuffle) {
         return (int) byJob.getOrDefault(shuffle.jobId(), Map.of()).keySet().stream()
@@ -69,7 +89,7 @@ final class ShuffleTimes {
 
     /** The run with its shuffles, if it has ended and was watched from its start. */
     JobRun completed(JobRun run) {
-        if (run.getEndMillis() == 0 || run.getStartMillis() < sinceMillis) {
+        if (run.getEndMillis() == 0 || !sawStart(run)) {
             return run;
         }
         JobRun.Builder completed = run.toBuilder();

@@ -2,22 +2,33 @@ package io.foreflow.controller.planner.jobs;
 
 import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Tonight at one moment: the routine, less what has been done. Every time is in seconds from now. */
 final class Tonight {
-    /** A job that is this late, beyond its usual lag, is taken not to run tonight. It counts again if it does start. */
-    private static final double GRACE_SECONDS = 30;
+    /** How late a job may be, beyond the scheduler's usual lag, before anything is concluded from that. */
+    private static final double GRACE_SECONDS = 10;
+    /** A pipeline that is late by this part of a usual night is taken not to run. It counts again if it does start. */
+    private static final double LATE_MAX = 0.5;
+
+    /** A run with this many times more or fewer bytes than usual is another job under the same name. */
+    private static final double SIZE_FACTOR_MAX = 3;
+    /** Of tonight's runs. */
+    private static final double FAITHFUL_MIN = 0.6;
+    /** A job that has overrun is taken to need this part of its overrun again. */
+    private static final double OVERRUN_LEFT = 0.5;
 
     enum State {
         WAITING,
+        /** It should have started, and other jobs or a deadline wait for it. */
+        LATE,
         RUNNING,
         ENDED,
         ABSENT
@@ -26,23 +37,44 @@ final class Tonight {
     /** One recurring job's part in tonight. */
     static final class Part {
         final RecurringJob job;
-        final Optional<JobRun> run;
+        Optional<JobRun> run;
+        /** The run is not this job's, but an unknown one that started when this job should have. */
+        boolean isReplaced;
+
         State state = State.WAITING;
+        /** When it could start if no job that has yet to start were to run. Infinite behind one that is running. */
+        double readySeconds;
+        /** When its run ended, or else infinity. */
+        double endSeconds = Double.POSITIVE_INFINITY;
+        /** A job that waits for it, or for one that waits for it, has started since it was ready. */
+        boolean isPassed;
+
+        /** That it runs, or has. One that is not expected still may, until its time has passed. */
+        double chance = 1;
+
+        Work left = new Work(0, 0);
+        /** What is left includes a shuffle that is being fetched. */
+        boolean isMeasured;
         /** What it still needs if its shuffles go first. */
         double needSeconds;
         /** The longest chain of waiting jobs after it, if their shuffles go first. */
         double chainSeconds;
+        /** The time of day by which its own rule wants it over, or infinity. */
+        double deadlineSeconds;
         /** When it must end, for its own deadline and those of the jobs after it. */
-        double dueSeconds = Double.POSITIVE_INFINITY;
-
-        Estimate end = Estimate.exactly(0);
-        /** The predecessor that it waits for longest. */
-        @Nullable
-        Part gate;
+        double dueSeconds;
 
         Part(RecurringJob job, Optional<JobRun> run) {
             this.job = job;
             this.run = run;
+        }
+
+        boolean isToCome() {
+            return state == State.LATE || state == State.WAITING;
+        }
+
+        String name() {
+            return isReplaced ? sample().getName() + " (in place of " + job.identity + ")" : job.identity.toString();
         }
 
         JobRun sample() {
@@ -53,12 +85,15 @@ final class Tonight {
     /** In the routine's order. */
     final List<Part> parts;
 
+    /** When the last of the runs so far ended, or now if one is running. */
+    final double lastEndSeconds;
+
     /** The least time in which the known jobs can all end. */
     double chainSeconds;
     /** Of the shuffles that have not been seen yet. */
     long comingBytes;
 
-    private final Routine routine;
+    final Routine routine;
     private final long nowMillis;
     private final double intoNightSeconds;
     private final Map<String, Part> byJobId = new HashMap<>();
@@ -72,6 +107,7 @@ final class Tonight {
             List<ShuffleProgress> shuffles,
             ShuffleTimes times,
             Nights nights,
+            ToDoubleFunction<JobRun> deadlineSeconds,
             long nowMillis) {
         this.routine = routine;
         this.times = times;
@@ -81,19 +117,38 @@ final class Tonight {
                 .map(job -> new Part(job, Optional.ofNullable(runs.get(job.identity))))
                 .toList();
         shuffles.forEach(shuffle -> newestByJobId.put(shuffle.jobId(), shuffle));
-        int faithful = 0;
-        for (Part part : parts) {
-            part.run.ifPresent(run -> byJobId.put(run.getId(), part));
-            faithful += part.run.isPresent() && !overtakesAPredecessor(part) ? 1 : 0;
-            project(part);
+        List<JobRun> unknown = new ArrayList<>();
+        runs.forEach((identity, run) -> {
+            if (routine.find(identity).isEmpty()) {
+                unknown.add(run);
+            }
+        });
+        int unknownCount = unknown.size();
+        lastEndSeconds = runs.values().stream()
+                .mapToDouble(run -> run.getEndMillis() == 0 ? 0 : secondsTo(run.getEndMillis()))
+                .max()
+                .orElse(0);
+        parts.forEach(part -> match(part, unknown));
+        for (int i = parts.size() - 1; i >= 0; i--) {
+            Part part = parts.get(i);
+            part.deadlineSeconds = deadlineSeconds.applyAsDouble(part.sample());
+            part.isPassed = successors(part).anyMatch(next -> next.run
+                    .map(run -> secondsTo(run.getStartMillis()) >= part.readySeconds)
+                    .orElse(next.isPassed));
         }
-        resemblesRoutine = !parts.isEmpty() && 2 * faithful >= runs.size();
+        parts.forEach(this::project);
         for (int i = parts.size() - 1; i >= 0; i--) {
             addUpChain(parts.get(i));
         }
+        List<Part> judged = parts.stream()
+                .filter(part ->
+                        !part.isReplaced && part.run.filter(this::isUnderWay).isPresent())
+                .toList();
+        long faithful = judged.stream().filter(this::isAsUsual).count();
+        resemblesRoutine = !parts.isEmpty() && faithful >= FAITHFUL_MIN * (judged.size() + unknownCount);
     }
 
-    /** False with no history, and once most of tonight's jobs are unknown or out of their usual order. */
+    /** False with no history, and while many of tonight's jobs are unknown, out of their order or far from their size. */
     boolean resemblesRoutine() {
         return resemblesRoutine;
     }
@@ -102,102 +157,160 @@ final class Tonight {
         return Optional.ofNullable(byJobId.get(jobId));
     }
 
-    /** What its job still needs after the shuffle's last fetch. */
+    /** What its job still needs, beyond what the shuffle's busiest resource does. */
     Work restOfJob(Part part, ShuffleProgress shuffle) {
-        return part.job.shuffles.isEmpty()
-                ? part.job.workAfter(0).plus(-elapsedSeconds(part) - shuffle.aloneSeconds(), 0)
-                : part.job.workAfter(times.positionOf(shuffle) + 1);
+        if (part.job.shuffles.isEmpty() || !times.sawStart(part.sample())) {
+            return new Work(part.job.workAfter(0).bestSeconds(), 0)
+                    .plus(secondsTo(part.sample().getStartMillis()) - shuffle.aloneSeconds(), 0);
+        }
+        int position = times.positionOf(shuffle);
+        return part.job.workAfter(position + 1).plus(part.job.ownDelaySeconds(position) * times.shareLeft(shuffle), 0);
     }
 
-    /** Gives each job the earliest of its own time of day and those that its successors need. */
-    void meetDeadlines(Function<JobRun, OptionalDouble> deadlineSeconds) {
-        for (int i = parts.size() - 1; i >= 0; i--) {
-            Part part = parts.get(i);
-            if (part.state != State.ABSENT) {
-                deadlineSeconds.apply(part.sample()).ifPresent(seconds -> part.dueSeconds = seconds);
-            }
-            waitingAfter(part)
-                    .forEach(next -> part.dueSeconds = Math.min(part.dueSeconds, next.dueSeconds - next.needSeconds));
+    long millisAt(double seconds) {
+        return nowMillis + Math.round(1e3 * seconds);
+    }
+
+    /** When the clock lets it start. */
+    double releaseSeconds(Part part) {
+        return part.job.releaseSeconds - intoNightSeconds;
+    }
+
+    Stream<Part> predecessors(Part part) {
+        return part.job.predecessors.stream().map(before -> parts.get(before.index));
+    }
+
+    /** Finds when it was ready, and lets an unknown run that started then stand in for it, as after a change of name. */
+    private void match(Part part, List<JobRun> unknown) {
+        part.readySeconds = predecessors(part)
+                .mapToDouble(before -> before.run.isPresent() ? before.endSeconds : before.readySeconds)
+                .reduce(releaseSeconds(part), Math::max);
+        if (part.run.filter(JobRun::getFailed).isPresent()) {
+            // It is ready to be tried again.
+            part.readySeconds = secondsTo(part.sample().getEndMillis());
+            part.run = Optional.empty();
         }
+        if (part.run.isEmpty() && part.readySeconds <= 0 && routine.expects(part.job)) {
+            ToDoubleFunction<JobRun> off = run -> Math.abs(secondsTo(run.getStartMillis()) - part.readySeconds);
+            part.run = unknown.stream()
+                    .filter(run -> off.applyAsDouble(run) <= routine.lagSeconds)
+                    .min(Comparator.comparingDouble(off));
+            part.isReplaced = part.run.map(unknown::remove).orElse(false);
+        }
+        part.run.ifPresent(run -> {
+            byJobId.put(run.getId(), part);
+            if (run.getEndMillis() != 0) {
+                part.endSeconds = secondsTo(run.getEndMillis());
+            }
+        });
+    }
+
+    private State stateOf(Part part) {
+        if (part.run.isPresent()) {
+            return Double.isFinite(part.endSeconds) ? State.ENDED : State.RUNNING;
+        }
+        if (!routine.expects(part.job) || part.isPassed) {
+            return State.ABSENT;
+        }
+        if (!isOverdue(part) || predecessors(part).anyMatch(Part::isToCome)) {
+            return State.WAITING;
+        }
+        double givenUpSeconds = -LATE_MAX * routine.nightSeconds;
+        // Had it only been left out, the next job would have started in its place.
+        boolean holdsUpOthers = part.readySeconds > givenUpSeconds
+                && waitingAfter(part).anyMatch(next -> routine.expects(next.job) && isOverdue(next));
+        boolean isOwed = Double.isFinite(part.deadlineSeconds) && part.deadlineSeconds > givenUpSeconds;
+        return holdsUpOthers || isOwed ? State.LATE : State.ABSENT;
+    }
+
+    private boolean isOverdue(Part part) {
+        return part.readySeconds < -GRACE_SECONDS - routine.lagSeconds;
     }
 
     private void project(Part part) {
         RecurringJob job = part.job;
-        Estimate start = Estimate.exactly(
-                job.predecessors.isEmpty() ? job.startSeconds - intoNightSeconds : Double.NEGATIVE_INFINITY);
-        for (RecurringJob predecessor : job.predecessors) {
-            Part before = parts.get(predecessor.index);
-            if (part.gate == null || before.end.expected() > part.gate.end.expected()) {
-                part.gate = before;
+        part.state = stateOf(part);
+        switch (part.state) {
+            case ENDED -> {}
+            case ABSENT -> {
+                boolean isOver = part.isPassed || part.readySeconds < -routine.lagSeconds;
+                part.chance = isOver ? 0 : (double) job.runs.size() / routine.nightCount;
+                part.left = job.workAfter(0);
             }
-            start = start.max(before.end);
-        }
-        if (part.run.isPresent() && part.run.get().getEndMillis() != 0) {
-            part.state = State.ENDED;
-            part.end = Estimate.exactly((part.run.get().getEndMillis() - nowMillis) / 1e3);
-        } else if (part.run.isPresent()) {
-            part.state = State.RUNNING;
-            Work left = workLeft(part);
-            part.needSeconds = left.seconds();
-            part.end = job.timeFor(left);
-            comingBytes += job.bytesAfter(times.count(part.sample().getId()));
-        } else if (!routine.expects(job)
-                || start.usual() < -GRACE_SECONDS - routine.lagSeconds
-                || job.successors.stream()
-                        .anyMatch(next -> parts.get(next.index).run.isPresent())) {
-            part.state = State.ABSENT;
-            part.end = start;
-        } else {
-            double lagSeconds = job.predecessors.isEmpty() ? 0 : routine.lagSeconds / 2;
-            part.needSeconds = lagSeconds + job.workAfter(0).seconds();
-            part.end = start.plus(Estimate.exactly(lagSeconds))
-                    .max(Estimate.exactly(0))
-                    .plus(job.timeFor(job.workAfter(0)));
-            comingBytes += job.bytesAfter(0);
+            case RUNNING -> {
+                Optional<ShuffleProgress> shuffle =
+                        Optional.ofNullable(newestByJobId.get(part.sample().getId()));
+                part.isMeasured = shuffle.filter(ShuffleProgress::isFetching).isPresent();
+                part.left = workLeft(part, shuffle);
+                part.needSeconds = part.left.seconds();
+                comingBytes += job.bytesAfter(times.count(part.sample().getId()));
+            }
+            case WAITING, LATE -> {
+                part.left = job.workAfter(0);
+                part.needSeconds = job.lagSeconds + part.left.seconds();
+                comingBytes += job.bytesAfter(0);
+            }
         }
     }
 
-    private Work workLeft(Part part) {
-        RecurringJob job = part.job;
-        String id = part.sample().getId();
-        ShuffleProgress shuffle = newestByJobId.get(id);
-        if (shuffle != null && shuffle.isFetching()) {
-            return restOfJob(part, shuffle).plus(0, shuffle.aloneSeconds());
+    private Work workLeft(Part part, Optional<ShuffleProgress> newest) {
+        JobRun run = part.sample();
+        double computedSeconds = -secondsTo(times.lastFetchMillis(run));
+        if (part.isMeasured) {
+            // Blocks that reducers read from their own host keep a shuffle open while its job moves on.
+            ShuffleProgress shuffle = newest.orElseThrow();
+            double nextSeconds = part.job.leadSeconds(times.positionOf(shuffle) + 1);
+            return restOfJob(part, shuffle).plus(-Math.min(computedSeconds, nextSeconds), shuffle.aloneSeconds());
         }
-        int done = shuffle == null ? times.count(id) : times.positionOf(shuffle);
-        Work left = job.workAfter(done);
-        double computedSeconds = (nowMillis - times.lastFetchMillis(part.sample())) / 1e3;
-        return left.plus(
-                -Math.min(
-                        computedSeconds,
-                        done < job.shuffles.size() ? job.shuffles.get(done).getLeadSeconds() : left.computeSeconds()),
-                0);
+        if (!times.sawStart(run)) {
+            double seconds = part.job.tookSeconds + secondsTo(run.getStartMillis());
+            return new Work(Math.max(seconds, -OVERRUN_LEFT * seconds), 0);
+        }
+        int done = newest.map(times::positionOf).orElse(times.count(run.getId()));
+        double leadSeconds = part.job.leadSeconds(done);
+        return part.job
+                .workAfter(done)
+                .plus(Math.max(-computedSeconds, OVERRUN_LEFT * (computedSeconds - leadSeconds) - leadSeconds), 0);
     }
 
     private void addUpChain(Part part) {
-        waitingAfter(part)
-                .forEach(next -> part.chainSeconds = Math.max(part.chainSeconds, next.needSeconds + next.chainSeconds));
+        part.dueSeconds = part.state == State.ABSENT ? Double.POSITIVE_INFINITY : part.deadlineSeconds;
+        waitingAfter(part).forEach(next -> {
+            part.chainSeconds = Math.max(part.chainSeconds, next.needSeconds + next.chainSeconds);
+            part.dueSeconds = Math.min(part.dueSeconds, next.dueSeconds - next.needSeconds);
+        });
         if (part.state != State.ENDED) {
-            double waitSeconds = part.state == State.WAITING && part.job.predecessors.isEmpty()
-                    ? Math.max(0, part.job.startSeconds - intoNightSeconds)
-                    : 0;
+            double waitSeconds = part.isToCome() ? Math.max(0, releaseSeconds(part)) : 0;
             chainSeconds = Math.max(chainSeconds, waitSeconds + part.needSeconds + part.chainSeconds);
         }
     }
 
+    private Stream<Part> successors(Part part) {
+        return part.job.successors.stream().map(next -> parts.get(next.index));
+    }
+
     /** A successor that has started does not wait for it after all. One that is absent passes the wait on. */
     private Stream<Part> waitingAfter(Part part) {
-        return part.job.successors.stream().map(next -> parts.get(next.index)).filter(next -> next.run.isEmpty());
+        return successors(part).filter(next -> next.run.isEmpty());
     }
 
-    private boolean overtakesAPredecessor(Part part) {
-        return part.job.predecessors.stream()
-                .flatMap(predecessor -> parts.get(predecessor.index).run.stream())
-                .anyMatch(before -> before.getEndMillis() == 0
-                        || before.getEndMillis() > part.sample().getStartMillis());
+    /** Whether enough of the run has been seen to judge it. */
+    private boolean isUnderWay(JobRun run) {
+        return run.getEndMillis() != 0 || times.lastFetchMillis(run) > run.getStartMillis();
     }
 
-    private double elapsedSeconds(Part part) {
-        return (nowMillis - part.sample().getStartMillis()) / 1e3;
+    private boolean isAsUsual(Part part) {
+        JobRun run = part.sample();
+        boolean overtakes = predecessors(part)
+                .anyMatch(before -> before.run.isPresent() && before.endSeconds > secondsTo(run.getStartMillis()));
+        double factor = part.job.shuffles.stream()
+                .findFirst()
+                .flatMap(usual -> times.firstBytes(run).map(bytes -> (bytes + 1.0) / (usual.getBytes() + 1.0)))
+                .orElse(1.0);
+        return !overtakes && factor < SIZE_FACTOR_MAX && factor > 1 / SIZE_FACTOR_MAX;
+    }
+
+    private double secondsTo(long millis) {
+        return (millis - nowMillis) / 1e3;
     }
 }

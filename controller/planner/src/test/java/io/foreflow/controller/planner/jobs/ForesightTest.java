@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.within;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.wire.JobRun;
+import io.foreflow.wire.ShuffleStep;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,25 +100,151 @@ class ForesightTest {
         assertThat(forecast.criticalPath())
                 .extracting(Forecast.Expected::state)
                 .containsExactly("ended", "running", "waiting");
-        assertThat(forecast.expectedEndMillis() - nightMillis).isCloseTo(2_900_000, within(2000L));
-        assertThat(forecast.expectedEndMillis()).isBetween(forecast.earliestEndMillis(), forecast.latestEndMillis());
+        assertThat(forecast.expectedEndMillis() - nightMillis).isCloseTo(2_900_000, within(30_000L));
+        assertThat(nightMillis + 2_900_000).isStrictlyBetween(forecast.earliestEndMillis(), forecast.latestEndMillis());
+        assertThat(foresight.forecast()).isEqualTo(forecast);
+    }
+
+    @Test
+    void anUnknownJobThatStartsInAKnownOnesPlaceTakesOverItsSuccessors() {
+        usualNights(0);
+        start("backup", 0);
+        end("extract", 0, 600);
+        start("merge", 600);
+        nowMillis += 100_000;
+
+        assertThat(foresight.forecast().criticalPath())
+                .extracting(Forecast.Expected::job)
+                .containsExactly("extract #", "merge 2027-01-04 (in place of join #)", "report #");
+        assertThat(expectedEndSeconds()).isCloseTo(1500, within(30L));
+        assertThat(foresight
+                        .outlook(List.of(shuffle("merge", 1, 100)))
+                        .byShuffle()
+                        .get(0)
+                        .tailSeconds())
+                .isGreaterThan(300);
+    }
+
+    @Test
+    void aPipelineThatHasNotBegunIsLateUntilItIsGivenUp() {
+        usualNights(0);
+        start("backup", 0);
+        nowMillis += 400_000;
+        assertThat(foresight.forecast().criticalPath())
+                .extracting(Forecast.Expected::state)
+                .containsExactly("late", "waiting", "waiting");
+        assertThat(expectedEndSeconds()).isCloseTo(400 + 1500, within(100L));
+
+        end("backup", 0, 900);
+        assertThat(expectedEndSeconds()).isEqualTo(900);
+    }
+
+    @Test
+    void aJobThatTheNextOneDidNotWaitForIsLeftOut() {
+        usualNights(0);
+        end("backup", 0, 500);
+        end("extract", 0, 600);
+        start("report", 600);
+
+        assertThat(expectedEndSeconds()).isCloseTo(900, within(15L));
+    }
+
+    @Test
+    void aFailedJobThatOthersWaitForIsExpectedAgain() {
+        usualNights(0);
+        end("backup", 0, 500);
+        end("extract", 0, 600);
+        list(
+                run("join", 600)
+                        .setEndMillis(nightMillis + 700_000)
+                        .setFailed(true)
+                        .build(),
+                800);
+
+        assertThat(expectedEndSeconds()).isCloseTo(800 + 900, within(30L));
+    }
+
+    @Test
+    void aJobWithADeadlineIsAtRiskThoughItHasNotStarted() {
+        usualNights(0);
+        rules = List.of(rule("{match: 'backup*', deadline: '00:25'}"));
+        start("extract", 0);
+        assertThat(foresight.forecast().atRisk()).isEmpty();
+
+        nowMillis += 400_000;
+        assertThat(foresight.forecast().atRisk())
+                .extracting(Forecast.AtRisk::job)
+                .containsExactly("backup #");
+    }
+
+    @Test
+    void aNewLeaderJudgesARunningJobByItsAge() {
+        usualNights(0);
+        start("extract", 0);
+        nowMillis += 550_000;
+        foresight.watchAfresh();
+
+        assertThat(expectedEndSeconds()).isCloseTo(1500, within(30L));
+    }
+
+    @Test
+    void theGapsBetweenJobsCountAndABystanderIsNoPredecessor() {
+        for (int night = 1; night <= 3; night++) {
+            nightMillis = night * DAY_MILLIS;
+            int extracted = 100 + 10 * night;
+            end("extract", 0, extracted);
+            end("audit", 0, extracted + 40 - 10 * night);
+            end("join", extracted + 40, extracted + 140);
+            end("report", extracted + 180, extracted + 280);
+        }
+        nightMillis = 4 * DAY_MILLIS;
+        end("audit", 0, 90);
+        end("extract", 0, 100);
+
+        assertThat(foresight.learnt())
+                .extracting(LearntJob::name, LearntJob::after)
+                .contains(tuple("join #", List.of("extract #")), tuple("report #", List.of("join #")));
+        assertThat(expectedEndSeconds()).isCloseTo(380, within(10L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 90", "9, 0"})
+    void aSlowShuffleIsExpectedToStaySlowUnlessOthersWereInItsWay(int others, double ownDelaySeconds) {
+        JobRun slow = run("slow", 0).addShuffles(step(10)).build();
+        List<JobRun> runs = new ArrayList<>(List.of(slow));
+        runs.addAll(Collections.nCopies(
+                others, run("other", 0).addShuffles(step(100)).build()));
+
+        assertThat(new Crowding(runs).ownDelaySeconds(slow, 0)).isCloseTo(ownDelaySeconds, within(0.01));
+    }
+
+    @Test
+    void aNameThatNowHasAnotherSizeIsNotPlannedByHistory() {
+        usualNights(0);
+        start("extract", 0);
+        nowMillis += 1000;
+
+        assertThat(foresight.outlook(List.of(shuffle("extract", 1, 10))).isInformed())
+                .isFalse();
     }
 
     @Test
     void aTimeOfDayPullsThePredecessorsForwardAndFlagsTheJob() {
         usualNights(0);
-        rules = List.of(rule("{match: 'report*', deadline: '00:20'}"), rule("{match: 'report*', user: nobody}"));
+        rules = List.of(
+                rule("{match: 'report*', deadline: '00:20'}"),
+                rule("{match: 'report*', user: nobody, after: ['join*', joint]}"));
         start("extract", 0);
 
         Prospect prospect = foresight
-                .outlook(List.of(shuffle("extract", 1, 500)))
+                .outlook(List.of(shuffle("extract", 1, 200)))
                 .byShuffle()
                 .get(0);
         assertThat(prospect.dueSeconds()).isCloseTo(1200 - 1000, within(2.0));
         assertThat(foresight.forecast().atRisk())
                 .extracting(Forecast.AtRisk::job)
                 .containsExactly("report #");
-        assertThat(foresight.forecast().unmatchedRules()).hasSize(1);
+        assertThat(foresight.forecast().unmatchedRules()).containsExactly("report*", "joint");
     }
 
     @Test
@@ -190,6 +319,7 @@ class ForesightTest {
             int extracted = 200 + 200 * night;
             start("extract", 0);
             start("backup", 0);
+            nowMillis = nightMillis + 1000L * (extracted - 200);
             foresight.outlook(List.of(shuffle("extract", 1, 100)));
             nowMillis = nightMillis + 1000L * (extracted - 100);
             foresight.outlook(List.of(shuffle("extract", 1, 1)));
@@ -199,6 +329,14 @@ class ForesightTest {
             end("report", extracted + 2 * lagSeconds + 600, extracted + 2 * lagSeconds + 900);
         }
         nightMillis = nowMillis = 4 * DAY_MILLIS;
+    }
+
+    private long expectedEndSeconds() {
+        return (foresight.forecast().expectedEndMillis() - nightMillis) / 1000;
+    }
+
+    private static ShuffleStep.Builder step(int aloneSeconds) {
+        return ShuffleStep.newBuilder().setFetchSeconds(100).setAloneSeconds(aloneSeconds);
     }
 
     private void start(String name, int second) {

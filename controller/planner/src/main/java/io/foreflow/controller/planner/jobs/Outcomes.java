@@ -1,0 +1,94 @@
+package io.foreflow.controller.planner.jobs;
+
+import io.foreflow.controller.planner.jobs.Tonight.Part;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/**
+ * Plays the rest of tonight many times over, with each job's length drawn afresh, to see when it may end. The draws are
+ * the same in each forecast, so that it moves only with the night. The constants are from journal/forecast.md.
+ */
+final class Outcomes {
+    private static final int DRAWS = 200;
+
+    /** Other shuffles make one that goes first this much longer, in the mean, if they keep the whole cluster busy. */
+    private static final double CONTENTION = 0.5;
+    /** Of the usual variation, for a job whose shuffle has been measured tonight. */
+    private static final double MEASURED_VARIATION = 0.5;
+    /** That a job which is expected does not run. */
+    private static final double LEFT_OUT = 0.05;
+    /** The deviation of the logarithm of what is left, for all that the routine lacks, such as new jobs. */
+    private static final double NIGHT_VARIATION = 0.12;
+
+    private final Tonight tonight;
+    private final Pressure pressure;
+    /** By draw, the factor for that. */
+    private final double[] nightFactors = new double[DRAWS];
+    /** By job and draw. For a job that does not run, it is when the jobs after it may start. */
+    private final double[][] ends;
+
+    private final double[] nightEnds = new double[DRAWS];
+
+    Outcomes(Tonight tonight, Pressure pressure) {
+        this.tonight = tonight;
+        this.pressure = pressure;
+        SplittableRandom random = new SplittableRandom(-1);
+        Arrays.setAll(nightFactors, draw -> Math.exp(NIGHT_VARIATION * random.nextGaussian()));
+        Arrays.fill(nightEnds, pressure.leastSeconds() > 0 ? pressure.leastSeconds() : tonight.lastEndSeconds);
+        ends = new double[tonight.parts.size()][DRAWS];
+        tonight.parts.forEach(this::play);
+    }
+
+    Estimate night() {
+        return estimate(nightEnds);
+    }
+
+    Estimate endOf(Part part) {
+        return estimate(ends[part.job.index]);
+    }
+
+    /** The one that ends last, in the mean. */
+    Optional<Part> lastOf(Stream<Part> parts) {
+        return parts.max(Comparator.comparingDouble(
+                part -> Arrays.stream(ends[part.job.index]).sum()));
+    }
+
+    private void play(Part part) {
+        double[] end = ends[part.job.index];
+        switch (part.state) {
+            case ENDED -> {
+                Arrays.fill(end, part.endSeconds);
+                return;
+            }
+            case RUNNING -> {}
+            case WAITING, LATE, ABSENT -> {
+                Arrays.fill(end, tonight.releaseSeconds(part));
+                tonight.predecessors(part)
+                        .forEach(before ->
+                                Arrays.setAll(end, draw -> Math.max(end[draw], ends[before.job.index][draw])));
+            }
+        }
+        boolean waits = part.run.isEmpty();
+        double chance = waits ? part.chance * (1 - LEFT_OUT) : 1;
+        double variation = tonight.routine.variation * (part.isMeasured ? MEASURED_VARIATION : 1);
+        SplittableRandom random = new SplittableRandom(part.job.index);
+        for (int draw = 0; draw < DRAWS; draw++) {
+            double stretch = 1 + CONTENTION * pressure.busyShare() * random.nextExponential();
+            double seconds = (part.left.computeSeconds() + stretch * part.left.aloneSeconds())
+                    * Math.exp(variation * random.nextGaussian());
+            if (random.nextDouble() < chance) {
+                end[draw] = Math.max(0, end[draw] + (waits ? part.job.lagSeconds : 0)) + seconds;
+                nightEnds[draw] = Math.max(nightEnds[draw], end[draw]);
+            }
+        }
+    }
+
+    private Estimate estimate(double[] seconds) {
+        double[] varied = new double[DRAWS];
+        Arrays.setAll(varied, draw -> seconds[draw] > 0 ? seconds[draw] * nightFactors[draw] : seconds[draw]);
+        return Estimate.of(varied);
+    }
+}
