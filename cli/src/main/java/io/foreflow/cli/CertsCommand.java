@@ -12,6 +12,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -27,6 +32,9 @@ import picocli.CommandLine.Parameters;
         },
         footer = "Running nodes take up new files within seconds.")
 final class CertsCommand implements Callable<Integer> {
+    /** More than cores, since each node's files wait for the disk four times, and waits that overlap share a flush. */
+    private static final int THREADS = 32;
+
     /** At most one is given. */
     static final class Change {
         @Option(
@@ -82,7 +90,7 @@ final class CertsCommand implements Callable<Integer> {
     private @Nullable Change change;
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         if (days < 1 || days > 7300) {
             throw new BadInputException("--days must be from 1 to 7300");
         }
@@ -102,7 +110,7 @@ final class CertsCommand implements Callable<Integer> {
         return 0;
     }
 
-    private String issueMissing(Topology topology) throws IOException {
+    private String issueMissing(Topology topology) throws IOException, InterruptedException {
         if (controllers < 1) {
             throw new BadInputException("--controllers must be at least 1");
         }
@@ -113,17 +121,17 @@ final class CertsCommand implements Callable<Integer> {
                 Role.SPINE, topology.spines(),
                 Role.OPERATOR, 1);
         Authority authority = Authority.in(directory).signingFor(Duration.ofDays(days));
-        for (Map.Entry<Role, Integer> count : counts.entrySet()) {
-            for (int index = 0; index < count.getValue(); index++) {
-                NodeId node = new NodeId(count.getKey(), index);
-                authority.issue(node, hostNamesOf(node));
-            }
-        }
+        forEach(
+                counts.entrySet().stream()
+                        .flatMap(count -> IntStream.range(0, count.getValue())
+                                .mapToObj(index -> new NodeId(count.getKey(), index)))
+                        .toList(),
+                node -> authority.issue(node, hostNamesOf(node)));
         return "Certificates are in " + directory + ". Give each node authority.pem and its own .pem and .key.\n"
                 + "Keep authority.key off the cluster.";
     }
 
-    private String apply(Change asked, Authority authority) throws IOException {
+    private String apply(Change asked, Authority authority) throws IOException, InterruptedException {
         if (asked.newAuthority) {
             authority.replace();
             return "A new authority signs from now on. Give every node authority.pem, and then run --renew all.";
@@ -137,10 +145,34 @@ final class CertsCommand implements Callable<Integer> {
             return "Shut out " + String.join(", ", asked.shutOut) + ". Give every other node authority.pem.";
         }
         List<NodeId> nodes = asked.renew.equals(List.of("all")) ? authority.nodes() : parse(asked.renew);
-        for (NodeId node : nodes) {
-            authority.renew(node, hostNamesOf(node));
-        }
+        forEach(nodes, node -> authority.renew(node, hostNamesOf(node)));
         return "Renewed " + nodes.size() + " certificate(s). Give each of those nodes its own .pem and .key.";
+    }
+
+    private interface Step {
+        void take(NodeId node) throws IOException;
+    }
+
+    /** Every step that has begun ends, even after one has failed, so that no key is left without its certificate. */
+    private static void forEach(List<NodeId> nodes, Step step) throws IOException, InterruptedException {
+        ExecutorService threads = Executors.newFixedThreadPool(THREADS);
+        try {
+            for (Future<Void> done : threads.invokeAll(nodes.stream()
+                    .<Callable<Void>>map(node -> () -> {
+                        step.take(node);
+                        return null;
+                    })
+                    .toList())) {
+                done.get();
+            }
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException failure) {
+                throw failure;
+            }
+            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e);
+        } finally {
+            threads.shutdown();
+        }
     }
 
     private List<String> hostNamesOf(NodeId node) {
@@ -152,6 +184,7 @@ final class CertsCommand implements Callable<Integer> {
                 .map(name -> NodeId.parse(name)
                         .orElseThrow(() -> new BadInputException(
                                 "'" + name + "' is not a node such as agent7, controller0 or operator0")))
+                .distinct()
                 .toList();
     }
 }
