@@ -83,7 +83,7 @@ public final class FetchMeter implements Observer {
 
     @Override
     public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {
-        watched(shuffle, nowNanos).reducersStarted++;
+        watched(shuffle, nowNanos).reducerStarted(nowNanos);
     }
 
     /** The host's totals, with open fetches counted up to now. Call it about once a second. */

@@ -15,13 +15,14 @@ final class ShuffleAccount {
 
     long writtenBytes;
     int outputs;
-    int reducersStarted;
     boolean passedThrough;
     /** Whether the leader has yet to hear the latest. */
     boolean unreported;
 
     private final Int2LongOpenHashMap waitNanosByDisk = new Int2LongOpenHashMap(2);
     private final long firstSeenNanos;
+    private int reducersStarted;
+    private long firstReducerNanos;
     private boolean fetched;
     private long firstFetchNanos;
     private long lastFetchNanos;
@@ -29,6 +30,12 @@ final class ShuffleAccount {
     ShuffleAccount(String name, long nowNanos) {
         this.name = name;
         this.firstSeenNanos = nowNanos;
+    }
+
+    void reducerStarted(long nowNanos) {
+        if (reducersStarted++ == 0) {
+            firstReducerNanos = nowNanos;
+        }
     }
 
     void waited(Wait wait, int disk, long nanos, long nowNanos) {
@@ -62,6 +69,9 @@ final class ShuffleAccount {
                 report.setSlowestDisk(disk.getIntKey()).setSlowestDiskMicros(disk.getLongValue() / 1000);
             }
         });
+        if (reducersStarted > 0) {
+            report.setFirstReducerAgeMillis(ageMillis(firstReducerNanos, nowNanos));
+        }
         if (fetched) {
             report.setFirstFetchAgeMillis(ageMillis(firstFetchNanos, nowNanos))
                     .setLastFetchAgeMillis(ageMillis(lastFetchNanos, nowNanos));

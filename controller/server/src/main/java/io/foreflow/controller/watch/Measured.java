@@ -12,7 +12,7 @@ import java.util.List;
  * @param reducersStarted by the framework's logs
  * @param passedThrough whether an agent was in pass-through mode while it ran
  * @param readAheadBytes of fetches that were served from what had been read ahead
- * @param firstReducerMillis when the leader first heard of a reducer, or 0
+ * @param firstReducerMillis when its first reducer started, or 0
  * @param firstFetchMillis 0, like {@code lastFetchMillis}, before the first fetch
  * @param slowestDisks of each host the disk that reducers waited for the longest, and of those the worst few
  * @param slowestSenders the hosts at which reducers spent the longest waiting for the network or themselves

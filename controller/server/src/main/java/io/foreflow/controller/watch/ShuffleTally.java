@@ -89,12 +89,11 @@ final class ShuffleTally {
                                 : Open.NONE));
         passedThrough |= report.getPassedThrough();
         firstSeenMillis = Math.min(firstSeenMillis, nowMillis - report.getFirstSeenAgeMillis());
-        if (firstReducerMillis == 0 && report.getReducersStarted() > 0) {
-            firstReducerMillis = nowMillis;
+        if (report.getReducersStarted() > 0) {
+            firstReducerMillis = earlierOf(firstReducerMillis, nowMillis - report.getFirstReducerAgeMillis());
         }
         if (report.hasFirstFetchAgeMillis()) {
-            long firstMillis = nowMillis - report.getFirstFetchAgeMillis();
-            firstFetchMillis = firstFetchMillis == 0 ? firstMillis : Math.min(firstFetchMillis, firstMillis);
+            firstFetchMillis = earlierOf(firstFetchMillis, nowMillis - report.getFirstFetchAgeMillis());
             lastFetchMillis = Math.max(lastFetchMillis, nowMillis - report.getLastFetchAgeMillis());
         }
         sum = null;
@@ -128,6 +127,10 @@ final class ShuffleTally {
             sum = add(nowMillis);
         }
         return sum;
+    }
+
+    private static long earlierOf(long knownMillisOrZero, long millis) {
+        return knownMillisOrZero == 0 ? millis : Math.min(knownMillisOrZero, millis);
     }
 
     private Measured add(long nowMillis) {

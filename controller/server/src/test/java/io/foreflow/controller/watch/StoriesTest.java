@@ -55,6 +55,27 @@ class StoriesTest {
     }
 
     @Test
+    void aNewLeaderListsTheLatestShuffleFirstThoughItHearsOfAllAtOnce() {
+        for (int shuffle = 0; shuffle < 3; shuffle++) {
+            long ageMillis = 60_000 - 20_000L * shuffle;
+            report(
+                    0,
+                    1,
+                    fetched(TrafficCounts.newBuilder().setManagedBytes(600))
+                            .setName("app/" + shuffle)
+                            .setReducersStarted(1)
+                            .setFirstSeenAgeMillis(ageMillis)
+                            .setFirstReducerAgeMillis(ageMillis)
+                            .setFirstFetchAgeMillis(ageMillis)
+                            .setLastFetchAgeMillis(ageMillis));
+        }
+
+        assertThat(stories.matching("", 3, nowMillis))
+                .extracting(ShuffleStory::name)
+                .containsExactly("app/2", "app/1", "app/0");
+    }
+
+    @Test
     void aDeadAgentsFetchesDoNotStayOpen() {
         report(
                 0,
