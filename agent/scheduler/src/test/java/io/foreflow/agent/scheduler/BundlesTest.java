@@ -111,6 +111,18 @@ class BundlesTest {
     }
 
     @Test
+    void whatIsKeptOfAbandonedRepliesDelaysNoOtherRequest() {
+        for (int reducer = 0; reducer < 10; reducer++) {
+            List<Fetch> request = request(reducer, outputs);
+            host.finishLoads();
+            assertThat(host.released).contains(request.get(0));
+            send(request, 1);
+            assertThat(request.get(0).wasReadAhead()).isTrue();
+        }
+        assertThat(host.nowNanos).isLessThan(25_000_000_000L);
+    }
+
+    @Test
     void withoutACacheNoDiskIsPromisedToMoreRequestsThanItsKnee() {
         host = new CacheHost(SchedulerSettings.local(TestHost.MEMORY, 2));
         List<Fetch> first = request(0, List.of(outputs.get(0), outputs.get(2)));
