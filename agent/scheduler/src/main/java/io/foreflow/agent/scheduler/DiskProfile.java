@@ -33,7 +33,7 @@ final class DiskProfile {
     /** For how long fetches must wait in vain before the limit rises. Each collapse makes it several times longer. */
     private static final long PATIENCE_NANOS = 1_000_000_000L;
 
-    private static final int BACKOFF = 8;
+    private static final int BACKOFF = 16;
 
     /** No disk that seeks ends a read this soon, or reads a seek's worth of bytes this fast. */
     private static final long SEEKLESS_READ_NANOS = 500_000;
@@ -69,7 +69,10 @@ final class DiskProfile {
 
     private boolean wasPoor;
     private long starvedNanos;
-    private double retryNanos = PATIENCE_NANOS;
+    private int starvedReads;
+
+    /** How many times longer it waits before it tries again what made it collapse. */
+    private double backoff = 1;
 
     /** What to return to if fewer streams give no more, which shows that the disk itself has slowed. */
     private int limitBeforeCollapse;
@@ -141,14 +144,16 @@ final class DiskProfile {
         double rate = plainRate + (seekless ? 0 : 1e9 * sample.reads() * seekBytes / sample.nanos());
         if (seeks < sample.reads()) {
             // Small reads show the seek time, and nothing of what streams do to the rate.
-            starved(seekless ? sample.waitedNanos() : 0);
+            if (seekless) {
+                starved(sample);
+            }
         } else if (saturated) {
             usualRate = usualRate == 0 ? plainRate : usualRate + SMOOTHING * (plainRate - usualRate);
             compare(sample.streams(), rate);
         } else if (seekless || sample.saturatedNanos() <= NOISE * sample.nanos()) {
             // Fetches from its own host can pass the link's rate, and would set a mark that no others could reach.
             heldBack(sample.streams(), Math.min(plainRate, nicBytesPerSecond));
-            starved(sample.waitedNanos());
+            starved(sample);
         }
     }
 
@@ -209,7 +214,7 @@ final class DiskProfile {
         if (!told && streams <= limit) {
             if (limitBeforeCollapse == 0) {
                 limitBeforeCollapse = Math.min(limit, Math.max(harmless, FIRST_LIMIT));
-                retryNanos *= BACKOFF;
+                backoff *= BACKOFF;
             }
             collapsedAt = streams;
             harmless = Math.min(harmless, streams - 1);
@@ -218,20 +223,25 @@ final class DiskProfile {
         }
     }
 
-    /** Fetches have waited for this long at a disk that had time for them. */
-    private void starved(long nanos) {
-        starvedNanos += nanos;
-        // Streams cannot be closed early, so too many would keep a spinning disk collapsed for a long time.
+    /** Fetches have waited at a disk that had time for them. */
+    private void starved(DiskMeter.Sample sample) {
+        starvedNanos += sample.waitedNanos();
+        starvedReads += sample.waitedNanos() > 0 ? sample.reads() : 0;
         boolean bold = collapsedAt == UNSEEN && (seekless || (isRoomy() && isFast()));
+        boolean retry = limit + 1 >= collapsedAt;
+        double patience = bold ? 0 : retry ? backoff : 1;
+        // Streams cannot be closed early, so a disk that is known to spin also waits for as long as a mistake would
+        // last.
+        if (told || starvedNanos <= patience * PATIENCE_NANOS || (fullRate > 0 && starvedReads < patience * limit)) {
+            return;
+        }
         // Streams to one busy receiver can fill any limit and show nothing, so a disk that is plainly fast needs no
         // proof.
-        boolean earned = limit <= Math.max(harmless, FIRST_LIMIT) || (bold && (seekless || harmless > ROOMY_STREAMS));
-        boolean retry = limit + 1 >= collapsedAt;
-        if (!told && earned && starvedNanos > (bold ? 0 : retry ? retryNanos : PATIENCE_NANOS)) {
-            starvedNanos = 0;
+        if (limit <= Math.max(harmless, FIRST_LIMIT) || (bold && (seekless || harmless > ROOMY_STREAMS))) {
             collapsedAt += retry ? 1 : 0;
             limit = Math.min(LIMIT_MAX, bold ? 2 * limit : limit + 1);
         }
+        starvedNanos = starvedReads = 0;
     }
 
     private boolean isFast() {

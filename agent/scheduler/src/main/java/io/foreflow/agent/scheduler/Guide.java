@@ -111,7 +111,8 @@ final class Guide {
             int row = StandingPlans.rowOf(plan, read.output.shuffle.id.key(), read.firstPartition);
             if (row != StandingPlans.ABSENT) {
                 read.rank = Integer.toUnsignedLong(plan.getRank(row));
-                read.braked = read.large && row < plan.getBrakedCount() && plan.getBraked(row);
+                // A bundle has a place at each of its disks, and would keep the busy one idle.
+                read.braked = read.large && read.bundle == null && row < plan.getBrakedCount() && plan.getBraked(row);
                 read.priority = Math.min(plan.getPriority(row) & Integer.MAX_VALUE, Steering.CLASSES - 1);
             }
         }
