@@ -8,7 +8,7 @@ target=$here/../../lab/workloads/replay/target cores=$(($(nproc) - 2)),$(($(npro
 spark=(java -Xms2g -Xmx2g -XX:+UseSerialGC -XX:ActiveProcessorCount=8 -Djava.net.preferIPv4Stack=true
     -Dio.netty.leakDetection.level=disabled -Dio.netty.allocator.type=pooled -Dio.netty.recycler.maxCapacityPerThread=0
     -cp "$target/foreflow-replay.jar:$(< "$target/runtime.classpath")")
-trap 'kill $(jobs -rp); rm -rf "$work"' EXIT
+trap 'kill $(jobs -rp); wait; rm -rf "$work"' EXIT
 cc -O2 -w -pthread -o "$work/relay" "$here/relay.c"
 mkdir "$work"/{logs,disk}
 "${spark[@]}" io.foreflow.lab.replay.DatapathServer 127.0.0.1:9338 "$work"/{logs,disk} &> "$work/server.log" &

@@ -205,10 +205,10 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
-    public void passed(Block block) {
+    public void passed(Block block, long bytes) {
         LocalOutput output = inventory.find(block.output());
         if (output != null) {
-            inventory.served(output, block.sizeBytes());
+            inventory.served(output, bytes);
             if (output.shuffle.live) {
                 cache.served(output, block.firstPartition(), block.endPartition());
             }

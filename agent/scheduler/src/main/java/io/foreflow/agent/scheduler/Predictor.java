@@ -193,7 +193,9 @@ final class Predictor {
     /** Whether a fetch of this block could be a transfer, or a piece of one, or contradict a prediction. */
     boolean mayConcern(LocalOutput output, Block block) {
         int partitions = Math.max(output.shuffle.rangeMaxPartitions, block.endPartition() - block.firstPartition());
-        return block.sizeBytes() >= largeBytes || isWorthPredicting(output.shuffle, 0, partitions);
+        // The bound spares most blocks a look at their index, which is seldom in the processor's cache.
+        boolean mayBeLarge = output.file.partitionMaxBytes() * partitions >= largeBytes;
+        return (mayBeLarge && block.sizeBytes() >= largeBytes) || isWorthPredicting(output.shuffle, 0, partitions);
     }
 
     boolean servesOwnHost() {

@@ -41,7 +41,7 @@ class AllCachedTest {
     @Test
     void blocksThatHavePassedAreNotReadAheadOnceAProbeHasMissed() {
         letPass(files, 0);
-        files.forEach(file -> host.scheduler.passed(new Block(file, 0, 1)));
+        files.forEach(file -> host.scheduler.passed(new Block(file, 0, 1), 100_000));
         host.loaded.clear();
 
         host.finishLoad(Load.Outcome.FROM_DISK);
