@@ -119,8 +119,6 @@ class Programs:
     def driver(self, job, run):
         port = SERVICE_PORT if run.contender.kind == "direct" else AGENT_PORT
         settings = run.work.conf | {"spark.shuffle.service.port": port}
-        if run.contender.kind in ("foreflow", "alone"):
-            settings["spark.shuffle.readHostLocalDisk"] = "false"  # Part of Foreflow's documented set-up.
         conf = [f"--conf={key}={value}" for key, value in settings.items()]
         main = ["--class", "io.foreflow.lab.spark.realkernel.BenchmarkDriver", KIT / "foreflow-spark.jar"]
         arguments = ["org.apache.spark.deploy.SparkSubmit", *conf, *main, job, self.options.limit]

@@ -51,13 +51,13 @@ class Contender:
 
     @property
     def has_controller(self):
-        return self.kind in ("foreflow", "unset")
+        return self.kind == "foreflow"
 
     @staticmethod
     def parse(name):
-        match = re.fullmatch(r"(direct|foreflow|alone|unset)(?:-(\d+))?(?:@([\w.-]+))?", name)
+        match = re.fullmatch(r"(direct|foreflow|alone)(?:-(\d+))?(?:@([\w.-]+))?", name)
         if not match:
-            raise ValueError(f"{name}: a contender is direct, foreflow, alone or unset, with an optional -READ_AHEAD_KB")
+            raise ValueError(f"{name}: a contender is direct, foreflow or alone, with an optional -READ_AHEAD_KB")
         return Contender(name, match[1], int(match[2] or 128), match[3] or "foreflow")
 
 
