@@ -1,7 +1,9 @@
 package io.foreflow.agent.frameworks;
 
+import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.common.model.MapOutput;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Says what one framework is doing on one host, and decides nothing. One event loop owns it: it is called there, and
@@ -31,6 +33,11 @@ public interface Adapter extends AutoCloseable {
 
     /** The data file of an output that this adapter reported. */
     Path fileOf(MapOutput output);
+
+    /** What running tasks are writing on each disk, as far as the adapter follows that. */
+    default List<TaskFiles> taskFiles() {
+        return List.of();
+    }
 
     Sight sight();
 

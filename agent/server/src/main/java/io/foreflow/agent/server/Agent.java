@@ -39,6 +39,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.ProxySelector;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -69,6 +70,7 @@ public final class Agent implements HostService {
     private final Network network;
     private final History history;
     private final AgentClient control;
+    private final Cache cache;
     private final Dispatcher dispatcher;
     private final Gateway gateway;
     private final ServiceHealth service;
@@ -96,7 +98,7 @@ public final class Agent implements HostService {
         this.drain = Drain.of(gateway, timers, stopped);
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
-        Cache cache = config.cache()
+        this.cache = config.cache()
                 .<Cache>map(address -> new RemoteCache(
                         loop, address, config.scheduler().memoryOrUsual().bytes()))
                 .orElseGet(PageCache::new);
@@ -179,7 +181,7 @@ public final class Agent implements HostService {
     }
 
     private void startOnLoop(Mode mode) {
-        dispatcher.setMode(mode);
+        applyMode(mode);
         control.start(new Leases());
         dispatcher.start();
         gateway.bindTo(statusServer.metrics());
@@ -215,9 +217,14 @@ public final class Agent implements HostService {
     /** Not on the loop, because saving waits for a disk. */
     private Reply setMode(Mode mode) {
         LOG.info("An operator has set the mode to {}", Scalars.format(mode));
-        loop.submit(() -> dispatcher.setMode(mode)).syncUninterruptibly();
+        loop.submit(() -> applyMode(mode)).syncUninterruptibly();
         state.ifPresent(directory -> directory.saveMode(mode));
         return Reply.text(Reply.OK, Scalars.format(mode));
+    }
+
+    private void applyMode(Mode mode) {
+        dispatcher.setMode(mode);
+        cache.lookAfter(mode == Mode.ACTIVE ? dispatcher.adapter().taskFiles() : List.of());
     }
 
     /** A memory that was set is shared with reading ahead. However small it is, one connection gets its window. */

@@ -1,8 +1,10 @@
 package io.foreflow.agent.server;
 
+import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.scheduler.Load;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Where reading ahead puts its bytes. The shuffle server still sends every one of them. Called on the event loop. */
@@ -29,6 +31,9 @@ public interface Cache {
     default void refresh(Range range) {}
 
     void drop(Range range);
+
+    /** From now on, looks after the files that running tasks write on these disks, and on no others. */
+    default void lookAfter(List<TaskFiles> disks) {}
 
     /** How much it can hold now. */
     long spareBytes();

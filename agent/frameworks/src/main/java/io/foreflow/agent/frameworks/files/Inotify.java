@@ -28,7 +28,8 @@ final class Inotify implements AutoCloseable {
     static final int NONE = -1;
 
     private static final Logger LOG = LoggerFactory.getLogger(Inotify.class);
-    private static final int MOVED_FROM_TO_CREATE_DELETE = 0x40 | 0x80 | 0x100 | 0x200;
+    private static final int MOVED_TO_OR_CREATED = 0x80 | 0x100;
+    private static final int MOVED_FROM_OR_DELETED = 0x40 | 0x200;
     private static final int OVERFLOW = 0x4000;
     private static final int IGNORED = 0x8000;
     private static final int ONLY_DIRECTORY = 0x0100_0000;
@@ -43,8 +44,8 @@ final class Inotify implements AutoCloseable {
 
     /** Called on the reading thread, which it must not block. */
     interface Subscriber {
-        /** Returns whether the name matters. */
-        boolean changed(String name);
+        /** Returns whether the name matters. It exists unless it has been deleted or renamed. */
+        boolean changed(String name, boolean exists);
 
         void eventsLost();
 
@@ -85,7 +86,7 @@ final class Inotify implements AutoCloseable {
             watch = Libc.inotify_add_watch(
                     descriptor,
                     directory.toString(),
-                    MOVED_FROM_TO_CREATE_DELETE | writes | ONLY_DIRECTORY | ADD_TO_MASK);
+                    MOVED_TO_OR_CREATED | MOVED_FROM_OR_DELETED | writes | ONLY_DIRECTORY | ADD_TO_MASK);
         } catch (LastErrorException e) {
             throw new IOException(e);
         }
@@ -175,7 +176,7 @@ final class Inotify implements AutoCloseable {
                 events.get(at + HEADER_BYTES, padded);
                 String name = Native.toString(padded);
                 for (Subscriber subscriber : concerned) {
-                    wanted |= subscriber.changed(name);
+                    wanted |= subscriber.changed(name, (mask & MOVED_FROM_OR_DELETED) == 0);
                 }
             }
         }

@@ -74,6 +74,12 @@ public final class TreeWatcher implements AutoCloseable {
          */
         boolean wants(List<String> directory, String name);
 
+        /**
+         * A name has come or gone, whether it matters or not. This is called at once, on a thread that all disks share, so
+         * it must read nothing. It is not called for events that were lost, nor in a directory that is polled.
+         */
+        default void named(Path directory, String name, boolean exists) {}
+
         /** Whether a directory that matters need not be watched for now. Each {@linkplain #reviewEvery review} asks again. */
         default boolean isDormant(Path root, Path directory) {
             return false;
@@ -157,7 +163,8 @@ public final class TreeWatcher implements AutoCloseable {
         }
 
         @Override
-        public synchronized boolean changed(String name) {
+        public synchronized boolean changed(String name, boolean exists) {
+            root.listener.named(path, name, exists);
             if (!root.listener.wants(fromRoot, name)) {
                 return false;
             } else if (changes.size() == CHANGES_MAX) {

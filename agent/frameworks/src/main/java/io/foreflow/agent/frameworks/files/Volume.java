@@ -11,6 +11,7 @@ public final class Volume {
     private final int number;
     private final Supplier<TreeWatcher> newWatcher;
     private final Handoff toLoop;
+    private final TaskFiles taskFiles = new TaskFiles();
     final Lookups lookups;
     private @Nullable TreeWatcher watcher;
 
@@ -29,6 +30,10 @@ public final class Volume {
     /** Its place among the disks, or among the log directories. */
     public int number() {
         return number;
+    }
+
+    public TaskFiles taskFiles() {
+        return taskFiles;
     }
 
     /** For the loop to call. It starts when it is first asked for. */

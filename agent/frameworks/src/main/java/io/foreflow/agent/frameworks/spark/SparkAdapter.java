@@ -7,12 +7,14 @@ import io.foreflow.agent.frameworks.Recent;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.LogTailer;
+import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.frameworks.files.TreeWatcher;
 import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.plan.Observer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -68,6 +70,11 @@ public final class SparkAdapter implements Adapter {
     @Override
     public Path fileOf(MapOutput output) {
         return ((IndexedOutput) output).dataFile();
+    }
+
+    @Override
+    public List<TaskFiles> taskFiles() {
+        return deployment.disks().stream().map(Volume::taskFiles).toList();
     }
 
     @Override

@@ -135,6 +135,11 @@ final class Store {
         }
 
         @Override
+        public void named(Path directory, String name, boolean exists) {
+            TaskFileNames.note(disk.taskFiles(), directory, name, exists);
+        }
+
+        @Override
         public boolean appeared(Path file, boolean old) {
             ShuffleFile name = ShuffleFile.parse(file.getFileName().toString());
             Optional<Found> found = name == null || closed || !outputs.admits(name.output())

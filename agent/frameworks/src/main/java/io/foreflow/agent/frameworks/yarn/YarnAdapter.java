@@ -4,12 +4,14 @@ import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Conversation;
 import io.foreflow.agent.frameworks.Departure;
 import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.frameworks.hadoop.HadoopAdapter;
 import io.foreflow.agent.frameworks.spark.SparkAdapter;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.plan.Observer;
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +66,11 @@ public final class YarnAdapter implements Adapter {
     public Path fileOf(MapOutput output) {
         // Both kinds of output know their own file.
         return spark.fileOf(output);
+    }
+
+    @Override
+    public List<TaskFiles> taskFiles() {
+        return spark.taskFiles();
     }
 
     @Override

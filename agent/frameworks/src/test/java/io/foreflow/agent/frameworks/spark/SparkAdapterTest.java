@@ -12,6 +12,7 @@ import io.foreflow.agent.frameworks.OddFiles;
 import io.foreflow.agent.frameworks.Transcript;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.Quota;
+import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -116,6 +118,29 @@ class SparkAdapterTest implements Observer {
         assertThat(outputs).isNotEmpty();
         OddFiles.deleteTree(root.resolve("d1"));
         await().until(outputs::isEmpty);
+    }
+
+    @Test
+    void followsTheFilesThatTasksAreWriting() throws Exception {
+        logStart();
+        Path index = write(directories, 1, 10);
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 1);
+        TaskFiles files =
+                adapter.taskFiles().get(outputs.values().iterator().next().disk());
+
+        Path part = Files.createFile(index.resolveSibling("temp_shuffle_" + new UUID(1, 1)));
+        Path spill = Files.createFile(index.resolveSibling("temp_local_" + new UUID(1, 2)));
+        Files.createFile(index.resolveSibling("shuffle_0_2_0.index." + new UUID(1, 3)));
+        Path output = Files.createFile(index.resolveSibling("shuffle_0_2_0.data." + new UUID(1, 4)));
+        await().until(() ->
+                files.scratch().equals(Set.of(part, spill)) && files.outputs().equals(Set.of(output)));
+
+        Path finished = Files.move(output, output.resolveSibling("shuffle_0_2_0.data"));
+        Files.delete(part);
+        await().until(() -> files.scratch().equals(Set.of(spill)));
+        assertThat(files.outputs()).isEmpty();
+        assertThat(files.takeFinished()).containsExactly(finished);
     }
 
     @Test

@@ -87,11 +87,7 @@ final class DiskPages {
             if (pieceBytes == 0) {
                 pieceBytes = DeviceReadSize.of(path);
             }
-            long before = Kernel.deviceBytesOfThread();
-            for (long at = start & -Kernel.PAGE_BYTES; at < end; at += pieceBytes) {
-                Kernel.willNeed(file, at, Math.min(end, at + pieceBytes));
-            }
-            return Kernel.deviceBytesOfThread() - before;
+            return Kernel.startReading(file, start, end, pieceBytes);
         } catch (IOException e) {
             LOG.debug("Could not read ahead: {}", e.toString());
             return -1;

@@ -3,11 +3,11 @@ package io.foreflow.agent.server.pagecache;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import io.foreflow.agent.frameworks.files.RegularFile;
+import java.util.BitSet;
 
 /**
  * What the agent asks of Linux's page cache. These calls need no more than the right to read a file, and are far older
- * than any kernel in use. {@code mincore} and {@code cachestat} are not among them, because they tell nothing of
- * another user's file.
+ * than any kernel in use.
  */
 final class Kernel {
     static final long PAGE_BYTES = 4096;
@@ -15,6 +15,14 @@ final class Kernel {
     private static final int FADV_RANDOM = 1;
     private static final int FADV_WILLNEED = 3;
     private static final int FADV_DONTNEED = 4;
+
+    private static final int SYNC_FILE_RANGE_WRITE = 2;
+
+    private static final int PROT_NONE = 0;
+    private static final int MAP_SHARED = 1;
+    private static final long MAP_FAILED = -1;
+
+    private static final int CLOCK_THREAD_CPUTIME_ID = 3;
 
     private static final int RUSAGE_THREAD = 1;
     private static final int RUSAGE_LONGS = 18;
@@ -27,9 +35,45 @@ final class Kernel {
 
     private Kernel() {}
 
-    /** Starts to read the pages that are missing. Whoever reads one meanwhile waits for it, and starts no read. */
-    static void willNeed(RegularFile file, long start, long end) {
-        posix_fadvise(file.descriptor(), start, end - start, FADV_WILLNEED);
+    /**
+     * Starts to read the pages that are missing. Whoever reads one meanwhile waits for it, and starts no read. Returns how
+     * many bytes the device was asked for.
+     *
+     * @param pieceBytes see {@link DeviceReadSize}
+     */
+    static long startReading(RegularFile file, long start, long end, long pieceBytes) {
+        long before = deviceBytesOfThread();
+        for (long at = start & -PAGE_BYTES; at < end; at += pieceBytes) {
+            posix_fadvise(file.descriptor(), at, Math.min(end - at, pieceBytes), FADV_WILLNEED);
+        }
+        return deviceBytesOfThread() - before;
+    }
+
+    /** Starts to write the dirty pages before {@code end}, as the kernel would in time. It waits while the disk's queue is full. */
+    static void startWriting(RegularFile file, long end) {
+        if (end > 0) {
+            sync_file_range(file.descriptor(), 0, end, SYNC_FILE_RANGE_WRITE);
+        }
+    }
+
+    /**
+     * Of the pages at {@code step * stepBytes} for each step in {@code [first, end)}, which are cached. It reads none. Since
+     * Linux 5.0, all seem to be unless the caller owns the file or could write it.
+     */
+    static BitSet cachedPages(RegularFile file, long stepBytes, int first, int end) {
+        BitSet cached = new BitSet();
+        long lengthBytes = (end - first) * stepBytes;
+        long address = end > first
+                ? mmap(0, lengthBytes, PROT_NONE, MAP_SHARED, file.descriptor(), first * stepBytes)
+                : MAP_FAILED;
+        if (address != MAP_FAILED) {
+            byte[] answer = new byte[1];
+            for (int step = first; step < end; step++) {
+                cached.set(step, mincore(address + (step - first) * stepBytes, 1, answer) == 0 && (answer[0] & 1) != 0);
+            }
+            munmap(address, lengthBytes);
+        }
+        return cached;
     }
 
     /** Frees the clean pages that lie wholly in the range and that no socket holds, and starts to write dirty ones. */
@@ -49,7 +93,23 @@ final class Kernel {
         return usage[RUSAGE_INBLOCK] * SECTOR_BYTES;
     }
 
+    static long processorNanosOfThread() {
+        long[] time = new long[2];
+        clock_gettime(CLOCK_THREAD_CPUTIME_ID, time);
+        return time[0] * 1_000_000_000 + time[1];
+    }
+
+    private static native int clock_gettime(int clock, long[] time);
+
     private static native int posix_fadvise(int descriptor, long offset, long length, int advice);
+
+    private static native int sync_file_range(int descriptor, long offset, long length, int flags);
+
+    private static native long mmap(long address, long length, int protection, int flags, int descriptor, long offset);
+
+    private static native int mincore(long address, long length, byte[] pages);
+
+    private static native int munmap(long address, long length);
 
     private static native int getrusage(int who, long[] usage);
 }

@@ -1,5 +1,6 @@
 package io.foreflow.agent.server.pagecache;
 
+import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.server.Cache;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,6 +35,8 @@ public final class PageCache implements Cache {
     private final Int2ObjectMap<DiskPages> disks = new Int2ObjectOpenHashMap<>();
     private final AtomicLong lostBytes = new AtomicLong();
     private final SpareMemory memory = new SpareMemory(Path.of("/"));
+
+    private final TaskChores tasks = new TaskChores(this::spareBytes);
 
     private volatile long spareBytes = UNKNOWN_SPARE_BYTES;
     private boolean warned;
@@ -67,6 +71,11 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public void lookAfter(List<TaskFiles> disks) {
+        tasks.lookAfter(disks);
+    }
+
+    @Override
     public long spareBytes() {
         return spareBytes;
     }
@@ -80,6 +89,7 @@ public final class PageCache implements Cache {
                 .description(
                         "Bytes read ahead that the kernel took away before they were sent, and that were read again.")
                 .register(metrics);
+        tasks.bindTo(metrics);
     }
 
     long lostBytes() {

@@ -2,16 +2,12 @@ package io.foreflow.agent.server.pagecache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.Load.Outcome;
 import io.foreflow.agent.server.Cache.Range;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,15 +34,15 @@ class PageCacheTest {
 
     @Test
     void aLoadBringsInAllOfItsRangeAndNoMore() throws IOException {
-        evictAll();
+        DiskFiles.evict(file);
         assertThat(load(MIB + 1, 20 * MIB - 2)).isEqualTo(Outcome.FROM_DISK);
-        assertThat(deviceBytesToRead(MIB, 21 * MIB)).isZero();
-        assertThat(deviceBytesToRead(21 * MIB, 21 * MIB + 4096)).isPositive();
+        assertThat(DiskFiles.deviceBytesToRead(file, MIB, 21 * MIB)).isZero();
+        assertThat(DiskFiles.deviceBytesToRead(file, 21 * MIB, 21 * MIB + 4096)).isPositive();
     }
 
     @Test
     void aRefreshReadsOnlyWhatWasLost() throws IOException {
-        evictAll();
+        DiskFiles.evict(file);
         load(0, 4 * MIB);
         // A refresh that starts late is skipped.
         await().until(() -> {
@@ -59,11 +55,11 @@ class PageCacheTest {
 
     @Test
     void aDropSparesTheRestOfTheFile() throws IOException {
-        evictAll();
+        DiskFiles.evict(file);
         load(0, 8 * MIB);
         cache.drop(new Range(0, file, 0, 4 * MIB));
-        await().until(() -> deviceBytesToRead(0, 4096) > 0);
-        assertThat(deviceBytesToRead(4 * MIB, 8 * MIB)).isZero();
+        await().until(() -> DiskFiles.deviceBytesToRead(file, 0, 4096) > 0);
+        assertThat(DiskFiles.deviceBytesToRead(file, 4 * MIB, 8 * MIB)).isZero();
     }
 
     @Test
@@ -101,24 +97,6 @@ class PageCacheTest {
 
     private Outcome load(long offset, long lengthBytes) {
         return cache.load(new Range(0, file, offset, lengthBytes)).join();
-    }
-
-    private void evictAll() throws IOException {
-        assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(file).type()), "the files must be on a device");
-        try (RandomAccessFile data = new RandomAccessFile(file.toFile(), "rw");
-                RegularFile opened = RegularFile.open(file)) {
-            data.getFD().sync();
-            Kernel.dontNeed(opened, 0, opened.sizeBytes());
-        }
-    }
-
-    private long deviceBytesToRead(long start, long end) throws IOException {
-        try (RegularFile opened = RegularFile.open(file)) {
-            Kernel.readNoFurther(opened);
-            long before = Kernel.deviceBytesOfThread();
-            opened.read(new byte[(int) (end - start)], (int) (end - start), start);
-            return Kernel.deviceBytesOfThread() - before;
-        }
     }
 
     private boolean isOfFile(Path descriptor) {

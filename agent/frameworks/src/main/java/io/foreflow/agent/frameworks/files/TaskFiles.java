@@ -1,0 +1,87 @@
+package io.foreflow.agent.frameworks.files;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The files that running tasks are writing on one disk. A map makes and deletes hundreds in a second, so they are known
+ * by the events of their names alone. Where events are lost or directories are polled, some
+ * are missed, and some stay that have gone. Safe from any thread.
+ */
+public final class TaskFiles {
+    /** Enough for 160 maps of 200 files each. More are not followed. */
+    private static final int FILES_MAX = 32_768;
+
+    private static final int FINISHED_MAX = 256;
+
+    private final Set<Path> scratch = ConcurrentHashMap.newKeySet();
+    private final Set<Path> outputs = ConcurrentHashMap.newKeySet();
+    private final BlockingQueue<Path> finished = new ArrayBlockingQueue<>(FINISHED_MAX);
+
+    /** A file that its task will read back and delete. */
+    public void scratchBegun(Path path) {
+        add(scratch, path);
+    }
+
+    /** A map's output, under a temporary name. */
+    public void outputBegun(Path path) {
+        add(outputs, path);
+    }
+
+    /** A map's output, under the name that it keeps. */
+    public void outputFinished(Path path) {
+        while (!finished.offer(path)) {
+            finished.poll();
+        }
+    }
+
+    public void gone(Path path) {
+        if (!scratch.remove(path)) {
+            outputs.remove(path);
+        }
+    }
+
+    /** How large a file is now, or 0 if it has gone. It may wait for the disk. */
+    public long sizeBytes(Path path) {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+                    .size();
+        } catch (IOException e) {
+            gone(path);
+            return 0;
+        }
+    }
+
+    /** A view, which changes as it is read. */
+    public Set<Path> scratch() {
+        return Collections.unmodifiableSet(scratch);
+    }
+
+    /** A view of those that are unfinished, which changes as it is read. */
+    public Set<Path> outputs() {
+        return Collections.unmodifiableSet(outputs);
+    }
+
+    /** The newest of the outputs that have been finished since the last call, oldest first. */
+    public List<Path> takeFinished() {
+        List<Path> taken = new ArrayList<>();
+        finished.drainTo(taken);
+        return taken;
+    }
+
+    private static void add(Set<Path> paths, Path path) {
+        if (paths.size() < FILES_MAX) {
+            paths.add(path);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.foreflow.agent.server.pagecache;
+
+import io.foreflow.agent.frameworks.files.RegularFile;
+import io.foreflow.agent.frameworks.files.TaskFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Reads one disk's spills back in long runs. A task merges its spills by itself, and the kernel would read each of them
+ * {@code read_ahead_kb} at a time. Nothing tells the agent where a task is in a file, so it looks at evenly spaced pages:
+ * when one that was missing has come back, the task has read it, and the run that follows is read for it. Nothing is
+ * read of a spill that no task reads, or that is still cached. journal/map-stage.md has what it gains.
+ *
+ * <p>Since Linux 5.0, every page of a file that the agent could not write seems to be cached, so nothing is done for it.
+ */
+final class SpillReadAhead implements Chore.Round {
+    /** The distance between the pages that are looked at. Runs are multiples of it. */
+    static final long STEP_BYTES = 2 << 20;
+
+    private static final long RUN_MAX_BYTES = 32 << 20;
+
+    /** The runs of all of a disk's spills take this part of its memory, since the merges' outputs need some too. */
+    private static final double MEMORY_SHARE = 0.5;
+
+    /** A spill is being merged for this long after its last run. */
+    private static final long MERGING_NANOS = 10_000_000_000L;
+
+    /** How often it looks at the whole of every spill, and at the end of each run of those that are being merged. */
+    static final long SURVEY_NANOS = 250_000_000;
+
+    private static final long FOLLOW_NANOS = 4_000_000;
+
+    private static final class Spill {
+        /** The steps whose first page was missing when it was last looked at. */
+        final BitSet missing = new BitSet();
+
+        /** The step after the last run. */
+        int next;
+
+        long runNanos;
+
+        boolean isMerging(long nowNanos) {
+            return next > 0 && nowNanos - runNanos < MERGING_NANOS;
+        }
+    }
+
+    private final TaskFiles files;
+    private final LongSupplier memoryBytes;
+    private final Map<Path, Spill> spills = new HashMap<>();
+    private final AtomicLong readBytes;
+
+    private long surveyNanos;
+
+    /** @param readBytes counts what it asks of the device */
+    SpillReadAhead(TaskFiles files, LongSupplier memoryBytes, AtomicLong readBytes) {
+        this.files = files;
+        this.memoryBytes = memoryBytes;
+        this.readBytes = readBytes;
+    }
+
+    @Override
+    public long run(long nowNanos) {
+        spills.keySet().retainAll(files.scratch());
+        boolean isSurvey = Math.abs(nowNanos - surveyNanos) >= SURVEY_NANOS;
+        if (isSurvey) {
+            surveyNanos = nowNanos;
+            findSpills();
+        }
+        spills.forEach((path, spill) -> {
+            if (isSurvey || spill.isMerging(nowNanos)) {
+                look(path, spill, spill.next + 1, nowNanos);
+            }
+            // The kernel evicts a file's oldest pages first, so a spill that has its first has them all.
+            if (isSurvey && (spill.next > 0 || !spill.missing.isEmpty())) {
+                look(path, spill, Integer.MAX_VALUE, nowNanos);
+            }
+        });
+        return countMerging(nowNanos) > 0 ? FOLLOW_NANOS : SURVEY_NANOS;
+    }
+
+    private void findSpills() {
+        for (Path path : files.scratch()) {
+            if (!spills.containsKey(path) && files.sizeBytes(path) >= 2 * STEP_BYTES) {
+                spills.put(path, new Spill());
+            }
+        }
+    }
+
+    private void look(Path path, Spill spill, int endStep, long nowNanos) {
+        try (RegularFile file = RegularFile.open(path)) {
+            int steps = (int) Math.min(endStep, (file.sizeBytes() + STEP_BYTES - 1) / STEP_BYTES);
+            BitSet cached = Kernel.cachedPages(file, STEP_BYTES, spill.next, steps);
+            BitSet returned = (BitSet) cached.clone();
+            returned.and(spill.missing);
+            spill.missing.set(spill.next, Math.max(spill.next, steps));
+            spill.missing.andNot(cached);
+            if (!returned.isEmpty()) {
+                readRun(path, file, spill, returned.length() - 1, nowNanos);
+            }
+        } catch (IOException e) {
+            files.gone(path);
+        }
+    }
+
+    private void readRun(Path path, RegularFile file, Spill spill, int step, long nowNanos) {
+        // The first merge to show itself is seldom the only one.
+        long shareBytes = (long) (MEMORY_SHARE * memoryBytes.getAsLong()) / Math.max(4, countMerging(nowNanos));
+        int steps = (int) Math.max(1, Math.min(RUN_MAX_BYTES, shareBytes) / STEP_BYTES);
+        long start = step * STEP_BYTES;
+        spill.next = step + steps;
+        spill.runNanos = nowNanos;
+        long end = Math.min(file.sizeBytes(), spill.next * STEP_BYTES);
+        if (end < file.sizeBytes()
+                && Kernel.cachedPages(file, STEP_BYTES, spill.next, spill.next + 1)
+                        .isEmpty()) {
+            spill.missing.set(spill.next);
+        }
+        readBytes.addAndGet(Kernel.startReading(file, start, end, DeviceReadSize.of(path)));
+    }
+
+    private long countMerging(long nowNanos) {
+        return spills.values().stream()
+                .filter(spill -> spill.isMerging(nowNanos))
+                .count();
+    }
+}

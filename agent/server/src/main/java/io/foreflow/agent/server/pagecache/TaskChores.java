@@ -1,0 +1,72 @@
+package io.foreflow.agent.server.pagecache;
+
+import io.foreflow.agent.frameworks.files.RegularFile;
+import io.foreflow.agent.frameworks.files.TaskFiles;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs {@link EarlyWriteback} and {@link SpillReadAhead} for each disk. Each has a thread, so that a disk that hangs
+ * delays no other, and a full queue of writes delays no read. The event loop owns this.
+ */
+final class TaskChores {
+    /** The most of one processor that each kind takes, over all disks. */
+    private static final double WRITEBACK_SHARE = 0.5;
+
+    private static final double SPILL_SHARE = 0.1;
+
+    private static final Path VMSTAT = Path.of("/proc/vmstat");
+    private static final Logger LOG = LoggerFactory.getLogger(TaskChores.class);
+
+    private final LongSupplier spareBytes;
+    private final List<Chore> chores = new ArrayList<>();
+    private final AtomicLong earlyWrites = new AtomicLong();
+    private final AtomicLong spillBytes = new AtomicLong();
+
+    TaskChores(LongSupplier spareBytes) {
+        this.spareBytes = spareBytes;
+    }
+
+    void lookAfter(List<TaskFiles> disks) {
+        chores.forEach(Chore::close);
+        chores.clear();
+        int count = disks.size();
+        for (int disk = 0; disk < count; disk++) {
+            TaskFiles files = disks.get(disk);
+            chores.add(new Chore(
+                    "writeback-" + disk,
+                    WRITEBACK_SHARE / count,
+                    new EarlyWriteback(files, count, () -> DirtyMemory.read(VMSTAT), this::startWriting)));
+            chores.add(new Chore(
+                    "spills-" + disk,
+                    SPILL_SHARE / count,
+                    new SpillReadAhead(files, () -> spareBytes.getAsLong() / count, spillBytes)));
+        }
+    }
+
+    void bindTo(MeterRegistry metrics) {
+        FunctionCounter.builder("foreflow_agent_early_writes", earlyWrites, AtomicLong::get)
+                .description("How often a task's file was written early, so that the kernel would not write them all.")
+                .register(metrics);
+        FunctionCounter.builder("foreflow_agent_spill_read_ahead_bytes", spillBytes, AtomicLong::get)
+                .description("Bytes of tasks' spills that were read ahead of their merges.")
+                .register(metrics);
+    }
+
+    private void startWriting(Path path, long end) {
+        try (RegularFile file = RegularFile.open(path)) {
+            Kernel.startWriting(file, Math.min(end, file.sizeBytes()));
+            earlyWrites.incrementAndGet();
+        } catch (IOException e) {
+            LOG.trace("Could not write early: {}", e.toString());
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.foreflow.agent.server.pagecache;
+
+import static io.foreflow.agent.server.pagecache.SpillReadAhead.SURVEY_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.frameworks.files.TaskFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against this machine's own kernel. */
+class SpillReadAheadTest {
+    private static final int MIB = 1 << 20;
+    private static final int PIECE_BYTES = 128 << 10;
+    private static final int SPILL_BYTES = 33 * MIB;
+
+    private final TaskFiles files = new TaskFiles();
+    private final AtomicLong readBytes = new AtomicLong();
+    private final SpillReadAhead readAhead = new SpillReadAhead(files, () -> 128 * MIB, readBytes);
+    private Path spill = Path.of("");
+
+    @BeforeEach
+    void spill(@TempDir Path directory) throws IOException {
+        spill = Files.write(directory.resolve("spill"), new byte[SPILL_BYTES]);
+        files.scratchBegun(spill);
+        DiskFiles.evict(spill);
+        readAhead.run(SURVEY_NANOS);
+    }
+
+    @Test
+    void readsNothingOfASpillThatNoTaskReads() {
+        assertThat(readAhead.run(2 * SURVEY_NANOS)).isEqualTo(SURVEY_NANOS);
+        assertThat(readBytes).hasValue(0);
+    }
+
+    @Test
+    void aMergeMissesOncePerRunAndNothingIsReadTwice() throws IOException {
+        int misses = 0;
+        long missedBytes = 0;
+        for (long at = 0; at < SPILL_BYTES; at += PIECE_BYTES) {
+            long deviceBytes = DiskFiles.deviceBytesToRead(spill, at, at + PIECE_BYTES);
+            misses += deviceBytes > 0 ? 1 : 0;
+            missedBytes += deviceBytes;
+            readAhead.run(2 * SURVEY_NANOS + at);
+            assertThat(missedBytes + readBytes.get()).isLessThan(at + 17 * MIB);
+        }
+        assertThat(misses).isBetween(2, 9);
+        assertThat(missedBytes + readBytes.get()).isBetween((long) SPILL_BYTES, (long) SPILL_BYTES + MIB);
+    }
+
+    @Test
+    void takesUpAMergeWhereItHasGotTo() throws IOException {
+        DiskFiles.deviceBytesToRead(spill, 20 * MIB, 21 * MIB);
+        readAhead.run(2 * SURVEY_NANOS);
+        assertThat(DiskFiles.deviceBytesToRead(spill, 21 * MIB, 24 * MIB)).isZero();
+        assertThat(DiskFiles.deviceBytesToRead(spill, MIB, 2 * MIB)).isPositive();
+    }
+
+    @Test
+    void forgetsASpillWhoseDeletionWasNotHeard() throws IOException {
+        Files.delete(spill);
+        readAhead.run(2 * SURVEY_NANOS);
+        assertThat(files.scratch()).isEmpty();
+    }
+}
