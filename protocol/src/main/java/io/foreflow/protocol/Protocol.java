@@ -13,6 +13,9 @@ public final class Protocol {
     /** A lease outlives one lost renewal, or a stall of about 100 ms at either end. */
     public static final long RENEWAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The shortest period that a leader may ask for. It makes up for the time that a relay holds a renewal. */
+    public static final long RENEWAL_MIN_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
     /** The longest period that a leader may ask for. It leaves about 70 ms for a stall. */
     public static final long RENEWAL_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
@@ -36,8 +39,8 @@ public final class Protocol {
         };
     }
 
-    /** The nearest period of renewals that is allowed. */
+    /** The nearest period of renewals that is allowed. 0 stands for the usual one. */
     public static long clampRenewal(long wantedNanos) {
-        return Math.max(RENEWAL_NANOS, Math.min(RENEWAL_MAX_NANOS, wantedNanos));
+        return wantedNanos == 0 ? RENEWAL_NANOS : Math.max(RENEWAL_MIN_NANOS, Math.min(RENEWAL_MAX_NANOS, wantedNanos));
     }
 }

@@ -41,6 +41,9 @@ final class Trunk extends ChannelInboundHandlerAdapter {
     /** This much fills several packets, so waiting for more would save none. */
     private static final int FULL_BYTES = 16 << 10;
 
+    /** A busy loop gets to its timers only after all its sockets and tasks, which can take much of a lease. */
+    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
     private static final int KEEPALIVE_STREAM = 0;
     private static final int KEEPALIVE_SECONDS = 1;
 
@@ -97,7 +100,10 @@ final class Trunk extends ChannelInboundHandlerAdapter {
         Frame.write(unsent, number, bytes);
         long waitNanos =
                 unsent.readableBytes() >= FULL_BYTES ? 0 : Math.max(holdNanos, flushedNanos + GAP_NANOS - nowNanos);
-        if (timer == null || nowNanos + waitNanos - dueNanos < 0) {
+        if (timer != null && nowNanos - dueNanos >= LATE_NANOS) {
+            timer.cancel(false);
+            flush();
+        } else if (timer == null || nowNanos + waitNanos - dueNanos < 0) {
             dueNanos = nowNanos + waitNanos;
             flushAfter(waitNanos);
         }

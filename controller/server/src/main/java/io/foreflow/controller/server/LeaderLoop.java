@@ -29,7 +29,7 @@ final class LeaderLoop {
     /** A larger cluster is asked to renew less often, as far as the protocol allows. */
     private static final int RENEWALS_PER_SECOND = 40_000;
 
-    private static final int RELAYED_RENEWALS_PER_SECOND = 160_000;
+    private static final int RELAYED_RENEWALS_PER_SECOND = 50_000;
 
     /** With one, an announcement would often wait a whole round trip for the answer to the last. */
     private static final int REPORTS_IN_FLIGHT_MAX = 4;
@@ -174,9 +174,10 @@ final class LeaderLoop {
     }
 
     private int renewalMillisOf(Session session) {
-        int perSecond = session.peer.isRelayed() ? RELAYED_RENEWALS_PER_SECOND : RENEWALS_PER_SECOND;
-        return (int)
-                TimeUnit.NANOSECONDS.toMillis(Protocol.clampRenewal(TimeUnit.SECONDS.toNanos(receivers) / perSecond));
+        long wantedNanos = session.peer.isRelayed()
+                ? TimeUnit.SECONDS.toNanos(receivers) / RELAYED_RENEWALS_PER_SECOND
+                : Math.max(Protocol.RENEWAL_NANOS, TimeUnit.SECONDS.toNanos(receivers) / RENEWALS_PER_SECOND);
+        return (int) TimeUnit.NANOSECONDS.toMillis(Protocol.clampRenewal(wantedNanos));
     }
 
     private void end(Session session) {

@@ -67,6 +67,7 @@ final class Raft {
     private Instant now = Instant.EPOCH.plusSeconds(TIMEOUT_SECONDS);
     private SnapshotFetch.@Nullable Offer offer;
     private int ticksUntilMayStand;
+    private int roundsWithoutLeader;
     private boolean startSynced;
     private @Nullable Throwable swallowed;
 
@@ -211,6 +212,7 @@ final class Raft {
             throw new IllegalStateException("a committed entry could not be handed to the state machine", swallowed);
         }
         heartbeats.enter(term(), role() == Role.LEADER);
+        roundsWithoutLeader = state.leader() == null ? roundsWithoutLeader : 0;
         floor.logEndsAt(last());
         snapshots.takeIfDue(state);
     }
@@ -372,6 +374,9 @@ final class Raft {
             } else if (message.getVote().getGranted() && !message.getVote().getTrial()) {
                 // MicroRaft would stand against the candidate at its next heartbeat.
                 ticksUntilMayStand = RaftTiming.TICKS_PER_TIMEOUT + 2 * store.syncTicks();
+            } else if (message.getVote().getGranted() && state.preCandidateState() != null && to < incarnations.self()) {
+                // Followers time out together. If two trials cross and both pass, the vote splits, so one gives way.
+                state.toFollower(term());
             }
             store.afterSync(() -> incarnations.send(to, message));
         }
@@ -399,9 +404,10 @@ final class Raft {
                 // An unanswered append is sent again after four to eight of these.
                 loop.schedule(task, 2 * timing.tickNanos());
             } else if (task instanceof LeaderElectionTimeoutTask) {
-                // The request leaves after a sync, and each vote waits for another: slow disks must still elect.
-                store.afterSync(
-                        () -> loop.schedule(task, unit.toNanos(delay) + 2L * store.syncTicks() * timing.tickNanos()));
+                // Standing again throws away the votes that are on their way, and on busy cores they take longer than
+                // a trial's timeout. The request also leaves after a sync, and each vote waits for another.
+                long patienceNanos = unit.toNanos(delay) * (roundsWithoutLeader++ == 0 ? 2 : 4);
+                store.afterSync(() -> loop.schedule(task, patienceNanos + 2L * store.syncTicks() * timing.tickNanos()));
             } else {
                 loop.schedule(task, unit.toNanos(delay));
             }
