@@ -374,7 +374,9 @@ final class Raft {
             } else if (message.getVote().getGranted() && !message.getVote().getTrial()) {
                 // MicroRaft would stand against the candidate at its next heartbeat.
                 ticksUntilMayStand = RaftTiming.TICKS_PER_TIMEOUT + 2 * store.syncTicks();
-            } else if (message.getVote().getGranted() && state.preCandidateState() != null && to < incarnations.self()) {
+            } else if (message.getVote().getGranted()
+                    && state.preCandidateState() != null
+                    && to < incarnations.self()) {
                 // Followers time out together. If two trials cross and both pass, the vote splits, so one gives way.
                 state.toFollower(term());
             }
