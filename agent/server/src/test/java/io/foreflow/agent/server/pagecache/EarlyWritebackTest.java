@@ -26,6 +26,7 @@ class EarlyWritebackTest {
     private final TaskFiles files = new TaskFiles();
     private final Map<Path, Long> dirtyBytes = new HashMap<>();
     private final List<String> written = new ArrayList<>();
+    private long nowNanos;
     private long thresholdBytes = 8 * MIB;
     private final EarlyWriteback writeback =
             new EarlyWriteback(files, 1, () -> new DirtyMemory(dirtyBytes(), thresholdBytes), this::write);
@@ -35,7 +36,7 @@ class EarlyWritebackTest {
         thresholdBytes = 1000 * MIB;
         appendToScratch(0, 40, 64 * KIB);
         files.outputFinished(append("output", 6 * MIB));
-        assertThat(writeback.run(0)).isGreaterThan(50_000_000);
+        assertThat(runLater()).isGreaterThan(50_000_000);
         assertThat(written).isEmpty();
     }
 
@@ -43,7 +44,7 @@ class EarlyWritebackTest {
     void leavesHostsWithFewScratchFilesToTheKernel() throws IOException {
         appendToScratch(0, 4, 2 * MIB);
         files.outputFinished(append("output", 6 * MIB));
-        writeback.run(0);
+        runLater();
         assertThat(written).isEmpty();
     }
 
@@ -52,8 +53,8 @@ class EarlyWritebackTest {
         appendToScratch(0, 40, 64 * KIB);
         files.outputFinished(append("finished", 2 * MIB));
         files.outputBegun(append("growing", 5 * MIB));
-        writeback.run(0);
-        writeback.run(1);
+        runLater();
+        runLater();
         assertThat(written).containsExactly("finished", "growing");
     }
 
@@ -62,7 +63,7 @@ class EarlyWritebackTest {
         appendToScratch(0, 100, 64 * KIB);
         appendToScratch(7, 8, 1000 * KIB);
         appendToScratch(9, 10, 600 * KIB);
-        writeback.run(0);
+        runLater();
         assertThat(written).startsWith("scratch7").hasSizeLessThan(4);
         assertThat(dirtyBytes()).isBetween(thresholdBytes * 3 / 4, thresholdBytes);
     }
@@ -72,7 +73,7 @@ class EarlyWritebackTest {
         for (int round = 0; round < 40; round++) {
             appendToScratch(0, 64, 4 * KIB);
             assertThat(dirtyBytes()).isLessThan(thresholdBytes);
-            writeback.run(round);
+            runLater();
         }
         assertThat(written.stream().distinct().count()).isBetween(1L, 31L);
     }
@@ -81,7 +82,7 @@ class EarlyWritebackTest {
     void forgetsAFileWhoseDeletionWasNotHeard() throws IOException {
         appendToScratch(0, 128, 64 * KIB);
         Files.delete(directory.resolve("scratch5"));
-        writeback.run(0);
+        runLater();
         assertThat(files.scratch()).hasSize(127);
     }
 
@@ -90,6 +91,11 @@ class EarlyWritebackTest {
         DirtyMemory dirty = DirtyMemory.read(Path.of("/proc/vmstat"));
         assertThat(dirty.thresholdBytes()).isPositive();
         assertThat(dirty.dirtyBytes()).isNotNegative();
+    }
+
+    private long runLater() throws IOException {
+        nowNanos += 100_000_000;
+        return writeback.run(nowNanos);
     }
 
     private void appendToScratch(int first, int end, int bytes) throws IOException {
