@@ -1,7 +1,7 @@
-"""Writes a warehouse night as it recurs: python3 nights.py BASE.yaml DIR.
+"""Writes a warehouse night as it recurs: python3 nights.py BASE.yaml DIR [COUNT].
 
-DIR/0.yaml to 3.yaml each have other task placements, sizes that drift by 10 to 20%, and a tenth of the jobs missing or
-new. DIR/rewired.yaml is night 3 with its names dealt out afresh, and half of them changed.
+DIR/0.yaml to 3.yaml, or COUNT files, each have other task placements, sizes that drift by 10 to 20%, and a tenth of the jobs missing or
+new. DIR/rewired.yaml is the last night with its names dealt out afresh, and half of them changed.
 """
 import random, re, sys
 text = open(sys.argv[1]).read()

@@ -1,4 +1,4 @@
-package io.foreflow.scenario;
+package io.foreflow.lab.scenario;
 
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.nio.file.Path;
@@ -14,8 +14,9 @@ public final class ReleaseBound {
 
     public static void main(String[] arguments) {
         for (String file : arguments) {
-            for (int seed = 1; seed <= 3; seed++) {
-                Scenario scenario = Scenario.read(Path.of(file)).withSeed(seed);
+            Scenario written = Scenario.read(Path.of(file));
+            for (long seed : java.util.stream.LongStream.of(written.seed(), 1, 2, 3).distinct().toArray()) {
+                Scenario scenario = written.withSeed(seed);
                 System.out.printf(
                         "%s seed %d: bound %.0f, with release times %.0f, and with reducers held to their disks %.0f%n",
                         scenario.name(), seed, Bound.of(scenario).seconds(), of(scenario, false), of(scenario, true));

@@ -34,12 +34,7 @@ final class Urgency {
     void weigh(List<ShuffleState> shuffles, Backlog backlog) {
         boolean timed = foresight.knowsJobs();
         List<ShuffleProgress> progress = shuffles.stream()
-                .map(shuffle -> new ShuffleProgress(
-                        shuffle.key,
-                        shuffle.job,
-                        !shuffle.hints.isEmpty() || !shuffle.reducers.isEmpty(),
-                        shuffle.remainingBytes,
-                        timed ? backlog.atBestRates().add(shuffle) : 0))
+                .map(shuffle -> progressOf(shuffle, backlog, timed))
                 .toList();
         Outlook outlook = foresight.outlook(progress);
         for (int i = 0; i < shuffles.size(); i++) {
@@ -63,6 +58,23 @@ final class Urgency {
                 shuffle.isCritical = shuffle.chainSeconds > CRITICAL_CHAIN * nightSeconds;
             }
         }
+    }
+
+    private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, boolean timed) {
+        double leastSeconds = timed ? backlog.atBestRates().add(shuffle) : 0;
+        double aloneSeconds = leastSeconds;
+        if (timed) {
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                aloneSeconds = Math.max(aloneSeconds, backlog.seconds(reducer));
+            }
+        }
+        return new ShuffleProgress(
+                shuffle.key,
+                shuffle.job,
+                !shuffle.hints.isEmpty() || !shuffle.reducers.isEmpty(),
+                shuffle.remainingBytes,
+                aloneSeconds,
+                leastSeconds);
     }
 
     private double nightSeconds(List<ShuffleState> shuffles, Outlook outlook, Backlog backlog) {

@@ -14,8 +14,15 @@ import java.util.stream.Stream;
 final class Outcomes {
     private static final int DRAWS = 200;
 
-    /** Other shuffles make one that goes first this much longer, in the mean, if they keep the whole cluster busy. */
-    private static final double CONTENTION = 0.5;
+    /** The part of its learnt time that a shuffle takes on an idle cluster. */
+    private static final double IDLE_STRETCH = 0.9;
+    /** What a wholly busy cluster adds to that, in the mean, though the shuffle goes first. */
+    private static final double CONTENTION = 0.6;
+    /** It adds this part of the job's usual delay too. The rest came from having had time to spare. */
+    private static final double USUAL_DELAY = 0.4;
+    /** In lengths of the job. */
+    private static final double USUAL_DELAY_MAX = 4;
+
     /** Of the usual variation, for a job whose shuffle has been measured tonight. */
     private static final double MEASURED_VARIATION = 0.5;
     /** That a job which is expected does not run. */
@@ -74,9 +81,11 @@ final class Outcomes {
         boolean waits = part.run.isEmpty();
         double chance = waits ? part.chance * (1 - LEFT_OUT) : 1;
         double variation = tonight.routine.variation * (part.isMeasured ? MEASURED_VARIATION : 1);
+        double contention =
+                pressure.busyShare() * (CONTENTION + USUAL_DELAY * Math.min(USUAL_DELAY_MAX, part.job.usualDelay()));
         SplittableRandom random = new SplittableRandom(part.job.index);
         for (int draw = 0; draw < DRAWS; draw++) {
-            double stretch = 1 + CONTENTION * pressure.busyShare() * random.nextExponential();
+            double stretch = IDLE_STRETCH + contention * random.nextExponential();
             double seconds = (part.left.computeSeconds() + stretch * part.left.aloneSeconds())
                     * Math.exp(variation * random.nextGaussian());
             if (random.nextDouble() < chance) {

@@ -91,6 +91,12 @@ final class RecurringJob {
         return new Work(computeSeconds[done], aloneSeconds[done]);
     }
 
+    /** How long other jobs usually hold it up, in lengths of its own work. */
+    double usualDelay() {
+        double bestSeconds = workAfter(0).bestSeconds();
+        return bestSeconds > 0 ? Math.max(0, tookSeconds / bestSeconds - 1) : 0;
+    }
+
     double ownDelaySeconds(int shuffle) {
         return shuffle < ownDelaySeconds.length ? ownDelaySeconds[shuffle] : 0;
     }

@@ -6,8 +6,10 @@ package io.foreflow.controller.planner.jobs;
  * @param jobId its application's
  * @param isFetching whether a reducer has started
  * @param aloneSeconds what its busiest disk, link or reducer still needs, with the cluster to itself
+ * @param leastSeconds the same if reducers fill their links, as they can when their blocks are read ahead
  */
-public record ShuffleProgress(long key, String jobId, boolean isFetching, long remainingBytes, double aloneSeconds) {
+public record ShuffleProgress(
+        long key, String jobId, boolean isFetching, long remainingBytes, double aloneSeconds, double leastSeconds) {
     public ShuffleProgress {
         jobId = JobNames.listedId(jobId);
     }

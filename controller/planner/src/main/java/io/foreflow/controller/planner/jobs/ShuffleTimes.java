@@ -72,6 +72,17 @@ final class ShuffleTimes {
         return timed == null || timed.bytes == 0 ? 1 : (double) shuffle.remainingBytes() / (double) timed.bytes;
     }
 
+    /** What it still needs alone, if it goes as that step usually does. Whether reading ahead will keep up is not known. */
+    double aloneSeconds(ShuffleProgress shuffle, ShuffleStep usual) {
+        Timed timed = byJob.getOrDefault(shuffle.jobId(), Map.of()).get(shuffle.key());
+        if (timed == null || timed.aloneSeconds == 0 || usual.getBytes() == 0) {
+            return shuffle.aloneSeconds();
+        }
+        double wholeSeconds = usual.getAloneSeconds() * (double) timed.bytes / (double) usual.getBytes();
+        return Math.max(
+                shuffle.leastSeconds(), shuffle.aloneSeconds() * Math.min(1, wholeSeconds / timed.aloneSeconds));
+    }
+
     /** The size of the run's first shuffle, if that was watched from its start. */
     Optional<Long> firstBytes(JobRun run) {
         return byJob.getOrDefault(run.getId(), Map.of()).values().stream()

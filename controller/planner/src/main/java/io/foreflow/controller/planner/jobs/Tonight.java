@@ -259,8 +259,12 @@ final class Tonight {
         if (part.isMeasured) {
             // Blocks that reducers read from their own host keep a shuffle open while its job moves on.
             ShuffleProgress shuffle = newest.orElseThrow();
-            double nextSeconds = part.job.leadSeconds(times.positionOf(shuffle) + 1);
-            return restOfJob(part, shuffle).plus(-Math.min(computedSeconds, nextSeconds), shuffle.aloneSeconds());
+            int position = times.positionOf(shuffle);
+            double aloneSeconds = position < part.job.shuffles.size()
+                    ? times.aloneSeconds(shuffle, part.job.shuffles.get(position))
+                    : shuffle.aloneSeconds();
+            return restOfJob(part, shuffle)
+                    .plus(-Math.min(computedSeconds, part.job.leadSeconds(position + 1)), aloneSeconds);
         }
         if (!times.sawStart(run)) {
             double seconds = part.job.tookSeconds + secondsTo(run.getStartMillis());

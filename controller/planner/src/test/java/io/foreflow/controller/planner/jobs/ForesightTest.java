@@ -365,7 +365,7 @@ class ForesightTest {
     }
 
     private ShuffleProgress shuffle(String name, long key, int seconds) {
-        return new ShuffleProgress(key, name + nightMillis, true, seconds * 1_000_000L, seconds);
+        return new ShuffleProgress(key, name + nightMillis, true, seconds * 1_000_000L, seconds, seconds);
     }
 
     private static JobRule rule(String yaml) {
