@@ -39,6 +39,9 @@ final class DiskMeter {
     /** The latest saturated time, which may yet turn out to have been the network's doing. */
     private long doubtfulNanos;
 
+    /** Otherwise some of its bytes may have been read before it began, which only a long sample can bear. */
+    private boolean beganIdle = true;
+
     /** Fetches have just told their progress, which they may do late. */
     private boolean reported;
 
@@ -87,6 +90,7 @@ final class DiskMeter {
             profile.learn(new Sample(nanos, bytes, sampleReads, streamNanos / nanos, saturatedNanos, waitedNanos));
             nanos = bytes = saturatedNanos = waitedNanos = sampleReads = 0;
             streamNanos = 0;
+            beganIdle = streams == 0;
         }
         reported = false;
     }
@@ -113,6 +117,7 @@ final class DiskMeter {
     }
 
     private boolean isRipe(long ageNanos) {
-        return ageNanos >= SAMPLE_NANOS || (ageNanos > 0 && profile.isSurprisedBy(ageNanos, bytes, sampleReads));
+        return ageNanos >= SAMPLE_NANOS
+                || (beganIdle && ageNanos > 0 && profile.isSurprisedBy(ageNanos, bytes, sampleReads));
     }
 }

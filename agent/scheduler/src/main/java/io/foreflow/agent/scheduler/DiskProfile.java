@@ -133,7 +133,7 @@ final class DiskProfile {
         double seeks = (double) sample.bytes() / seekBytes;
         if (isSurprisedBy(sample.nanos(), sample.bytes(), sample.reads())) {
             seekless = true;
-        } else if (seekless && saturated && sample.nanos() > (seeks + sample.reads()) * SEEKLESS_BYTES_NANOS) {
+        } else if (seekless && sample.saturatedNanos() > (seeks + sample.reads()) * SEEKLESS_BYTES_NANOS) {
             // A fast disk can look slower behind a busy link, so it takes more to doubt it than to believe it.
             seekless = false;
             usualRate = takenRate = 0;

@@ -71,6 +71,33 @@ class DiskGateTest {
     }
 
     @Test
+    void bytesThatAreToldLateDoNotMakeASpinningDiskLookLikeFlash() {
+        Pull pull = backlog(host, host.write(0, 4000 * MB), 8).get(0);
+        for (int step = 0; step < 100; step++) {
+            host.run(0.01);
+            // As when a reader drains a full socket.
+            host.scheduler.progressed(pull, step % 13 == 12 ? 6 * MB : 0, host.nowNanos);
+            host.scheduler.advance(host.nowNanos);
+            assertThat(host.disk().seeks()).isTrue();
+        }
+    }
+
+    @Test
+    void aDiskThatOnlySeemedFastIsLimitedAgainThoughSomeStreamsAreHeldBack() {
+        host.diskRate = streams -> 2000 * MB;
+        List<Pull> pulls = backlog(host, host.write(0, 200 * MB), 400);
+        pulls.forEach(pull -> pull.networkRate = 200 * MB);
+        host.run(1.5);
+        assertThat(host.disk().limit()).isGreaterThan(4);
+
+        host.diskRate = TestHost.disk(4, 40);
+        pulls.subList(0, 20).forEach(pull -> pull.networkRate = 1000);
+        host.run(1);
+
+        assertThat(host.disk().limit()).isLessThanOrEqualTo(4);
+    }
+
+    @Test
     void flashThatNeedsManyStreamsGetsThem() {
         host.diskRate = streams -> Math.min(streams, 12) * 100.0 * MB;
         backlog(host, host.write(0, 40 * MB), 900);
