@@ -36,11 +36,17 @@ soon has 7602/metrics $'\nforeflow_controller_leader 1'
 install -d -o spark /var/lib/foreflow-agent
 step "doctor, which should miss only the shuffle service"
 setpriv --reuid spark --regid spark --clear-groups foreflow doctor --config /etc/foreflow/agent.yaml > doctor || true
-[[ $(grep -v ^OK doctor) == 'FAIL  no server answers'*"correct 'server'" ]]
+[[ $(grep -A1 ^FAIL doctor | grep -v ^OK) == 'FAIL  no server answers'*"correct 'server'" ]]
 systemctl enable --now foreflow-agent
 soon guided
 ps -o user,pid,comm -C java
 foreflow mode active --all --config /etc/foreflow/agent.yaml --certs certs
+
+# From here on a new client comes every 20 ms, and none may be refused.
+probe() { while sleep 0.02; do : 2>/dev/null </dev/tcp/127.0.0.1/7339 || date +%T.%N >> refused; done; }
+: > refused
+(trap - ERR; probe) &
+prober=$!
 
 for node in controller agent; do
     step "the $node is killed"
@@ -50,20 +56,48 @@ for node in controller agent; do
 done
 has 7612/api/status '"mode":"active"'
 
+step "all of the agent's processes are killed at once, and then it is restarted"
+systemctl kill --signal=KILL foreflow-agent
+soon is agent NRestarts 2
+soon guided
+systemctl restart foreflow-agent
+soon guided
+
+step "a restart that leaves the agent running, as from a release whose supervisor holds no ports"
+mkdir -p /run/systemd/system/foreflow-agent.service.d
+printf '[Service]\nKillMode=process\n' > /run/systemd/system/foreflow-agent.service.d/upgrade.conf
+systemctl daemon-reload && systemctl restart foreflow-agent
+rm -r /run/systemd/system/foreflow-agent.service.d && systemctl daemon-reload
+logged() { [[ $(journalctl --no-pager -o cat -u foreflow-agent) == *"$1"* ]]; }
+soon logged 'ended: retired'
+soon guided
+
 step "an upgrade, under the same supervisor"
 supervisor=$(show agent MainPID)
 cp -a /opt/foreflow/ /opt/next
 ln -sfn /opt/next /opt/foreflow
 foreflow drain --config /etc/foreflow/agent.yaml --certs certs
 is agent MainPID "$supervisor"
-[[ $(readlink "/proc/$(pgrep -n -P "$supervisor")"/fd/*) == */opt/next/lib/* ]]
+[[ $(readlink "/proc/$(pgrep -o -P "$supervisor")"/fd/*) == */opt/next/lib/* ]]
 systemctl restart foreflow-controller
 soon guided
+
+kill $prober
+step "$(wc -l < refused) clients were refused"
+[ ! -s refused ]
+
+step "the agent moves to another address on the same port"
+sed -i 's/0.0.0.0:7339/127.0.0.1:7339/' /etc/foreflow/agent.yaml
+foreflow drain --config /etc/foreflow/agent.yaml --certs certs
+is agent NFileDescriptorStore 1
 
 for node in agent controller; do
     step "the $node stops cleanly, and is not restarted over a mistake in its settings"
     systemctl stop foreflow-$node
     is $node Result success
+    [ -z "$(ss -Hltn sport = 7339)" ]
+    # With them, an agent would run on.
+    rm -f /var/lib/foreflow-agent/last-settings.yaml
     echo 'colour: red' >> /etc/foreflow/$node.yaml
     systemctl start foreflow-$node
     soon is $node ActiveState failed
