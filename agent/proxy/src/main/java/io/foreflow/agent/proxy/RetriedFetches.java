@@ -13,8 +13,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's way to a shuffle server, over as many connections as it takes. Until a request has had its first byte of
- * reply, it is made again by each of the ways in turn, for as long as the server's outage may last.
+ * One client's way to a shuffle server, over as many connections as it takes. Until a request has had its whole
+ * reply, it is made again by each of the ways in turn, for as long as the server's outage may last. Hadoop would count a
+ * reply that is cut against its map and its reducer.
  */
 final class RetriedFetches extends Layer {
     private static final long PAUSE_MILLIS = 250;
@@ -78,17 +79,30 @@ final class RetriedFetches extends Layer {
 
     @Override
     public void received(ByteBuf bytes) {
-        if (unanswered.isRepeatable()) {
+        PartialReply reply = unanswered.reply();
+        if (unanswered.isRepeatable() && (!reply.hasBegun() || reply.isAwaited())) {
             outages.answered(server);
         }
-        unanswered.received(bytes);
-        super.received(bytes);
+        if (!reply.skipPassed(bytes)) {
+            bytes.release();
+            dropSocket();
+            super.closed();
+        } else if (bytes.isReadable()) {
+            unanswered.received(bytes);
+            super.received(bytes);
+        } else {
+            bytes.release();
+        }
     }
 
     @Override
     public void inputEnded() {
+        unanswered.serverEnded();
         if (mayAskAgain()) {
             retry();
+        } else if (unanswered.reply().isCatchingUp()) {
+            dropSocket();
+            super.closed();
         } else {
             super.inputEnded();
         }
@@ -121,18 +135,23 @@ final class RetriedFetches extends Layer {
         });
     }
 
-    private void retry() {
+    private void dropSocket() {
         if (socket != null) {
             socket.abort();
             socket = null;
         }
+    }
+
+    private void retry() {
+        dropSocket();
+        unanswered.reply().expectAgain();
         way = (way + 1) % ways.size();
         if (listener == null) {
             return;
         }
         if (way > 0 || !outages.failed(server, System.nanoTime())) {
             loop.schedule(this::connect, way > 0 ? 0 : PAUSE_MILLIS, TimeUnit.MILLISECONDS);
-        } else if (lastReply.isPresent()) {
+        } else if (lastReply.isPresent() && !unanswered.reply().hasBegun()) {
             super.received(Unpooled.copiedBuffer(lastReply.get(), StandardCharsets.ISO_8859_1));
             super.inputEnded();
         } else {

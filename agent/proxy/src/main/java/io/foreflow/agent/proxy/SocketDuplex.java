@@ -184,6 +184,9 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
         joiner.finish();
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
             outputEnded = true;
+            if (channel.isActive()) {
+                channel.config().setSoLinger(-1);
+            }
             if (inputEnded) {
                 channel.close();
             } else {

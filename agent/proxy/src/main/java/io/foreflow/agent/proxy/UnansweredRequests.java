@@ -6,11 +6,14 @@ import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
 
 /**
- * What a client has asked on one HTTP connection and has had no byte of reply to. It follows a kept connection from
+ * What a client has asked on one HTTP connection and has not had the whole reply to. It follows a kept connection from
  * reply to reply by their lengths. It gives up for good on anything less plain, such as requests that overlap, because
  * a request repeated at the wrong moment would have its reply taken for another's.
  */
 final class UnansweredRequests {
+    /** The length of a body that ends when its connection does. */
+    private static final long UNTIL_CLOSE = Long.MAX_VALUE;
+
     private enum Stage {
         ASKING,
         REPLY_HEAD,
@@ -20,8 +23,10 @@ final class UnansweredRequests {
 
     private final ByteArrayOutputStream request = new ByteArrayOutputStream(0);
     private final HttpHeadReader replyHeads = new HttpHeadReader();
+    private PartialReply reply = new PartialReply();
     private Stage stage = Stage.ASKING;
     private boolean everAnswered;
+    private boolean hasLength;
     private long missingBodyBytes;
 
     /** Neither this nor {@link #received} consumes the bytes. */
@@ -34,6 +39,9 @@ final class UnansweredRequests {
     }
 
     void received(ByteBuf bytes) {
+        if (stage != Stage.LOST) {
+            reply.passed(bytes);
+        }
         for (ByteBuf unread = bytes.duplicate(); unread.isReadable() && stage != Stage.LOST; ) {
             switch (stage) {
                 case ASKING -> beginReply();
@@ -43,9 +51,20 @@ final class UnansweredRequests {
         }
     }
 
+    /** The server has closed in good order. That ends a reply with no length, and shows a short repetition to be another reply. */
+    void serverEnded() {
+        if (reply.isCatchingUp() || (stage == Stage.REPLY_BODY && !hasLength && !reply.isAwaited())) {
+            stage = Stage.LOST;
+        }
+    }
+
     /** False for a kept connection that is idle, which the server may close as it likes. */
     boolean isRepeatable() {
-        return stage == Stage.ASKING && (request.size() > 0 || !everAnswered);
+        return stage != Stage.LOST && (request.size() > 0 || !everAnswered) && reply.mayRepeat();
+    }
+
+    PartialReply reply() {
+        return reply;
     }
 
     byte[] bytes() {
@@ -59,14 +78,15 @@ final class UnansweredRequests {
     private void beginReply() {
         stage = HttpHeadReader.isOneHead(request.toByteArray()) ? Stage.REPLY_HEAD : Stage.LOST;
         everAnswered = true;
-        request.reset();
     }
 
     private void readHead(ByteBuf bytes) {
         String head = replyHeads.read(bytes);
         if (head != null) {
-            missingBodyBytes = HttpHeadReader.contentLength(head).orElse(-1);
-            stage = missingBodyBytes < 0 ? Stage.LOST : missingBodyBytes == 0 ? Stage.ASKING : Stage.REPLY_BODY;
+            missingBodyBytes = HttpHeadReader.contentLength(head).orElse(UNTIL_CLOSE);
+            hasLength = missingBodyBytes != UNTIL_CLOSE;
+            stage = Stage.REPLY_BODY;
+            readBody(bytes);
         } else if (replyHeads.isFull()) {
             stage = Stage.LOST;
         }
@@ -76,6 +96,10 @@ final class UnansweredRequests {
         int size = (int) Math.min(bytes.readableBytes(), missingBodyBytes);
         bytes.skipBytes(size);
         missingBodyBytes -= size;
-        stage = missingBodyBytes == 0 ? Stage.ASKING : Stage.REPLY_BODY;
+        if (missingBodyBytes == 0) {
+            stage = Stage.ASKING;
+            request.reset();
+            reply = new PartialReply();
+        }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,14 +15,17 @@ import java.net.SocketException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ProxyFrontTest {
     private static final String FRONT = "127.0.9.9";
     private static final byte[] FETCH = "GET http://h1:1/ HTTP/1.1\r\n\r\n".getBytes(UTF_8);
+    private static final byte[] UNFINISHED = "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n01234".getBytes(UTF_8);
 
     @Test
-    void asksAgainUntilAReplyBeginsAndNeverAfter() throws IOException {
+    void asksAgainUntilItIsAnsweredAndShowsACutIfTheRepetitionDiffers() throws IOException {
         ServerSocket first = listen(0);
         int port = first.getLocalPort();
         try (ProxyFront front = start(port, Duration.ofSeconds(20));
@@ -42,8 +46,60 @@ class ProxyFrontTest {
                     assertThat(client.getInputStream().read()).isEqualTo(2);
                     serving.setSoLinger(true, 0);
                 }
+                try (Socket other = second.accept()) {
+                    assertThat(other.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
+                    other.getOutputStream().write(new byte[] {3, 4});
+                }
                 assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(SocketException.class);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Connection: close", "Content-Length: 10"})
+    void aReplyThatIsCutGoesOnWhereItStopped(String header) throws IOException {
+        byte[] reply = ("HTTP/1.1 200 OK\r\n" + header + "\r\n\r\n0123456789").getBytes(UTF_8);
+        try (ServerSocket proxy = listen(0);
+                ProxyFront front = start(proxy.getLocalPort(), Duration.ofSeconds(20));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream().write(FETCH);
+            ByteArrayOutputStream got = new ByteArrayOutputStream();
+            for (int sent : new int[] {5, reply.length - 3, reply.length}) {
+                try (Socket agent = proxy.accept()) {
+                    assertThat(agent.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
+                    agent.getOutputStream().write(reply, 0, sent);
+                    got.writeBytes(client.getInputStream().readNBytes(sent - got.size()));
+                    agent.setSoLinger(sent < reply.length, 0);
+                }
+            }
+            assertThat(got.toByteArray()).isEqualTo(reply);
+            assertThat(client.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aRepetitionThatEndsShortIsShownAsACut() throws IOException {
+        try (ServerSocket proxy = listen(0);
+                ProxyFront front = start(proxy.getLocalPort(), Duration.ofSeconds(20));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream().write(FETCH);
+            answer(proxy, UNFINISHED);
+            assertThat(client.getInputStream().readNBytes(UNFINISHED.length)).isEqualTo(UNFINISHED);
+            answer(proxy, "HTTP/1.1 404 \r\n\r\n".getBytes(UTF_8));
+            assertThatThrownBy(() -> client.getInputStream().read()).isInstanceOf(SocketException.class);
+        }
+    }
+
+    @Test
+    void aReplyThatAlwaysStopsAtTheSameByteIsAskedForOnlyThrice() throws IOException {
+        try (ServerSocket proxy = listen(0);
+                ProxyFront front = start(proxy.getLocalPort(), Duration.ofSeconds(60));
+                Socket client = new Socket(FRONT, proxy.getLocalPort())) {
+            client.getOutputStream().write(FETCH);
+            for (int attempt = 0; attempt < 3; attempt++) {
+                answer(proxy, UNFINISHED);
+            }
+            assertThat(client.getInputStream().readAllBytes()).isEqualTo(UNFINISHED);
         }
     }
 
@@ -128,6 +184,13 @@ class ProxyFrontTest {
             }
             assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
                     .startsWith("HTTP/1.1 200 ");
+        }
+    }
+
+    private static void answer(ServerSocket proxy, byte[] reply) throws IOException {
+        try (Socket agent = proxy.accept()) {
+            assertThat(agent.getInputStream().readNBytes(FETCH.length)).isEqualTo(FETCH);
+            agent.getOutputStream().write(reply);
         }
     }
 

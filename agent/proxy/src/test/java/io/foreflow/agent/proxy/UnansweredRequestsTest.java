@@ -16,9 +16,9 @@ class UnansweredRequestsTest {
     private static final String REPLY = "HTTP/1.1 200 OK\r\nContent-Length: 6\r\n\r\na\r\n\r\nb";
 
     @Property(seed = "1", tries = 50)
-    void aKeptConnectionsLatestRequestIsRepeatableUntilItsReplyBegins(@ForAll Random random) {
+    void aKeptConnectionsLatestRequestIsRepeatableUntilItsReplyEnds(@ForAll Random random) {
         assertThat(after(random, FIRST, REPLY).isRepeatable()).isFalse();
-        assertThat(after(random, FIRST, REPLY, SECOND, "H").isRepeatable()).isFalse();
+        assertThat(after(random, FIRST, REPLY, SECOND, "H").isRepeatable()).isTrue();
 
         UnansweredRequests waiting = after(random, FIRST, REPLY, FIRST, REPLY, SECOND);
         assertThat(waiting.isRepeatable()).isTrue();

@@ -49,8 +49,8 @@ final class HadoopChecks {
         String retry = "mapreduce.reduce.shuffle.fetch.retry.enabled";
         if (!hadoop.isOn(hadoop.get(retry).isPresent() ? retry : "yarn.nodemanager.recovery.enabled")) {
             findings.add(
-                    whole ? Level.FAIL : Level.WARN,
-                    "a reply that an agent's restart cuts would count against its reducer and its map",
+                    Level.WARN,
+                    "a reply that a supervisor's restart cuts would count against its reducer and its map",
                     "set " + retry + "=true");
         }
         String timeout = "mapreduce.reduce.shuffle.read.timeout";

@@ -154,16 +154,14 @@ class DoctorTest {
                 <configuration>
                   <property name="mapreduce.admin.reduce.child.java.opts" value="-DproxyHost=127.0.0.1 -DproxyPort=1 %s"/>
                   <property name="mapreduce.shuffle.ssl.enabled" value="true"/>
-                  <property name="mapreduce.reduce.shuffle.fetch.retry.enabled" value="%s"/>
                   <property name="mapreduce.reduce.shuffle.maxfetchfailures" value="%d"/>
                 </configuration>""";
-        host.write("hadoop/mapred-site.xml", site.formatted("", false, 10));
+        host.write("hadoop/mapred-site.xml", site.formatted("", 10));
         assertThat(hadoopFailures())
                 .satisfiesExactly(
                         failure -> assertThat(failure).contains("nonProxyHosts"),
-                        failure -> assertThat(failure).contains("fetch.retry.enabled=true"),
                         failure -> assertThat(failure).contains("maxfetchfailures=1"));
-        host.write("hadoop/mapred-site.xml", site.formatted("'-Dhttp.nonProxyHosts=169.254.*'", true, 1));
+        host.write("hadoop/mapred-site.xml", site.formatted("'-Dhttp.nonProxyHosts=169.254.*'", 1));
         assertThat(hadoopFailures()).isEmpty();
     }
 
