@@ -1,7 +1,7 @@
 #!/bin/bash
 # The steps of docs/install.md and docs/operations.md on one machine, under the systemd that run.sh boots.
 set -Eeuo pipefail
-trap 'echo "FAILED at line $LINENO: $BASH_COMMAND"; journalctl -n 60 --no-pager' ERR
+trap 'echo "FAILED at line $LINENO: $BASH_COMMAND"; journalctl --no-pager | grep -v "server is down" | tail -n 60' ERR
 step() { echo "== $*"; }
 show() { systemctl show --value -p "$2" "foreflow-$1"; }
 soon() { for _ in $(seq 300); do if "$@"; then return; fi; sleep 0.1; done; false; }
@@ -104,5 +104,5 @@ for node in agent controller; do
     is $node ExecMainStatus 2
 done
 [ -z "$(pgrep java || true)" ]
-journalctl --no-pager -o cat -u 'foreflow-*' | cut -c 1-160
+journalctl --no-pager -o cat -u 'foreflow-*' | grep -v 'server is down' | cut -c 1-160
 touch /mnt/out/passed

@@ -54,7 +54,8 @@ final class Sockets {
         setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         setOption(ChannelOption.SO_KEEPALIVE, true);
         setOption(ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(windowBytes / 4, windowBytes / 2));
-        // Until a reply has ended, even this process's death must show as a reset. A plain close would pass for the end.
+        // Until a reply has ended, even this process's death must show as a reset. A plain close would pass for the
+        // end.
         acceptor.childOption(ChannelOption.SO_LINGER, 0);
         config.socketBuffer().ifPresent(size -> {
             setOption(ChannelOption.SO_RCVBUF, (int) size.bytes());
