@@ -15,6 +15,9 @@ final class CacheProbe {
     /** One that takes longer is waiting for a disk. */
     private static final long PATIENCE_NANOS = 200_000_000;
 
+    /** Longer blocks go through the gate whatever seems to be cached. */
+    private static final long BLOCK_MAX_BYTES = 16_000_000;
+
     private final BlockCache cache;
     private final HostScheduler.Actions actions;
     private final SplittableRandom random = new SplittableRandom(0);
@@ -34,9 +37,12 @@ final class CacheProbe {
             return;
         }
         if (inFlight == null) {
-            inFlight = new Load(choose(output));
             startedNanos = nowNanos;
-            actions.load(inFlight);
+            Block block = choose(output);
+            if (block.sizeBytes() <= BLOCK_MAX_BYTES) {
+                inFlight = new Load(block);
+                actions.load(inFlight);
+            }
         } else if (passedNanos > PATIENCE_NANOS) {
             inFlight = null;
             cache.found(false);

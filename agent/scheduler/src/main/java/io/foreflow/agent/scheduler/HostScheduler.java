@@ -72,7 +72,7 @@ public interface HostScheduler extends Observer, Guidance {
     }
 
     /** A block that was let pass has been sent. */
-    default void passed(Block block, long bytes) {}
+    default void passed(Block block, long bytes, long nowNanos) {}
 
     /** The request has arrived, though others may be ahead of it on its connection. */
     void requested(Fetch fetch, long nowNanos);

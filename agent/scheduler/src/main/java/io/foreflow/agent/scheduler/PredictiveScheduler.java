@@ -205,12 +205,13 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
-    public void passed(Block block, long bytes) {
+    public void passed(Block block, long bytes, long nowNanos) {
         LocalOutput output = inventory.find(block.output());
         if (output != null) {
             inventory.served(output, bytes);
             if (output.shuffle.live) {
                 cache.served(output, block.firstPartition(), block.endPartition());
+                probe.check(output, nowNanos);
             }
         }
     }

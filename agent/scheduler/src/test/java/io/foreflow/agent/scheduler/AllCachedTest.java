@@ -41,13 +41,24 @@ class AllCachedTest {
     @Test
     void blocksThatHavePassedAreNotReadAheadOnceAProbeHasMissed() {
         letPass(files, 0);
-        files.forEach(file -> host.scheduler.passed(new Block(file, 0, 1), 100_000));
+        files.forEach(file -> host.scheduler.passed(new Block(file, 0, 1), 100_000, host.nowNanos));
         host.loaded.clear();
 
         host.finishLoad(Load.Outcome.FROM_DISK);
 
         assertThat(letPass(files, 1)).isFalse();
         assertThat(host.loaded).isNotEmpty().allMatch(range -> range.firstPartition() > 0);
+    }
+
+    @Test
+    void probesGoOnWhileBlocksPassThoughNoNewStreamComes() {
+        letPass(files, 0);
+        host.finishLoad(Load.Outcome.WAS_CACHED);
+        host.idle(1);
+
+        host.scheduler.passed(new Block(files.get(3), 0, 1), 100_000, host.nowNanos);
+
+        assertThat(host.loads).hasSize(1);
     }
 
     @Test

@@ -75,7 +75,7 @@ final class PassingFetches {
             inBlock = false;
             count(payloadBytes, complete);
             if (complete) {
-                dispatcher.scheduler().passed(blocks.get(block), payloadBytes);
+                dispatcher.scheduler().passed(blocks.get(block), payloadBytes, dispatcher.nowNanos());
             }
         }
 
