@@ -125,7 +125,7 @@ def restarts(archive, disk):
 
     def line(name):
         while going():
-            cluster.application(name, ["small"], **{"executor.cores": 1})
+            cluster.application(name, [name], **{"executor.cores": 1})
 
     def host(n, dice):
         kinds = ["kill_supervisor", "stop_supervisor", "drain", "upgrade"]
@@ -141,7 +141,7 @@ def restarts(archive, disk):
                 strike_host(cluster, n, kind, 0)
 
     cluster.watch()
-    lines = [background(line, name) for name in ("first", "second")] + [background(host, n, random.Random(random.random())) for n in range(4)]
+    lines = [background(line, name) for name in ("small", "large")] + [background(host, n, random.Random(random.random())) for n in range(4)]
     [line.join() for line in lines]
     report(cluster)
 

@@ -59,4 +59,4 @@ StandardOutput=file:/mnt/out/log
 END
 pivot_root . media
 umount -l /media
-exec env -i container=other SYSTEMD_UNIT_PATH=/etc/systemd/system:/mnt/units /lib/systemd/systemd --unit=check.service
+exec env -i container=other SYSTEMD_UNIT_PATH=/etc/systemd/system:/run/systemd/system:/mnt/units /lib/systemd/systemd --unit=check.service

@@ -1,10 +1,21 @@
 package io.foreflow.agent.supervisor;
 
+import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Judges a worker that has stopped sending heartbeats. One that uses no processor is stuck, and one that uses a whole
  * one is spinning. One in between is starved by a busy machine, where a replacement would fare worse.
  */
 final class HeartbeatWatch {
+    static final long POLL_MILLIS = 50;
     static final long HUNG_MILLIS = 1000;
     static final long STARVED_MILLIS = 5000;
 
@@ -16,6 +27,11 @@ final class HeartbeatWatch {
 
     private static final double SPINNING_SHARE = 0.9;
 
+    private static final long OVERDUE_MILLIS = Lifeline.BEAT_MILLIS + POLL_MILLIS;
+    private static final long START_LIMIT_MILLIS = 60_000;
+    private static final Pattern LOOP_ON_DISK = Pattern.compile("\\d+ \\((agent|forwarder)-[\\d-]+\\) D ");
+    private static final Logger LOG = LoggerFactory.getLogger(HeartbeatWatch.class);
+
     enum Verdict {
         WAIT,
         /** It is halfway to being hung. */
@@ -23,7 +39,38 @@ final class HeartbeatWatch {
         HUNG
     }
 
-    private HeartbeatWatch() {}
+    private final WorkerProcess worker;
+    private long polledNanos = System.nanoTime();
+    private long silentMillis;
+    private long usedBeforeMillis;
+    private boolean onDisk;
+
+    HeartbeatWatch(WorkerProcess worker) {
+        this.worker = worker;
+    }
+
+    void beaten() {
+        polledNanos = System.nanoTime();
+        silentMillis = 0;
+    }
+
+    /** Call it after each poll that found no beat. */
+    Verdict missed(boolean everBeaten) {
+        long nowNanos = System.nanoTime();
+        boolean wasOverdue = silentMillis >= OVERDUE_MILLIS;
+        // A late poll counts for two at most, so that a pause of the whole machine is not held against the worker.
+        silentMillis += Math.min(2 * POLL_MILLIS, TimeUnit.NANOSECONDS.toMillis(nowNanos - polledNanos));
+        polledNanos = nowNanos;
+        if (!everBeaten) {
+            return silentMillis >= START_LIMIT_MILLIS ? Verdict.HUNG : Verdict.WAIT;
+        } else if (!wasOverdue) {
+            usedBeforeMillis = silentMillis >= OVERDUE_MILLIS ? worker.usedMillis() : 0;
+            onDisk = false;
+            return Verdict.WAIT;
+        }
+        onDisk = onDisk || isLoopOnDisk(Path.of("/proc/" + worker.pid() + "/task"));
+        return judge(silentMillis - OVERDUE_MILLIS, worker.usedMillis() - usedBeforeMillis, onDisk);
+    }
 
     /** Takes how long it has been silent, how much processor time it has used meanwhile, and whether it has waited for a disk. */
     static Verdict judge(long silentMillis, long usedMillis, boolean onDisk) {
@@ -33,5 +80,21 @@ final class HeartbeatWatch {
             return Verdict.HUNG;
         }
         return 2 * silentMillis >= limitMillis ? Verdict.SUSPECT : Verdict.WAIT;
+    }
+
+    /** Whether an event loop among these threads is in Linux's uninterruptible sleep. */
+    static boolean isLoopOnDisk(Path threads) {
+        try (DirectoryStream<Path> all = Files.newDirectoryStream(threads)) {
+            for (Path thread : all) {
+                if (LOOP_ON_DISK
+                        .matcher(Files.readString(thread.resolve("stat")))
+                        .lookingAt()) {
+                    return true;
+                }
+            }
+        } catch (IOException | DirectoryIteratorException e) {
+            LOG.debug("Cannot tell what the worker waits for: {}", e.toString());
+        }
+        return false;
     }
 }

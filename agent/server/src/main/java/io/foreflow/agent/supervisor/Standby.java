@@ -25,6 +25,9 @@ final class Standby {
     /** After one has ended by itself, as it does when it refuses the settings. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+    /** How long a drain waits for one to load. {@code foreflow drain} allows 30 s beyond its limit. */
+    private static final long LOAD_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     /** Starts a worker. */
     interface Starter {
         WorkerProcess start() throws IOException;
@@ -35,6 +38,7 @@ final class Standby {
     private @Nullable WorkerProcess process;
     private boolean prepared;
     private boolean kept;
+    private long startedNanos;
     private long reviewNanos = System.nanoTime() + REVIEW_NANOS;
 
     Standby(Starter starter, boolean keptWarm) {
@@ -46,12 +50,19 @@ final class Standby {
         if (process == null) {
             process = starter.start();
             prepared = false;
+            startedNanos = System.nanoTime();
         }
+    }
+
+    /** One that has waited may be of the version before an upgrade. */
+    void renew() throws IOException {
+        dismiss();
+        start();
     }
 
     /** Whether waiting longer would gain nothing. */
     boolean isSettled() throws IOException, InterruptedException {
-        if (process == null || process.awaitEnd(0)) {
+        if (process == null || process.awaitEnd(0) || System.nanoTime() - startedNanos >= LOAD_LIMIT_NANOS) {
             return true;
         }
         prepared |= process.hasSent(Signal.PREPARED);

@@ -4,9 +4,6 @@ import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.common.history.History;
 import io.foreflow.common.net.ListenException;
 import java.io.IOException;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
@@ -27,16 +24,6 @@ final class Supervisor {
     static final String AGENT_OPTIONS_VARIABLE = "FOREFLOW_AGENT_OPTS";
 
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
-
-    // Silence is counted in polls and not by the clock, so a pause of the whole machine is not held against the agent.
-    private static final long POLL_MILLIS = 50;
-    private static final long OVERDUE_MILLIS = Lifeline.BEAT_MILLIS + POLL_MILLIS;
-    private static final long START_LIMIT_MILLIS = 60_000;
-
-    /** How long a drain waits for the next worker to load. {@code foreflow drain} allows 30 s beyond its limit. */
-    private static final long SUCCESSOR_LIMIT_MILLIS = 20_000;
-
-    private static final Pattern LOOP_ON_DISK = Pattern.compile("\\d+ \\((agent|forwarder)-[\\d-]+\\) D ");
 
     private static final long PAUSE_MILLIS = 2000;
 
@@ -209,51 +196,33 @@ final class Supervisor {
         if (worker.isAdopted()) {
             beganServing(worker, role);
         }
-        long silentMillis = 0;
-        long usedBeforeMillis = 0;
-        long drainingMillis = -1;
-        boolean onDisk = false;
-        while (!worker.awaitEnd(POLL_MILLIS)) {
-            if (drainingMillis >= 0) {
-                drainingMillis += POLL_MILLIS;
-                if (worker.hasSent(Signal.NEEDS_SUCCESSOR)
-                        && (standby.isSettled() || drainingMillis >= SUCCESSOR_LIMIT_MILLIS)) {
+        HeartbeatWatch heartbeat = new HeartbeatWatch(worker);
+        boolean draining = false;
+        while (!worker.awaitEnd(HeartbeatWatch.POLL_MILLIS)) {
+            if (worker.hasSent(Signal.NEEDS_SUCCESSOR)) {
+                if (!draining) {
+                    draining = true;
+                    standby.renew();
+                } else if (standby.isSettled()) {
                     worker.order(Order.MAY_LEAVE);
                 }
-            } else if (worker.hasSent(Signal.NEEDS_SUCCESSOR)) {
-                drainingMillis = 0;
-                // One that has waited may be of the version before an upgrade.
-                standby.dismiss();
-                standby.start();
             }
             if (worker.hasSent(Signal.BEAT)) {
+                heartbeat.beaten();
                 if (!serving) {
                     sockets.workerServes();
                     beganServing(worker, role);
                 }
-                silentMillis = 0;
-                if (drainingMillis < 0 && role != WorkerRole.FORWARDER) {
+                if (!draining && role != WorkerRole.FORWARDER) {
                     standby.review(System.nanoTime());
                 }
                 continue;
             }
-            silentMillis += POLL_MILLIS;
-            if (!serving) {
-                if (silentMillis >= START_LIMIT_MILLIS) {
-                    return Ending.HUNG;
-                }
-            } else if (silentMillis == OVERDUE_MILLIS) {
-                usedBeforeMillis = worker.usedMillis();
-                onDisk = false;
-            } else if (silentMillis > OVERDUE_MILLIS) {
-                onDisk = onDisk || isLoopOnDisk(Path.of("/proc/" + worker.pid() + "/task"));
-                HeartbeatWatch.Verdict verdict = HeartbeatWatch.judge(
-                        silentMillis - OVERDUE_MILLIS, worker.usedMillis() - usedBeforeMillis, onDisk);
-                if (verdict == HeartbeatWatch.Verdict.HUNG) {
-                    return Ending.HUNG;
-                } else if (verdict == HeartbeatWatch.Verdict.SUSPECT && role != WorkerRole.FORWARDER) {
-                    standby.start();
-                }
+            HeartbeatWatch.Verdict verdict = heartbeat.missed(serving);
+            if (verdict == HeartbeatWatch.Verdict.HUNG) {
+                return Ending.HUNG;
+            } else if (verdict == HeartbeatWatch.Verdict.SUSPECT && role != WorkerRole.FORWARDER) {
+                standby.start();
             }
         }
         OptionalInt status = worker.exitStatus();
@@ -273,22 +242,6 @@ final class Supervisor {
         workerServes.run();
         serving = true;
         everServed = true;
-    }
-
-    /** Whether an event loop among these threads is in Linux's uninterruptible sleep. */
-    static boolean isLoopOnDisk(Path threads) {
-        try (DirectoryStream<Path> all = Files.newDirectoryStream(threads)) {
-            for (Path thread : all) {
-                if (LOOP_ON_DISK
-                        .matcher(Files.readString(thread.resolve("stat")))
-                        .lookingAt()) {
-                    return true;
-                }
-            }
-        } catch (IOException | DirectoryIteratorException e) {
-            LOG.debug("Cannot tell what the worker waits for: {}", e.toString());
-        }
-        return false;
     }
 
     private static String dutyOf(WorkerRole role) {

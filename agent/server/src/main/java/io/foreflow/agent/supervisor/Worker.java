@@ -57,12 +57,16 @@ public final class Worker {
         HostSettings prepared = readSettings();
         supervisor.reserve(prepared.agent().gateway());
         HostService service = serviceFor(prepared);
-        if (!lifeline.awaitStart(service::warmUp)) {
-            return;
+        boolean wanted = lifeline.awaitStart(() -> {
+            service.warmUp();
+            // The first comparison of records takes 40 ms.
+            LOG.debug("Settings are unchanged so far: {}", readSettings().equals(prepared));
+        });
+        if (wanted) {
+            // A standby may have waited for days.
+            HostSettings settings = readSettings();
+            serve(settings.equals(prepared) ? service : serviceFor(settings), settings);
         }
-        // A standby may have waited for days.
-        HostSettings settings = readSettings();
-        serve(settings.equals(prepared) ? service : serviceFor(settings), settings);
     }
 
     private HostSettings readSettings() {

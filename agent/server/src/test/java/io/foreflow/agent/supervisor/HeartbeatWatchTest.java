@@ -17,9 +17,9 @@ class HeartbeatWatchTest {
         Files.writeString(Files.createDirectory(threads.resolve("7")).resolve("stat"), "7 (read-ahead-3-1) D 1 1");
         Path loop = Files.createDirectory(threads.resolve("8")).resolve("stat");
         Files.writeString(loop, "8 (agent-1-1) T 1 1");
-        assertThat(Supervisor.isLoopOnDisk(threads)).isFalse();
+        assertThat(HeartbeatWatch.isLoopOnDisk(threads)).isFalse();
         Files.writeString(loop, "8 (agent-1-1) D 1 1");
-        assertThat(Supervisor.isLoopOnDisk(threads)).isTrue();
+        assertThat(HeartbeatWatch.isLoopOnDisk(threads)).isTrue();
 
         assertThat(HeartbeatWatch.judge(5000, 0, true)).isEqualTo(Verdict.WAIT);
         assertThat(HeartbeatWatch.judge(HeartbeatWatch.ON_DISK_MILLIS, 0, true)).isEqualTo(Verdict.HUNG);
