@@ -15,8 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The files that running tasks are writing on one disk. A map makes and deletes hundreds in a second, so they are known
- * by the events of their names alone. Where events are lost or directories are polled, some
- * are missed, and some stay that have gone. Safe from any thread.
+ * by their names alone, and one whose deletion was not heard stays until it is looked at. Safe from any thread.
  */
 public final class TaskFiles {
     /** Enough for 160 maps of 200 files each. More are not followed. */

@@ -75,8 +75,8 @@ public final class TreeWatcher implements AutoCloseable {
         boolean wants(List<String> directory, String name);
 
         /**
-         * A name has come or gone, whether it matters or not. This is called at once, on a thread that all disks share, so
-         * it must read nothing. It is not called for events that were lost, nor in a directory that is polled.
+         * A name has come or gone, or has been listed, whether it matters or not. Any thread may call this, and it must
+         * read nothing. A name's going is not always heard of.
          */
         default void named(Path directory, String name, boolean exists) {}
 
@@ -273,6 +273,7 @@ public final class TreeWatcher implements AutoCloseable {
             try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
                 for (Path entry : entries) {
                     String name = entry.getFileName().toString();
+                    root.listener.named(path, name, true);
                     if (root.listener.wants(fromRoot, name)) {
                         missing.remove(name);
                         lookAt(name, old);

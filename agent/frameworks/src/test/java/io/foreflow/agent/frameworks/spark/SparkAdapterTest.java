@@ -124,13 +124,13 @@ class SparkAdapterTest implements Observer {
     void followsTheFilesThatTasksAreWriting() throws Exception {
         logStart();
         Path index = write(directories, 1, 10);
+        Path spill = Files.createFile(index.resolveSibling("temp_local_" + new UUID(1, 2)));
         loop.submit(adapter::watch).get();
         await().until(() -> outputs.size() == 1);
         TaskFiles files =
                 adapter.taskFiles().get(outputs.values().iterator().next().disk());
 
         Path part = Files.createFile(index.resolveSibling("temp_shuffle_" + new UUID(1, 1)));
-        Path spill = Files.createFile(index.resolveSibling("temp_local_" + new UUID(1, 2)));
         Files.createFile(index.resolveSibling("shuffle_0_2_0.index." + new UUID(1, 3)));
         Path output = Files.createFile(index.resolveSibling("shuffle_0_2_0.data." + new UUID(1, 4)));
         await().until(() ->
@@ -140,7 +140,7 @@ class SparkAdapterTest implements Observer {
         Files.delete(part);
         await().until(() -> files.scratch().equals(Set.of(spill)));
         assertThat(files.outputs()).isEmpty();
-        assertThat(files.takeFinished()).containsExactly(finished);
+        assertThat(files.takeFinished()).endsWith(finished);
     }
 
     @Test

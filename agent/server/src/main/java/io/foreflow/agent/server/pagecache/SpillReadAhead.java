@@ -73,11 +73,7 @@ final class SpillReadAhead implements Chore.Round {
         }
         spills.forEach((path, spill) -> {
             if (isSurvey || spill.isMerging(nowNanos)) {
-                look(path, spill, spill.next + 1, nowNanos);
-            }
-            // The kernel evicts a file's oldest pages first, so a spill that has its first has them all.
-            if (isSurvey && (spill.next > 0 || !spill.missing.isEmpty())) {
-                look(path, spill, Integer.MAX_VALUE, nowNanos);
+                look(path, spill, isSurvey ? Integer.MAX_VALUE : spill.next + 1, nowNanos);
             }
         });
         return countMerging(nowNanos) > 0 ? FOLLOW_NANOS : SURVEY_NANOS;
