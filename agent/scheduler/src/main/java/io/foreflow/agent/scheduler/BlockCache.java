@@ -49,6 +49,8 @@ final class BlockCache {
         private final BitSet loading = new BitSet(0);
         /** Those that nobody is expected to ask for any more. */
         private final BitSet done = new BitSet(0);
+        /** Those that a fetch has had, since the shuffle was last begun. */
+        private final BitSet sent = new BitSet(0);
         /** Those that have been served, and may still lie in the operating system's cache. */
         private final BitSet undropped = new BitSet(0);
 
@@ -89,6 +91,11 @@ final class BlockCache {
         return actions.queuesLoads();
     }
 
+    /** Whether some reducers read the file themselves, through the same page cache and where they cannot be held. */
+    boolean isReadDirectly(LocalOutput output) {
+        return queuesLoads() && !output.file.isFetchedByOwnHost();
+    }
+
     /** Whether all that is being read ahead fits twice over, so that the kernel has no reason to take any of it. */
     boolean hasRoomToSpare() {
         return 2 * inventory.liveBytes() <= capacityBytes();
@@ -105,6 +112,7 @@ final class BlockCache {
 
     /** A load or a probe has found all of its pages there, or has not. */
     void found(boolean wasCached) {
+        version += !wasCached && seemsAllCached() ? 1 : 0;
         cachedLoads = wasCached ? Math.min(cachedLoads + 1, CACHED_LOADS_MIN) : 0;
     }
 
@@ -155,6 +163,10 @@ final class BlockCache {
         return output.blocks != null && output.blocks.done.get(partition);
     }
 
+    boolean wasSent(LocalOutput output, int partition) {
+        return output.blocks != null && output.blocks.sent.get(partition);
+    }
+
     /** Whether the block is still to be fetched, and is not here. */
     boolean lacks(LocalOutput output, int partition) {
         return !holds(output, partition)
@@ -170,6 +182,10 @@ final class BlockCache {
             partition = output.blocks == null ? partition + 1 : output.blocks.done.nextClearBit(partition + 1);
         }
         return Math.min(partition, output.file.partitions());
+    }
+
+    int nextUnheld(LocalOutput output, int from) {
+        return output.blocks == null ? from : output.blocks.held.nextClearBit(from);
     }
 
     /** Starts to read a range that fits, and of which nothing is held. */
@@ -194,7 +210,7 @@ final class BlockCache {
     }
 
     /** Returns false if the load had been given up already. */
-    boolean loadEnded(CacheRead load, boolean complete) {
+    boolean loadEnded(CacheRead load, Load.Outcome outcome) {
         LocalOutput output = load.output;
         int first = load.first;
         int end = load.end;
@@ -205,7 +221,8 @@ final class BlockCache {
         Blocks blocks = blocksOf(output);
         blocks.loading.clear(first, end);
         version++;
-        if (complete) {
+        if (outcome != Load.Outcome.FAILED) {
+            found(outcome == Load.Outcome.WAS_CACHED);
             readBytes += load.sizeBytes;
             // Blocks that it only passed over, or that have been served meanwhile.
             wastedBytes += free(output, first, end, partition -> output.removed || blocks.done.get(partition));
@@ -277,12 +294,16 @@ final class BlockCache {
             if (isLoaded(blocks, at) && test.test(at) && !output.isAskedFor(at)) {
                 usedBytes += free(output, at, at + 1, partition -> true);
                 blocks.left.set(at);
+                if (!queuesLoads()) {
+                    drop(output, at, at + 1);
+                }
             }
         }
     }
 
-    void dropUnheld(LocalOutput output) {
-        if (cachedLoads < CACHED_LOADS_MIN) {
+    /** The kernel frees the oldest pages first, so what maps write would push out what has been read from the disk. */
+    void written(LocalOutput output) {
+        if (heldBytes > 0 && cachedLoads < CACHED_LOADS_MIN) {
             drop(output, 0, output.file.partitions());
         }
     }
@@ -301,24 +322,40 @@ final class BlockCache {
                         .toList();
     }
 
-    /** Call it just before a partition is marked as seen. */
-    void reducerSeen(LocalShuffle shuffle, int partition) {
-        if (queuesLoads()) {
-            shuffle.outputs.forEach(output -> blocksOf(output).left.clear(partition));
-        }
-        if (shuffle.heldBytes > 0) {
-            for (LocalOutput output : shuffle.outputs) {
-                earlyBytes -= holds(output, partition) ? output.sizeBytes(partition) : 0;
+    /** Call it just before these partitions, of which none has been seen, are marked as seen. */
+    void reducerSeen(LocalShuffle shuffle, int first, int end) {
+        for (LocalOutput output : shuffle.outputs) {
+            if (output.blocks != null) {
+                output.blocks.left.clear(first, end);
+                earlyBytes -= heldBytesOf(output, first, end);
             }
-            version++;
+        }
+        version++;
+    }
+
+    /** The partitions from this one on are to be read again. Call it just before they are marked as not seen. */
+    void startOver(LocalShuffle shuffle, int first) {
+        BitSet seen = shuffle.seen;
+        for (LocalOutput output : shuffle.outputs) {
+            Blocks blocks = blocksOf(output);
+            for (int at = blocks.held.nextSetBit(first); at >= 0; at = blocks.held.nextSetBit(at + 1)) {
+                earlyBytes += seen.get(at) ? output.sizeBytes(at) : 0;
+            }
+            blocks.done.clear(first, Integer.MAX_VALUE);
+            blocks.sent.clear(first, Integer.MAX_VALUE);
+            blocks.left.clear(first, Integer.MAX_VALUE);
         }
     }
 
-    /** Call it just before a partition is marked as not seen after all. */
-    void reducerForgotten(LocalShuffle shuffle, int partition) {
-        for (LocalOutput output : shuffle.outputs) {
-            earlyBytes += holds(output, partition) ? output.sizeBytes(partition) : 0;
+    private static long heldBytesOf(LocalOutput output, int first, int end) {
+        BitSet held = blocksOf(output).held;
+        long bytes = 0;
+        for (int from = held.nextSetBit(first); from >= 0 && from < end; from = held.nextSetBit(from)) {
+            int to = end - from == 1 ? end : Math.min(end, held.nextClearBit(from));
+            bytes += output.file.sizeBytes(from, to);
+            from = to;
         }
+        return bytes;
     }
 
     /** Whether these blocks are still to be read. */
@@ -327,6 +364,12 @@ final class BlockCache {
             blocksOf(output).done.set(first, end, done);
             blocksOf(output).left.clear(first, end);
         }
+    }
+
+    /** A fetch has had these blocks. */
+    void sent(LocalOutput output, int first, int end) {
+        served(output, first, end);
+        blocksOf(output).sent.set(first, end);
     }
 
     /** A reducer has had these blocks. Those that another fetch has asked for stay. */

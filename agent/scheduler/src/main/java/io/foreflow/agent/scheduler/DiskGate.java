@@ -236,7 +236,8 @@ final class DiskGate {
     }
 
     /** The most urgent waiter, or the oldest if otherwise one that came earlier could not start in time. */
-    private @Nullable Read next(long nowNanos) {
+    @Nullable
+    Read next(long nowNanos) {
         if (waiting.isEmpty()) {
             return null;
         }

@@ -9,8 +9,13 @@ final class DiskTurns implements DiskGate.Valve {
     /** A disk is given another load while it has less than this many seeks' worth in flight, so that it never runs dry. */
     private static final int DEPTH_SEEKS = 8;
 
-    /** Passes let the disk's queue drain for a fetch that they cannot read, once it has waited this long. */
-    private static final long SHUT_OUT_NANOS = 1_000_000_000;
+    /** How many seeks' worth may wait in the kernel's queue: for a gang that is running, and for anything else. */
+    private static final int GANG_QUEUE_SEEKS = 256;
+
+    private static final int QUEUE_SEEKS = 16;
+
+    /** A stage's first reducers show themselves in any order, so its queue deepens only this fast. */
+    private static final long GATHER_NANOS_PER_SEEK = 2_000_000;
 
     private static final int LONG_STREAMS_MAX = 12;
 
@@ -54,11 +59,16 @@ final class DiskTurns implements DiskGate.Valve {
         if (cacheVersion != cache.version()) {
             cacheVersion = cache.version();
             gates.touchAll();
+            for (int disk = 0; cache.queuesLoads() && disk < gates.all.size(); disk++) {
+                gates.touch(disk);
+            }
         }
-        queuePasses(nowNanos);
         do {
             fetches.routeAll(nowNanos);
-            gates.all.forEach(gate -> releaseLong(gate, nowNanos));
+            for (int disk = 0; cache.queuesLoads() && disk < gates.all.size(); disk++) {
+                fillQueue(disk, nowNanos);
+                releaseLong(gates.of(disk), nowNanos);
+            }
             gates.decide(nowNanos);
         } while (!fetches.areRouted());
     }
@@ -80,11 +90,10 @@ final class DiskTurns implements DiskGate.Valve {
 
     void loadEnded(CacheRead load, Load.Outcome outcome, long nowNanos) {
         boolean complete = outcome != Load.Outcome.FAILED;
-        if (cache.loadEnded(load, complete)) {
+        if (cache.loadEnded(load, outcome)) {
             gates.touch(load.output.disk).ended(load, outcome == Load.Outcome.FROM_DISK, nowNanos);
             if (complete) {
                 readAhead.evictions.loaded(load, nowNanos);
-                readAhead.passes.memory.loaded(load, outcome);
             } else {
                 gates.of(load.output.disk).loadFailed = true;
             }
@@ -104,7 +113,7 @@ final class DiskTurns implements DiskGate.Valve {
         } else if (waiter == null) {
             return false;
         } else if (!gate.loadFailed
-                && readAhead.passes.loadsFirst(waiter)
+                && readAhead.loadsFirst(waiter)
                 && fetches.stateOf(waiter) == BlockCache.State.ABSENT) {
             if (waiter.large && gate.loadingBytes() > 0 && waiter.sizeBytes > cache.freeBytes()) {
                 return false;
@@ -127,38 +136,37 @@ final class DiskTurns implements DiskGate.Valve {
         steerer.adjust(read);
     }
 
-    /** These loads wait in the kernel, so they need no turn at the gate. */
-    private void queuePasses(long nowNanos) {
-        Passes passes = readAhead.passes;
-        if (passes.isIdle() || cache.seemsAllCached()) {
-            return;
-        }
-        passes.memory.age(nowNanos);
-        for (int disk = 0; disk < gates.all.size(); disk++) {
-            DiskGate gate = gates.of(disk);
-            long waitingTier = Long.MAX_VALUE;
-            for (Read waiter : gate.waiting) {
-                boolean shutOut = !passes.loadsFirst(waiter) && nowNanos - waiter.arrivedNanos > SHUT_OUT_NANOS;
-                waitingTier = Math.min(waitingTier, shutOut ? -1 : guide.tierOf(waiter.output.shuffle));
-            }
+    /**
+     * A reducer that reads a file itself cannot be held, and each miss of its costs a seek. But it waits for a page that
+     * is on its way, so its gang's runs are all queued with the kernel at once, and need no turn at the gate.
+     */
+    private void fillQueue(int disk, long nowNanos) {
+        DiskGate gate = gates.of(disk);
+        while (gate.undecided && !gate.loadFailed) {
             // A short load takes a seek all the same.
-            long queuedBytes = Math.max(gate.loadingBytes(), gate.streams() * seekBytes);
-            for (Block run;
-                    !gate.loadFailed && (run = passes.propose(disk, queuedBytes, waitingTier, nowNanos)) != null; ) {
-                load(run, null, nowNanos);
-                queuedBytes += Math.max(seekBytes, run.sizeBytes());
-                gates.touch(disk);
+            long queuedSeeks = Math.max(gate.loadingBytes() / seekBytes, gate.streams());
+            Read waiter = gate.next(nowNanos);
+            Block range = queuedSeeks < GANG_QUEUE_SEEKS
+                    ? readAhead.proposeMore(disk, waiter, queuedSeeks < QUEUE_SEEKS, nowNanos)
+                    : null;
+            LocalOutput output = range == null ? null : inventory.find(range.output());
+            if (range == null
+                    || output == null
+                    || !readAhead.isQueued(output)
+                    || queuedSeeks * GATHER_NANOS_PER_SEEK > nowNanos - output.shuffle.launches.begunNanos) {
+                return;
             }
+            load(range, waiter, nowNanos);
+            fetches.routeAll(nowNanos);
         }
     }
 
     /** The kernel reads far ahead of a long block, so a disk loses little to many at once, and no reducer idles. */
     private void releaseLong(DiskGate gate, long nowNanos) {
-        while (cache.queuesLoads() && !toldLimit && gate.streams() < LONG_STREAMS_MAX) {
+        while (!toldLimit && gate.streams() < LONG_STREAMS_MAX) {
             Read best = null;
             for (Read waiter : gate.waiting) {
-                boolean isLong =
-                        waiter.large && readAhead.passes.takes(waiter.output) && !readAhead.passes.loadsFirst(waiter);
+                boolean isLong = waiter.large && readAhead.isQueued(waiter.output) && !readAhead.loadsFirst(waiter);
                 best = isLong && (best == null || waiter.rank < best.rank) ? waiter : best;
             }
             if (best == null) {

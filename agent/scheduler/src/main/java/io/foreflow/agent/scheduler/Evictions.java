@@ -13,6 +13,8 @@ final class Evictions {
     /** Nor is it coming soon if its shuffle has meanwhile sent this many times the memory from the cache. */
     private static final double PASSED_OVER_MEMORIES = 4;
 
+    /** How long a reducer that reads a file itself usually takes over a block that is in memory. */
+    private static final long PRESUMED_READ_NANOS = 500_000_000;
     /** A search that has found nothing is not repeated sooner than this. */
     private static final long SEARCH_NANOS = 100_000_000;
 
@@ -45,6 +47,21 @@ final class Evictions {
         return cache.freeBytes() >= bytes;
     }
 
+    /**
+     * The same, but it gives up only blocks whose reducers Spark has skipped. Spark comes back for the lowest first, so
+     * those stay.
+     */
+    boolean makeRoomFromSkipped(long bytes, double earlyShare) {
+        long earlyBytesMax = (long) (earlyShare * cache.capacityBytes());
+        for (int i = loads.size() - 1; i >= 0 && cache.freeBytes() < bytes && cache.earlyBytes() > earlyBytesMax; i--) {
+            Launches launches = loads.get(i).output.shuffle.launches;
+            if (launches.areOutOfOrder()) {
+                evict(loads.get(i), launches::isSkipped);
+            }
+        }
+        return cache.freeBytes() >= bytes;
+    }
+
     /** Returns whether this much is free, after giving up whatever it takes. */
     boolean makeRoomForAsked(long bytes) {
         evictEarly(bytes, 0);
@@ -57,6 +74,15 @@ final class Evictions {
     /** Gives memory back if there is less of it now. Call it a few times a second. */
     void sweep(long nowNanos) {
         loads.removeIf(load -> !cache.holdsAny(load.output, load.first, load.end));
+        for (CacheRead load : loads) {
+            LocalOutput output = load.output;
+            if (cache.isReadDirectly(output) && nowNanos - load.endedNanos >= PRESUMED_READ_NANOS) {
+                Launches launches = output.shuffle.launches;
+                cache.leave(output, load.first, Math.min(load.end, launches.oldFront()), launches::isPresumedRead);
+                // The server may be seconds behind with what has been released to it.
+                output.forEachAsked(read -> cache.refresh(output, read.block().firstPartition(), nowNanos));
+            }
+        }
         makeRoom(0, 0, nowNanos);
         makeRoomForAsked(0);
     }

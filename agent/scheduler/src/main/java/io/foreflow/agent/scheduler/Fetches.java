@@ -111,7 +111,7 @@ final class Fetches {
             cache.evict(output, first, end, partition -> !output.isAskedFor(partition));
         }
         if (complete && output.shuffle.live && !output.removed) {
-            cache.served(output, first, end);
+            cache.sent(output, first, end);
         } else if (complete) {
             cache.evict(output, first, end, partition -> true);
         } else {
@@ -255,7 +255,7 @@ final class Fetches {
     }
 
     private void readOn(Read read) {
-        if (read.large && readAhead.passes.takes(read.output)) {
+        if (read.large && readAhead.isQueued(read.output)) {
             cache.readOn(read);
         }
     }
@@ -303,7 +303,7 @@ final class Fetches {
     }
 
     BlockCache.State stateOf(Read read) {
-        if (cache.seemsAllCached() && readAhead.passes.loadsFirst(read)) {
+        if (cache.seemsAllCached() && readAhead.loadsFirst(read)) {
             return BlockCache.State.LOADED;
         }
         return cache.stateOf(read.output, read.firstPartition, read.endPartition);

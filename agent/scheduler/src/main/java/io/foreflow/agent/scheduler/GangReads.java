@@ -45,6 +45,8 @@ final class GangReads implements ReadPolicy {
         long turnNanos;
         boolean assigned;
         boolean gathered;
+        /** About what its started members need of each of its runs. */
+        long startedBytesPerRun;
 
         Gang(GangId id, long heardNanos) {
             this.id = id;
@@ -85,14 +87,18 @@ final class GangReads implements ReadPolicy {
 
     private final BlockCache cache;
     private final Runs runs;
+    private final SpareRuns spareRuns;
     private final Evictions evictions;
     private final Guide guide;
     private final Map<GangId, Gang> waiting = new HashMap<>();
     private final PerDisk<Queue> queues = new PerDisk<>(disk -> new Queue());
     private long serials;
     private long queuedBytes;
+    /** Of those, about what started reducers need. */
+    private long startedBytes;
 
-    GangReads(BlockCache cache, Runs runs, Evictions evictions, Guide guide) {
+    GangReads(BlockCache cache, Runs runs, SpareRuns spareRuns, Evictions evictions, Guide guide) {
+        this.spareRuns = spareRuns;
         this.cache = cache;
         this.runs = runs;
         this.evictions = evictions;
@@ -129,22 +135,43 @@ final class GangReads implements ReadPolicy {
         return queues.of(disk).bytes + queues.of(disk).runs.size() * runs.seekBytes;
     }
 
-    /** A reducer is running, and these files may lack its block. */
-    void want(Iterable<LocalOutput> outputs, LocalShuffle shuffle, int partition, long nowNanos) {
-        Gang gang = null;
-        for (LocalOutput output : outputs) {
-            if (!cache.lacks(output, partition) || !isInGang(shuffle, partition)) {
-                continue;
+    /** These files may lack blocks of the running reducers among these partitions. */
+    void want(Iterable<LocalOutput> outputs, LocalShuffle shuffle, int first, int end, long nowNanos) {
+        for (int from = shuffle.seen.nextSetBit(first); from >= 0 && from < end; from = shuffle.seen.nextSetBit(from)) {
+            int to = end - from == 1 ? end : Math.min(end, gangsOf(shuffle).endOf(from));
+            Gang gang = null;
+            for (LocalOutput output : outputs) {
+                if (firstLacking(output, from, to) >= 0 && isInGang(shuffle, from)) {
+                    gang = gang != null ? gang : open(shuffle, from, nowNanos);
+                    add(gang, output);
+                }
             }
-            gang = gang != null ? gang : open(shuffle, partition, nowNanos);
-            if (!gang.runs.containsKey(output)) {
-                int end = Math.min(gang.id.end, output.file.partitions());
-                Run run = new Run(gang, output, output.file.sizeBytes(gang.id.first, end), serials++);
-                gang.runs.put(output, run);
-                queues.of(output.disk).runs.add(run);
-                count(run, 1);
+            if (gang != null) {
+                countStarted(gang);
             }
+            from = to;
         }
+    }
+
+    private void add(Gang gang, LocalOutput output) {
+        if (!gang.runs.containsKey(output)) {
+            int end = Math.min(gang.id.end, output.file.partitions());
+            Run run = new Run(gang, output, output.file.sizeBytes(gang.id.first, end), serials++);
+            gang.runs.put(output, run);
+            queues.of(output.disk).runs.add(run);
+            count(run, 1);
+        }
+    }
+
+    private void countStarted(Gang gang) {
+        LocalShuffle shuffle = gang.id.shuffle;
+        long bytes = shuffle.sizeBytes / shuffle.outputs.size() * membersOf(gang) / shuffle.partitions();
+        startedBytes += (bytes - gang.startedBytesPerRun) * gang.runs.size();
+        gang.startedBytesPerRun = bytes;
+    }
+
+    private static int membersOf(Gang gang) {
+        return gang.id.shuffle.seen.get(gang.id.first, gang.id.end).cardinality();
     }
 
     /** The controller has said when this reducer is to be read. A gang goes by the member that makes it full enough. */
@@ -153,8 +180,7 @@ final class GangReads implements ReadPolicy {
         if (gang == null || gang.gathered || (long) GANGS_IN_MEMORY_MIN * gangBytes(shuffle) > cache.capacityBytes()) {
             return;
         }
-        int members = shuffle.seen.get(gang.id.first, gang.id.end).cardinality();
-        gang.gathered = members >= GATHERED_SHARE * (gang.id.end - gang.id.first);
+        gang.gathered = membersOf(gang) >= GATHERED_SHARE * (gang.id.end - gang.id.first);
         long latestNanos = gang.assigned ? gang.turnNanos : turnNanos + GATHER_NANOS;
         if (gang.gathered || !gang.assigned) {
             move(gang, gang.gathered ? Math.min(turnNanos, latestNanos) : latestNanos);
@@ -179,22 +205,36 @@ final class GangReads implements ReadPolicy {
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        Run run = queuedBytes == 0 ? null : next(queues.of(disk));
+        Run run = choose(disk, waiter);
+        return run == null ? null : rangeOf(run, false, nowNanos);
+    }
+
+    /** The same for a disk that has other reads queued, and so can wait for memory to come free. */
+    @Nullable
+    Block proposeMore(int disk, @Nullable Read waiter, long nowNanos) {
+        Run run = choose(disk, waiter);
+        return run == null ? null : rangeOf(run, true, nowNanos);
+    }
+
+    /** Whether memory holds all that running reducers need, so that no gang has to wait for another. */
+    boolean haveRoom() {
+        return startedBytes + cache.heldBytes() - cache.earlyBytes() <= cache.capacityBytes();
+    }
+
+    private @Nullable Run choose(int disk, @Nullable Read waiter) {
+        Run run = next(queues.of(disk));
         if (run == null || waiter == null) {
-            return run == null ? null : rangeOf(run, nowNanos);
+            return run;
         }
         LocalShuffle shuffle = run.output.shuffle;
         boolean cannotWait = waiter.overdue || waiter.tier() < guide.tierOf(shuffle);
         if (!cannotWait && waiter.rank >= guide.rankOf(shuffle)) {
-            return rangeOf(run, nowNanos);
+            return run;
         }
         Run own = runOf(waiter);
-        if (own == null) {
-            return null;
-        }
         // Gangs take turns only because they do not all fit.
         boolean allFit = queuedBytes + cache.heldBytes() - cache.earlyBytes() <= cache.capacityBytes();
-        return rangeOf(cannotWait || allFit ? own : run, nowNanos);
+        return own == null || cannotWait || allFit ? own : run;
     }
 
     /** The waiting run that would bring the fetch's block. */
@@ -234,13 +274,14 @@ final class GangReads implements ReadPolicy {
     private void count(Run run, int sign) {
         queues.of(run.output.disk).bytes += sign * run.sizeBytes;
         queuedBytes += sign * run.sizeBytes;
+        startedBytes += sign * run.gang.startedBytesPerRun;
     }
 
     boolean isInGang(Read read) {
         return isInGang(read.output.shuffle, read.firstPartition);
     }
 
-    private boolean isInGang(LocalShuffle shuffle, int partition) {
+    boolean isInGang(LocalShuffle shuffle, int partition) {
         if (!shuffle.live) {
             return false;
         }
@@ -248,7 +289,30 @@ final class GangReads implements ReadPolicy {
         return !gangs.areSingle() && gangs.endOf(partition) - gangs.firstOf(partition) > 1;
     }
 
-    private @Nullable Block rangeOf(Run run, long nowNanos) {
+    private @Nullable Block rangeOf(Run run, boolean canWait, long nowNanos) {
+        return haveRoom() ? spareRangeOf(run, canWait, nowNanos) : ownRangeOf(run, nowNanos);
+    }
+
+    /** A run that does not stop at the gang's end. */
+    private @Nullable Block spareRangeOf(Run run, boolean canWait, long nowNanos) {
+        LocalOutput output = run.output;
+        int first = firstLacking(run);
+        long askedBytes = (long) (ASKED_SHARE * cache.capacityBytes());
+        Block range = output.shuffle.launches.haveReached(first)
+                ? spareRuns.lengthened(output, first)
+                : spareRuns.running(output, first);
+        if (evictions.makeRoomFromSkipped(range.sizeBytes() + askedBytes, EARLY_SHARE)) {
+            return range;
+        } else if (canWait) {
+            return null;
+        }
+        range = spareRuns.running(output, first);
+        // Making room may give up the very block that the run lacked.
+        boolean fits = evictions.makeRoom(range.sizeBytes() + askedBytes, EARLY_SHARE, nowNanos);
+        return fits && cache.lacks(output, first) ? range : null;
+    }
+
+    private @Nullable Block ownRangeOf(Run run, long nowNanos) {
         long capacityBytes = cache.capacityBytes();
         long askedBytes = (long) (ASKED_SHARE * capacityBytes);
         // Making room may give up the very blocks that the run lacked.
@@ -258,7 +322,8 @@ final class GangReads implements ReadPolicy {
         }
         long maxBytes = Math.min(2 * runs.usualBytes, capacityBytes / 4);
         BitSet seen = run.output.shuffle.seen;
-        boolean whole = cache.earlyBytes() < Math.max(EARLY_SHARE * capacityBytes, WorkAhead.spareBytes(cache, this));
+        boolean whole = cache.earlyBytes() < Math.max(EARLY_SHARE * capacityBytes, WorkAhead.spareBytes(cache, this))
+                && run.output.shuffle.launches.haveReached(first);
         Block range = runs.extend(
                 run.output,
                 first,
@@ -273,14 +338,18 @@ final class GangReads implements ReadPolicy {
         return range.sizeBytes() <= maxBytes && evictions.makeRoom(neededBytes, EARLY_SHARE, nowNanos) ? range : null;
     }
 
-    /** The run's first block that a running reducer lacks, or else -1. */
     private int firstLacking(Run run) {
-        LocalShuffle shuffle = run.output.shuffle;
-        int partition = run.output.removed || !shuffle.live ? -1 : shuffle.seen.nextSetBit(run.gang.id.first);
-        while (partition >= 0 && partition < run.gang.id.end && !cache.lacks(run.output, partition)) {
-            partition = shuffle.seen.nextSetBit(partition + 1);
+        return firstLacking(run.output, run.gang.id.first, run.gang.id.end);
+    }
+
+    /** The first of these blocks that a running reducer lacks, or else -1. */
+    private int firstLacking(LocalOutput output, int first, int end) {
+        LocalShuffle shuffle = output.shuffle;
+        int partition = output.removed || !shuffle.live ? -1 : shuffle.seen.nextSetBit(first);
+        while (partition >= 0 && partition < end && !cache.lacks(output, partition)) {
+            partition = shuffle.seen.nextSetBit(cache.nextUnheld(output, partition + 1));
         }
-        return partition < run.gang.id.end ? partition : -1;
+        return partition < end ? partition : -1;
     }
 
     /** The size of the host's runs whose turn comes before this one's, counted only up to a limit. */

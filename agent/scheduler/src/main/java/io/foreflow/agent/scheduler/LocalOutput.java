@@ -51,6 +51,10 @@ final class LocalOutput {
         asked.forEach(action);
     }
 
+    boolean isAskedFrom(int partition) {
+        return asked.stream().anyMatch(read -> read.endPartition > partition);
+    }
+
     boolean isAskedFor(int partition) {
         for (int i = 0; i < asked.size(); i++) {
             Read read = asked.get(i);

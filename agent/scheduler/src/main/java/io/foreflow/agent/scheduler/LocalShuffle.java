@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,8 @@ final class LocalShuffle {
     // What reading ahead knows.
     /** The partitions whose reducers have started. */
     final BitSet seen = new BitSet(0);
+
+    Launches launches = new Launches(seen, 0);
     /** It is being read ahead. */
     boolean live;
 
@@ -59,6 +62,8 @@ final class LocalShuffle {
     int repeats;
 
     int firstRepeated;
+    /** It is being read again, and reducers of the earlier read may still be running. */
+    boolean hasStragglers;
 
     private long medianBytes = UNMEASURED;
     private boolean adaptive;
@@ -77,8 +82,24 @@ final class LocalShuffle {
         medianBytes = UNMEASURED;
     }
 
+    /** Into the order of their maps, which is the order in which a task reads its own host's files. */
+    void sortOutputs() {
+        outputs.stream()
+                .sorted(Comparator.comparingLong(output -> output.file.attempt()))
+                .toList()
+                .forEach(outputs::addAndMoveToLast);
+    }
+
     int partitions() {
         return outputs.first().file.partitions();
+    }
+
+    /** Whether both are being read, and most likely by the same tasks. */
+    boolean isReadWith(LocalShuffle other) {
+        return !seen.isEmpty()
+                && !other.seen.isEmpty()
+                && partitions() == other.partitions()
+                && id.name().regionMatches(0, other.id.name(), 0, id.name().lastIndexOf('/') + 1);
     }
 
     boolean isAdaptive() {

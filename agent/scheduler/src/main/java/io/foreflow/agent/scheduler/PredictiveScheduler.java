@@ -190,7 +190,7 @@ public final class PredictiveScheduler implements HostScheduler {
             LocalOutput output = inventory.find(block.output());
             if (output == null
                     || !output.shuffle.live
-                    || !readAhead.passes.takes(output)
+                    || !readAhead.isQueued(output)
                     || predictor.mayConcern(output, block)) {
                 return false;
             }
@@ -210,7 +210,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (output != null) {
             inventory.served(output, bytes);
             if (output.shuffle.live) {
-                cache.served(output, block.firstPartition(), block.endPartition());
+                cache.sent(output, block.firstPartition(), block.endPartition());
                 probe.check(output, nowNanos);
             }
         }
@@ -225,6 +225,9 @@ public final class PredictiveScheduler implements HostScheduler {
         }
         Read read = new Read(fetch, output, settings.largeFetch().bytes(), nowNanos);
         fetch.read = read;
+        if (fetch.destination() == host) {
+            readAhead.localReducers.fetches(output.shuffle, fetch.block());
+        }
         if (predictor.requested(read, nowNanos)) {
             observations.askedFor(fetch.block(), fetch.destination());
         }

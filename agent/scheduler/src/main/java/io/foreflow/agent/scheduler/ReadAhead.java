@@ -20,21 +20,22 @@ final class ReadAhead {
     /** With memory for fewer seeks' worth of bytes, runs are too short to pay. */
     private static final int MEMORY_SEEKS_MIN = 4;
 
-    /** Of one shuffle on this host. The policies go through blocks one by one, and more would stall the loop. */
-    private static final long BLOCKS_MAX = 4_000_000;
+    /** Of one shuffle on this host. The cache's book takes up to six bits for each, so this many take 48 MB of heap. */
+    private static final long BLOCKS_MAX = 64_000_000;
 
     private final BlockCache cache;
     private final Inventory inventory;
     private final Gates gates;
+    private final Runs runs;
+    private final SpareRuns spareRuns;
     private final boolean enabled;
     private final long memoryMinBytes;
     final Evictions evictions;
     final CriticalReducers critical;
     final GangReads gangs;
     final QueuedFetches queued;
-    final Passes passes;
     private final WorkAhead workAhead;
-    private final LocalReducers localReducers;
+    final LocalReducers localReducers;
     private final List<ReadPolicy> policies;
     /** The shuffles that are being read ahead. */
     private final Set<LocalShuffle> followed = new ReferenceLinkedOpenHashSet<>();
@@ -45,21 +46,21 @@ final class ReadAhead {
         this.gates = gates;
         enabled = settings.readAhead();
         memoryMinBytes = MEMORY_SEEKS_MIN * settings.largeFetch().bytes();
-        Runs runs = new Runs(cache, settings.largeFetch().bytes());
+        runs = new Runs(cache, settings.largeFetch().bytes());
         evictions = new Evictions(cache);
         critical = new CriticalReducers(cache, guide);
-        gangs = new GangReads(cache, runs, evictions, guide);
-        workAhead = new WorkAhead(cache, runs, gangs, guide, gates);
-        passes = new Passes(enabled && cache.queuesLoads(), cache, guide, runs);
-        localReducers = new LocalReducers(cache);
+        spareRuns = new SpareRuns(cache, runs);
+        gangs = new GangReads(cache, runs, spareRuns, evictions, guide);
+        workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
+        localReducers = new LocalReducers(cache, gangs);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
         queued = new QueuedFetches(cache, neighbours);
-        policies = List.of(gangs, critical, neighbours, queued, workAhead);
+        policies = List.of(localReducers, gangs, critical, neighbours, queued, workAhead);
     }
 
     @Nullable
     Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        boolean pays = enabled && gates.of(disk).profile.seeks() && cache.capacityBytes() >= memoryMinBytes;
+        boolean pays = pays(disk);
         for (int i = 0; pays && i < policies.size(); i++) {
             Block range = policies.get(i).propose(disk, waiter, nowNanos);
             if (range != null) {
@@ -67,6 +68,29 @@ final class ReadAhead {
             }
         }
         return null;
+    }
+
+    /**
+     * The same for a disk that has reads in the kernel's queue, and so can wait until a whole run fits. Only reducers
+     * that are running may make that queue long.
+     */
+    @Nullable
+    Block proposeMore(int disk, @Nullable Read waiter, boolean isQueueShort, long nowNanos) {
+        if (!pays(disk)) {
+            return null;
+        }
+        Block range = localReducers.propose(disk, waiter, nowNanos);
+        range = range != null ? range : gangs.proposeMore(disk, waiter, nowNanos);
+        return range == null && isQueueShort ? workAhead.propose(disk, waiter, nowNanos) : range;
+    }
+
+    /** Even on flash, the kernel's own read-ahead would bring far more than a small block. */
+    private boolean pays(int disk) {
+        return enabled
+                && (cache.queuesLoads()
+                        ? !cache.seemsAllCached()
+                        : gates.of(disk).profile.seeks())
+                && cache.capacityBytes() >= memoryMinBytes;
     }
 
     void outputWritten(LocalOutput output, long nowNanos) {
@@ -77,13 +101,12 @@ final class ReadAhead {
             }
         } else if (followed.contains(shuffle)) {
             shuffle.activeNanos = nowNanos;
-            if (passes.takes(output)) {
-                passes.outputWritten(output);
-                return;
-            }
-            workAhead.want(output);
-            shuffle.seen.stream().forEach(partition -> gangs.want(List.of(output), shuffle, partition, nowNanos));
+            workAheadOn(output);
+            gangs.want(List.of(output), shuffle, 0, shuffle.seen.length(), nowNanos);
             gates.touch(output.disk);
+            if (isQueued(output) && shuffle.seen.isEmpty()) {
+                cache.written(output);
+            }
         } else if (output.file.isFetchedThroughAgent() && !output.file.isOlderThanWatch()) {
             follow(shuffle, nowNanos);
         }
@@ -103,17 +126,16 @@ final class ReadAhead {
                 followed.contains(shuffle) || shuffle.outputs.first().file.isFetchedThroughAgent();
         if (enabled && ours && !hasTooManyBlocks(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
             see(shuffle, first, end, nowNanos);
-            if (readsFilesItself && passes.takes(shuffle.outputs.first())) {
-                passes.runningHere(shuffle, first, end, nowNanos);
-            } else if (readsFilesItself) {
+            if (readsFilesItself) {
                 localReducers.started(shuffle, first, end, nowNanos);
             }
         }
     }
 
     void reducerEnded(LocalShuffle shuffle, int first, int end) {
-        localReducers.ended(shuffle, first, end);
-        passes.memory.endedHere(shuffle, first, end);
+        if (followed.contains(shuffle) && first >= 0 && first < end) {
+            localReducers.ended(shuffle, first, end);
+        }
     }
 
     /** A log says that another stage has begun to read it. Requests may have said so already. */
@@ -133,23 +155,25 @@ final class ReadAhead {
         }
         int first = block.firstPartition();
         int end = block.endPartition();
-        if (isReadAgain(output.shuffle, first, cache.isDone(output, first))) {
+        if (isReadAgain(output.shuffle, first, cache.wasSent(output, first))) {
             startOver(output.shuffle);
         }
         cache.setDone(output, first, end, false);
         see(output.shuffle, first, end, nowNanos);
         // Its gang may have been read without it, or its block given up since.
-        for (int partition = first; partition < end; partition++) {
-            if (!passes.takes(output)) {
-                gangs.want(List.of(output), output.shuffle, partition, nowNanos);
-            } else if (cache.lacks(output, partition)) {
-                passes.missed(output, partition, nowNanos);
-            }
-        }
+        gangs.want(List.of(output), output.shuffle, first, end, nowNanos);
     }
 
     void sweep(long nowNanos) {
         localReducers.sweep(nowNanos);
+        for (LocalShuffle shuffle : followed) {
+            if (shuffle.hasStragglers) {
+                forgetStragglers(shuffle);
+            } else {
+                shuffle.launches.age();
+            }
+        }
+        spareRuns.sweep(nowNanos);
         gangs.sweep();
         evictions.sweep(nowNanos);
         followed.stream()
@@ -165,19 +189,43 @@ final class ReadAhead {
 
     private void see(LocalShuffle shuffle, int first, int end, long nowNanos) {
         follow(shuffle, nowNanos);
-        boolean inPasses = passes.takes(shuffle.outputs.first());
-        boolean isNews = shuffle.seen.nextClearBit(first) < end;
-        for (int at = shuffle.seen.nextClearBit(first); at < end; at = shuffle.seen.nextClearBit(at)) {
-            cache.reducerSeen(shuffle, at);
-            shuffle.seen.set(at);
-            if (!inPasses) {
-                gangs.want(shuffle.outputs, shuffle, at, nowNanos);
+        if (shuffle.seen.isEmpty()) {
+            begin(shuffle, nowNanos);
+        }
+        for (int from = shuffle.seen.nextClearBit(first); from < end; from = shuffle.seen.nextClearBit(from)) {
+            int next = shuffle.seen.nextSetBit(from);
+            int to = next < 0 ? end : Math.min(next, end);
+            cache.reducerSeen(shuffle, from, to);
+            shuffle.seen.set(from, to);
+            if (shuffle.launches.started(from, to) && isQueued(shuffle.outputs.first())) {
+                shuffle.outputs.forEach(workAhead::want);
             }
+            spareRuns.reducerSeen(shuffle);
+            gangs.want(shuffle.outputs, shuffle, from, to, nowNanos);
             gates.touchAll();
         }
-        if (inPasses && isNews) {
-            passes.running(shuffle, first, end, nowNanos);
+    }
+
+    /** A reader that missed an index would wait behind the disk's whole queue, once for each file. */
+    private void begin(LocalShuffle shuffle, long nowNanos) {
+        shuffle.launches = new Launches(shuffle.seen, nowNanos);
+        if (isQueued(shuffle.outputs.first())) {
+            shuffle.sortOutputs();
+            cache.loadIndexes(shuffle);
         }
+    }
+
+    /** Whether its runs wait in the kernel's queue, and not for turns at the gate. */
+    boolean isQueued(LocalOutput output) {
+        return enabled && cache.isReadDirectly(output);
+    }
+
+    /** Whether a fetch that misses is to be loaded before it is released, since the server would read it in pieces. */
+    boolean loadsFirst(Read read) {
+        return isQueued(read.output)
+                && read.output.shuffle.live
+                && !read.output.removed
+                && read.sizeBytes <= Math.min(cache.capacityBytes() / 4, runs.usualBytes / 2);
     }
 
     private void follow(LocalShuffle shuffle, long nowNanos) {
@@ -197,7 +245,7 @@ final class ReadAhead {
         followed.remove(shuffle);
         inventory.setLive(shuffle, false);
         workAhead.forget(shuffle);
-        passes.forget(shuffle);
+        localReducers.forget(shuffle);
         shuffle.outputs.forEach(cache::forget);
     }
 
@@ -212,20 +260,35 @@ final class ReadAhead {
     }
 
     private void startOver(LocalShuffle shuffle) {
-        shuffle.seen.stream().forEach(partition -> cache.reducerForgotten(shuffle, partition));
-        shuffle.seen.clear();
+        localReducers.forget(shuffle);
+        shuffle.outputs.forEach(inventory::unserve);
         shuffle.repeats = 0;
-        workAhead.forget(shuffle);
-        passes.forget(shuffle);
-        for (LocalOutput output : shuffle.outputs) {
-            cache.setDone(output, 0, output.file.partitions(), false);
-            inventory.unserve(output);
-            workAheadOn(output);
+        shuffle.hasStragglers = true;
+        shuffle.launches = new Launches(shuffle.seen, 0);
+        unsee(shuffle, 0);
+    }
+
+    /** The last reducers of one read overlap the first of the next, which will need their blocks too. */
+    private void forgetStragglers(LocalShuffle shuffle) {
+        int half = shuffle.partitions() / 2;
+        if (shuffle.outputs.stream().noneMatch(output -> output.isAskedFrom(half))) {
+            shuffle.hasStragglers = false;
+            unsee(shuffle, half);
+        } else if (2 * shuffle.seen.get(0, half).cardinality() > half) {
+            shuffle.hasStragglers = false;
         }
     }
 
+    private void unsee(LocalShuffle shuffle, int first) {
+        cache.startOver(shuffle, first);
+        shuffle.seen.clear(first, Integer.MAX_VALUE);
+        workAhead.forget(shuffle);
+        shuffle.outputs.forEach(this::workAheadOn);
+    }
+
+    /** What maps write next would push an earlier load out of the page cache. */
     private void workAheadOn(LocalOutput output) {
-        if (!passes.takes(output)) {
+        if (!isQueued(output) || output.shuffle.launches.areUnderWay()) {
             workAhead.want(output);
         }
     }

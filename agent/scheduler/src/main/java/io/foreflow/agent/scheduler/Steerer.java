@@ -64,7 +64,7 @@ final class Steerer {
         if (read.stage == Read.Stage.CACHED && readAhead.gangs.isInGang(read)) {
             priority = Math.min(priority, GANG_PRIORITY);
         }
-        long cap = read.yielding && !readAhead.passes.takes(read.output) ? read.capBytesPerSecond : 0;
+        long cap = read.yielding && !readAhead.isQueued(read.output) ? read.capBytesPerSecond : 0;
         if (told.basis() == read.basis
                 && told.label() == read.label
                 && told.priority() == priority

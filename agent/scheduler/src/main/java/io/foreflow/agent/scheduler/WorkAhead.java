@@ -22,6 +22,7 @@ final class WorkAhead implements ReadPolicy {
 
     private final BlockCache cache;
     private final Runs runs;
+    private final SpareRuns spareRuns;
     private final GangReads gangs;
     private final Guide guide;
     private final Gates gates;
@@ -40,7 +41,8 @@ final class WorkAhead implements ReadPolicy {
     private final PerDisk<Map<LocalShuffle, PriorityQueue<Cursor>>> unread =
             new PerDisk<>(disk -> new LinkedHashMap<>());
 
-    WorkAhead(BlockCache cache, Runs runs, GangReads gangs, Guide guide, Gates gates) {
+    WorkAhead(BlockCache cache, Runs runs, SpareRuns spareRuns, GangReads gangs, Guide guide, Gates gates) {
+        this.spareRuns = spareRuns;
         this.cache = cache;
         this.runs = runs;
         this.gangs = gangs;
@@ -73,7 +75,7 @@ final class WorkAhead implements ReadPolicy {
         }
         Map<LocalShuffle, PriorityQueue<Cursor>> files = unread.of(disk);
         while (!files.isEmpty()) {
-            LocalShuffle shuffle = Collections.min(files.keySet(), this::compare);
+            LocalShuffle shuffle = furthestBehind(files, Collections.min(files.keySet(), this::compare));
             Block range = nextRange(Objects.requireNonNull(files.get(shuffle)));
             if (range != null) {
                 return range.sizeBytes() <= roomBytes ? range : null;
@@ -89,11 +91,21 @@ final class WorkAhead implements ReadPolicy {
         return started != 0 ? started : Long.compare(guide.rankOf(one), guide.rankOf(other));
     }
 
+    /** A join's reducers read two shuffles, which must be equally far ahead. */
+    private static LocalShuffle furthestBehind(Map<LocalShuffle, PriorityQueue<Cursor>> files, LocalShuffle first) {
+        return files.entrySet().stream()
+                .filter(entry -> entry.getKey() == first || entry.getKey().isReadWith(first))
+                .min(Comparator.comparingInt(entry -> entry.getValue().element().partition))
+                .orElseThrow()
+                .getKey();
+    }
+
     /** The next run of the file that is furthest behind. */
     private @Nullable Block nextRange(PriorityQueue<Cursor> files) {
         for (Cursor file = files.peek(); file != null; file = files.peek()) {
             int end = file.output.file.partitions();
-            int next = file.output.removed ? end : cache.nextLacking(file.output, file.partition);
+            int from = Math.max(file.partition, file.output.shuffle.launches.oldFront());
+            int next = file.output.removed ? end : cache.nextLacking(file.output, from);
             while (next < end && file.output.sizeBytes(next) > blockBytesMax(file.output)) {
                 next = cache.nextLacking(file.output, next + 1);
             }
@@ -117,6 +129,9 @@ final class WorkAhead implements ReadPolicy {
     }
 
     private Block rangeFrom(LocalOutput output, int first) {
+        if (gangs.haveRoom() && !output.shuffle.seen.isEmpty()) {
+            return spareRuns.lengthened(output, first);
+        }
         Gangs shape = gangs.gangsOf(output.shuffle);
         int end = shape.areSingle() ? Integer.MAX_VALUE : shape.endOf(first);
         return runs.extend(output, first, first + 1, 2 * runs.usualBytes, partition -> partition < end);

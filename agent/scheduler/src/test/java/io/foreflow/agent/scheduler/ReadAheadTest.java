@@ -33,8 +33,13 @@ class ReadAheadTest {
     }
 
     @Test
+    void aShuffleOfMillionsOfBlocksIsReadAhead() {
+        assertThat(host.fetchAll(host.find(0, 30, 200_000, 100), 0, 4)).isEqualTo(120);
+    }
+
+    @Test
     void aShuffleOfTooManyBlocksIsServedWithoutReadingAhead() {
-        List<MapOutput> outputs = host.find(0, 30, 200_000, 100);
+        List<MapOutput> outputs = host.find(0, 330, 200_000, 100);
 
         assertThat(host.fetchAll(outputs, 0, 4)).isZero();
         assertThat(host.loaded).isEmpty();

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What is read where loads wait in the kernel's queue. */
-class PassesTest {
+class KernelQueueTest {
     private static final class PageCacheHost extends CacheHost {
         final List<Block> refreshed = new ArrayList<>();
         final List<MapOutput> indexes = new ArrayList<>();
