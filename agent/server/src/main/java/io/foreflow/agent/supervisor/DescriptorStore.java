@@ -29,6 +29,11 @@ final class DescriptorStore {
 
     private DescriptorStore() {}
 
+    /** Every unit that Foreflow has shipped names a state directory. */
+    static boolean isMissingFromUnit() {
+        return System.getenv("STATE_DIRECTORY") != null && System.getenv("NOTIFY_SOCKET") == null;
+    }
+
     static List<FileDescriptor> inherited() {
         boolean ours = Long.toString(ProcessHandle.current().pid()).equals(System.getenv("LISTEN_PID"));
         return IntStream.range(0, ours ? Integer.parseInt(System.getenv("LISTEN_FDS")) : 0)

@@ -5,6 +5,7 @@ import io.foreflow.common.history.History;
 import io.foreflow.common.net.ListenException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -72,7 +73,9 @@ final class Supervisor {
         adoptOrphan();
         sockets.reserve(options.gateway.addresses());
         this.socket = new SupervisorSocket(sockets, last, reason -> cause = reason);
-        this.standby = new Standby(() -> start(WorkerRole.AGENT), options.warmStandby);
+        this.standby = new Standby(
+                () -> start(WorkerRole.AGENT),
+                options.warmStandby && agentOptions().stream().allMatch(ChildJvm::mayShare));
     }
 
     /** Returns an exit status only if nothing has ever served, and not even forwarding is possible. */
@@ -176,19 +179,22 @@ final class Supervisor {
     }
 
     private WorkerProcess start(WorkerRole role) throws IOException {
-        String options = role == WorkerRole.FORWARDER ? "" : System.getenv().getOrDefault(AGENT_OPTIONS_VARIABLE, "");
         ProcessBuilder builder = ChildJvm.running(
                 Worker.class,
-                Pattern.compile("\\S+")
-                        .matcher(options)
-                        .results()
-                        .map(MatchResult::group)
-                        .toList(),
+                role == WorkerRole.FORWARDER ? List.of() : agentOptions(),
                 role.name(),
                 configFile.toString());
         builder.environment().put(SupervisorClient.SOCKET_VARIABLE, socket.name());
         builder.environment().put(Worker.CAUSE_VARIABLE, cause.replace('\0', ' '));
         return WorkerProcess.start(builder);
+    }
+
+    private static List<String> agentOptions() {
+        return Pattern.compile("\\S+")
+                .matcher(System.getenv().getOrDefault(AGENT_OPTIONS_VARIABLE, ""))
+                .results()
+                .map(MatchResult::group)
+                .toList();
     }
 
     private Ending watch(WorkerProcess worker, WorkerRole role) throws IOException, InterruptedException {

@@ -72,6 +72,10 @@ public final class SupervisorCommand implements Callable<Integer> {
                     "JMX, debugger and -javaagent options apply to the supervisor. The agent's go in {}",
                     Supervisor.AGENT_OPTIONS_VARIABLE);
         }
+        if (DescriptorStore.isMissingFromUnit()) {
+            LOG.warn(
+                    "This unit lacks FileDescriptorStoreMax, so its restarts close the ports. Install the shipped one");
+        }
         config.gateway().proxy().flatMap(GatewayConfig.Proxy::front).ifPresent(address -> new Problems()
                 .keepTrying(
                         "This host's reducers have no proxy",
