@@ -77,3 +77,42 @@ disk. In the simulator they earned almost nothing:
 
 (Makespan / mean job time in seconds.) Keeping only two streams flowing had already taken the gain. Caps stay for long
 blocks, where the delay is repaid, and the next real run took 95.4 s against `local`'s 95.8 s.
+
+## One kind of sample
+
+The learning above grew to 350 lines and 28 constants, with four estimators: stretches of large fetches, windows, loads and small
+reads. It still lost on the disk that fits a real spindle, `{knee: 1, collapsed: 80MB/s}`: 317 s against `local`'s 264 on a night of
+large blocks, and 14 to 34% on single jobs. Telling the gate its limit gave 271 s, so the learning was at fault, in three ways.
+
+- Loads taught nothing, and most bytes had become loads.
+- A fall had to pass 30% to count below five streams, since block sizes alone moved the rate that much. With `collapsed: 95MB/s` the fall is 28%.
+- A load could start beside another whatever had been measured.
+
+Now every 250 ms of busy time is one sample, whatever was read. Each read is credited with a seek's worth of bytes, which takes
+block size out of the comparison, so one tolerance of 15% serves everywhere. There is no table of rates by level. The gate knows the
+full rate, and steps down while samples are poor. If they are still poor with one stream, the disk has slowed, and the step is undone.
+
+| Simulated makespan, s | `local` | Before | After |
+|---|---|---|---|
+| The night of large blocks, knee 1 | 264 | 317 | 260 |
+| One job of 128 MB blocks, knee 1 | 24.4 | 32.8 | 25.1 |
+| One job of 79 MB blocks, knee 1 | 98.3 | 131 | 98.9 |
+| A random night on flash | 14.8 | 18.8 | 13.7 |
+| The Facebook trace's first 40 shuffles, mean time | | 11.8 | 7.2 |
+
+Nights on the usual disk moved by less than their noise.
+
+We did not build the simplest answer, which is one stream at a time and no learning. Streams that the network holds back need
+company, arrays need several streams for their rate, and a real fetch leaves a gap before the next that a second stream hides.
+
+Two mistakes were made on the way.
+
+- **A sample may end early once it shows flash.** A load that was nearly over when a sample began then gave 19 MB in a few
+  milliseconds, and a spinning disk's limit doubled to 128. A few such disks took `waves-b` from 283 to 381 s. Only a sample that
+  began with no stream open may now end early, and disk-bound time alone is enough to doubt the verdict.
+- **A fifth stream was tried after a second of waiting, whatever the block size.** With 200 MB blocks behind 1 Gbit/s the disk stayed
+  collapsed for the whole job, and unseen, since the sockets still looked full: 30.4 s against 23.8. A disk that is known to spin
+  now waits for its open reads to turn over first, which gave 24.2 s.
+
+These earned nothing, over 150 single jobs, 500 random nights and 35 larger ones: three or four small reads at once in place of two,
+more than two flowing streams for short blocks, and withdrawing a trial that brought no more bytes.
