@@ -19,9 +19,6 @@ final class DiskProfile {
     /** No spinning disk takes more streams than this unharmed. */
     private static final int ROOMY_STREAMS = 16;
 
-    /** A disk that has not given this part of its host's link may well be a starved spinning one. */
-    private static final double FAST_SHARE = 0.4;
-
     /** Measurements that differ by less than this part are taken to be the same. */
     private static final double NOISE = 0.15;
 
@@ -42,6 +39,11 @@ final class DiskProfile {
 
     /** Less work than this, for the fastest disk that seeks, proves nothing. */
     private static final long EVIDENCE_NANOS = 12_000_000;
+
+    /** The full rate is measured again now and then, or one poor measurement could hide a collapse for good. */
+    private static final int COMPARISONS_PER_CALIBRATION = 32;
+
+    private static final int FIRST_CALIBRATIONS = 2;
 
     private static final int UNSEEN = Integer.MAX_VALUE;
 
@@ -67,6 +69,10 @@ final class DiskProfile {
 
     private int collapsedAt = UNSEEN;
 
+    /** Until they are done, no more large reads flow than its width. */
+    private int calibrationsDue = FIRST_CALIBRATIONS;
+
+    private int comparisons;
     private boolean wasPoor;
     private long starvedNanos;
     private int starvedReads;
@@ -95,7 +101,9 @@ final class DiskProfile {
         }
         return Math.min(
                 limit,
-                forLargeReads && fullRate == 0 ? width : Math.min(harmless + 1, Math.max(FIRST_LIMIT, width + 2)));
+                forLargeReads && calibrationsDue > 0
+                        ? width
+                        : Math.min(harmless + 1, Math.max(FIRST_LIMIT, width + 2)));
     }
 
     int width() {
@@ -148,8 +156,12 @@ final class DiskProfile {
                 starved(sample);
             }
         } else if (saturated) {
-            usualRate = usualRate == 0 ? plainRate : usualRate + SMOOTHING * (plainRate - usualRate);
-            compare(sample.streams(), rate);
+            usualRate = smooth(usualRate, plainRate);
+            if (sample.streams() > width + NOISE) {
+                compare(sample.streams(), rate);
+            } else {
+                calibrate(rate);
+            }
         } else if (seekless || sample.saturatedNanos() <= NOISE * sample.nanos()) {
             // Fetches from its own host can pass the link's rate, and would set a mark that no others could reach.
             heldBack(sample.streams(), Math.min(plainRate, nicBytesPerSecond));
@@ -157,38 +169,52 @@ final class DiskProfile {
         }
     }
 
-    /** The disk gave all that it could. */
+    /** The disk gave all that it could to no more streams than its width. */
+    private void calibrate(double rate) {
+        if (limitBeforeCollapse > 0 && isPoor(rate)) {
+            limit = limitBeforeCollapse;
+            collapsedAt = UNSEEN;
+            fullRate = rate;
+        }
+        limitBeforeCollapse = 0;
+        // A poor sample is far likelier than a flattering one.
+        fullRate = Math.max(rate, smooth(fullRate, rate));
+        calibrationsDue = Math.max(0, calibrationsDue - 1);
+    }
+
+    /** The disk gave all that it could to more streams than its width. */
     private void compare(double streams, double rate) {
-        boolean poor = rate < (1 - NOISE) * fullRate;
-        boolean wide = streams > width + NOISE;
-        if (!wide) {
-            if (poor && limitBeforeCollapse > 0) {
-                limit = limitBeforeCollapse;
-                collapsedAt = UNSEEN;
-                fullRate = rate;
-            }
-            fullRate = fullRate == 0 ? rate : fullRate + SMOOTHING * (rate - fullRate);
-        } else if (fullRate == 0) {
+        if (fullRate == 0) {
             // Nothing shows whether fewer streams would give more, so go back and see.
             if (!seekless && rate < (1 - NOISE) * nicBytesPerSecond) {
                 startAgain();
             }
-        } else if (poor) {
+        } else if (isPoor(rate)) {
             // A busy machine can spoil one sample.
             if (wasPoor || streams > FIRST_LIMIT + NOISE) {
                 collapsed((int) Math.ceil(streams - NOISE));
             }
+            wasPoor = true;
         } else if (streams + NOISE >= width + 1) {
             if (!isWidthKnown() && rate > (1 + WIDENING_GAIN / width) * fullRate) {
                 width = (int) (streams + NOISE);
                 limit = told ? limit : Math.min(LIMIT_MAX, Math.max(limit, width + 2));
                 fullRate = rate;
             }
-            fullRate += SMOOTHING * (rate - fullRate);
+            fullRate = smooth(fullRate, rate);
             bore(streams);
+            wasPoor = false;
+            limitBeforeCollapse = 0;
+            calibrationsDue += ++comparisons % COMPARISONS_PER_CALIBRATION == 0 ? 1 : 0;
         }
-        wasPoor = poor && wide;
-        limitBeforeCollapse = wasPoor ? limitBeforeCollapse : 0;
+    }
+
+    private boolean isPoor(double rate) {
+        return rate < (1 - NOISE) * fullRate;
+    }
+
+    private static double smooth(double mean, double value) {
+        return mean == 0 ? value : mean + SMOOTHING * (value - mean);
     }
 
     /** The disk gave this much, and could have given more. */
@@ -204,6 +230,7 @@ final class DiskProfile {
         limit = told ? limit : Math.min(limit, FIRST_LIMIT);
         width = harmless = 1;
         fullRate = 0;
+        calibrationsDue = FIRST_CALIBRATIONS;
     }
 
     private void bore(double streams) {
@@ -244,7 +271,8 @@ final class DiskProfile {
         starvedNanos = starvedReads = 0;
     }
 
+    /** A disk that has not filled its host's link may well be a starved spinning one. */
     private boolean isFast() {
-        return Math.max(fullRate, takenRate) >= FAST_SHARE * nicBytesPerSecond;
+        return Math.max(fullRate, takenRate) >= (1 - NOISE) * nicBytesPerSecond;
     }
 }

@@ -32,7 +32,8 @@ final class Neighbours implements ReadPolicy {
             return null;
         }
         Block range = around(waiter);
-        return range.equals(block) ? null : range;
+        // The fetch waits for the whole run, which only a queue as long as that repays.
+        return range.equals(block) || gates.of(disk).waitingBytes < range.sizeBytes() ? null : range;
     }
 
     /** The fetch's block, of which the cache must hold nothing, and the neighbours that are worth reading with it. */

@@ -98,6 +98,18 @@ class DiskGateTest {
     }
 
     @Test
+    void aSlowStartDoesNotHideThatASecondStreamDoesHarm() {
+        host.diskRate = streams -> 100 * MB;
+        backlog(host, host.write(0, 30 * MB), 200);
+        host.run(2);
+
+        host.diskRate = TestHost.disk(1, 80);
+        host.run(12);
+
+        assertThat(host.disk().limit()).isOne();
+    }
+
+    @Test
     void flashThatNeedsManyStreamsGetsThem() {
         host.diskRate = streams -> Math.min(streams, 12) * 100.0 * MB;
         backlog(host, host.write(0, 40 * MB), 900);
