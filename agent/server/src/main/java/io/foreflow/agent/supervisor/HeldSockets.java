@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * a restart delays a new connection and never refuses it. Safe from any thread.
  */
 final class HeldSockets implements AutoCloseable {
+    private static final String ANY = "any";
     private static final Logger LOG = LoggerFactory.getLogger(HeldSockets.class);
 
     /** An address as the kernel has it, whichever way the settings spell it. */
@@ -30,7 +31,7 @@ final class HeldSockets implements AutoCloseable {
         static Bound of(InetSocketAddress address) {
             return new Bound(
                     address.getAddress().isAnyLocalAddress()
-                            ? "any"
+                            ? ANY
                             : address.getAddress().getHostAddress(),
                     address.getPort());
         }
@@ -41,11 +42,17 @@ final class HeldSockets implements AutoCloseable {
         }
     }
 
+    private final boolean storedInSystemd;
     private final Map<Bound, FileDescriptor> sockets = new HashMap<>();
     private final Set<Bound> inUse = new HashSet<>();
     private final Set<Bound> supervisorsOwn = new HashSet<>();
 
-    /** Takes a socket that an earlier supervisor had. */
+    /** systemd listens only to the supervisor. */
+    HeldSockets(boolean storedInSystemd) {
+        this.storedInSystemd = storedInSystemd;
+    }
+
+    /** Takes a socket from another process. */
     synchronized void inherit(FileDescriptor socket) {
         Epoll.ensureAvailability();
         Bound bound = Bound.of(new Socket(socket.intValue()).localAddress());
@@ -66,12 +73,21 @@ final class HeldSockets implements AutoCloseable {
         return open(address, supervisorsOwn);
     }
 
-    synchronized List<FileDescriptor> used() {
-        return inUse.stream().map(sockets::get).toList();
+    synchronized List<FileDescriptor> forWorkers() {
+        return sockets.keySet().stream()
+                .filter(bound -> !supervisorsOwn.contains(bound))
+                .map(sockets::get)
+                .toList();
     }
 
     synchronized List<FileDescriptor> own() {
         return supervisorsOwn.stream().map(sockets::get).toList();
+    }
+
+    /** Closes the unused sockets that would keep the address from being bound: its port at the wildcard, or the reverse. */
+    synchronized void makeWayFor(Address address) {
+        Bound bound = Bound.of(ListenException.resolve(address));
+        closeUnused(other -> other.port == bound.port && other.host.equals(ANY) != bound.host.equals(ANY));
     }
 
     /** Binds what it can before any worker asks, since a worker takes seconds to start on a busy host. */
@@ -104,8 +120,7 @@ final class HeldSockets implements AutoCloseable {
     private FileDescriptor open(Address address, Set<Bound> user) {
         Bound bound = Bound.of(ListenException.resolve(address));
         if (!sockets.containsKey(bound)) {
-            // The same port at another address, such as the wildcard, would be in the way.
-            closeUnused(other -> other.port == bound.port && (other.host.equals("any") || bound.host.equals("any")));
+            makeWayFor(address);
             hold(bound, ListeningSockets.bind(address));
         }
         user.add(bound);
@@ -114,14 +129,18 @@ final class HeldSockets implements AutoCloseable {
 
     private void hold(Bound bound, FileDescriptor socket) {
         sockets.put(bound, socket);
-        DescriptorStore.keep(bound.name(), socket);
+        if (storedInSystemd) {
+            DescriptorStore.keep(bound.name(), socket);
+        }
     }
 
     private void closeUnused(Predicate<Bound> chosen) {
         for (Bound bound : List.copyOf(sockets.keySet())) {
             if (!inUse.contains(bound) && !supervisorsOwn.contains(bound) && chosen.test(bound)) {
                 ListeningSockets.close(Objects.requireNonNull(sockets.remove(bound)));
-                DescriptorStore.remove(bound.name());
+                if (storedInSystemd) {
+                    DescriptorStore.remove(bound.name());
+                }
             }
         }
     }

@@ -70,7 +70,7 @@ final class Supervisor {
         this.workerServes = workerServes;
         this.handover = new Handover(configFile, options.gateway);
         DescriptorStore.inherited().forEach(sockets::inherit);
-        adoptOrphan();
+        takeOver();
         sockets.reserve(options.gateway.addresses());
         this.socket = new SupervisorSocket(sockets, last, reason -> cause = reason);
         this.standby = new Standby(
@@ -85,8 +85,8 @@ final class Supervisor {
             for (WorkerRole role = WorkerRole.AGENT; ; ) {
                 WorkerProcess worker = nextWorker(role);
                 Ending ending = runWorker(worker, role);
-                if (!everServed && adoptOrphan()) {
-                    // It was too slow to offer its ports before.
+                if (!everServed && takeOver()) {
+                    // The ports were offered too late for the first look.
                     continue;
                 } else if (ending == Ending.BAD_INPUT && role == WorkerRole.FORWARDER && !everServed) {
                     return Worker.BAD_INPUT;
@@ -110,13 +110,14 @@ final class Supervisor {
         }
     }
 
-    private synchronized boolean adoptOrphan() {
+    /** Returns whether an earlier supervisor had left anything. */
+    private synchronized boolean takeOver() {
         current = handover.adopt(sockets::inherit).orElse(null);
         if (current != null) {
             LOG.info("Took over process {} and its ports from an earlier supervisor", current.pid());
             current.order(Order.RETIRE);
         }
-        return current != null;
+        return handover.takeFromSpare(sockets::inherit) || current != null;
     }
 
     private synchronized WorkerProcess nextWorker(WorkerRole role) throws IOException, InterruptedException {

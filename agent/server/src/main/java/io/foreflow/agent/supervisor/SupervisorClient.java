@@ -28,29 +28,36 @@ final class SupervisorClient implements ListeningSockets {
     private final Optional<String> name = Optional.ofNullable(System.getenv(SOCKET_VARIABLE));
     private final EventLoop loop = Network.nativeLoop("supervisor-client");
     private final List<FileDescriptor> borrowed = new CopyOnWriteArrayList<>();
-    private final HeldSockets bound = new HeldSockets();
+    /** What this process falls back on without a supervisor. */
+    private final HeldSockets held = new HeldSockets(false);
 
     @Override
     public FileDescriptor open(Address address) {
+        held.makeWayFor(address);
+        Optional<FileDescriptor> lent =
+                borrow(Request.LISTEN, address.toString()).stream().findFirst();
+        lent.ifPresent(borrowed::add);
         // Binding fails as the supervisor's attempt did, and names the cause.
-        return borrow(Request.LISTEN, address.toString()).stream().findFirst().orElseGet(() -> bound.open(address));
+        return lent.orElseGet(() -> held.open(address));
     }
 
-    /** Under a supervisor that holds no ports, they are closed until this process binds them, so it does that first. */
-    void reserve(GatewayConfig gateway) {
+    /** Holds the ports from now on, so that they outlive the supervisor. If that holds none, they are closed until this binds them. */
+    void holdPorts(GatewayConfig gateway) {
+        borrowed.addAll(borrow(Request.OWN_SOCKETS, ""));
+        borrow(Request.WORKERS_SOCKETS, "").forEach(held::inherit);
         if (name.isEmpty()) {
-            bound.reserve(gateway.addresses());
+            held.reserve(gateway.addresses());
         }
     }
 
-    /** Only to hold them, so that they too outlive the supervisor. */
-    void borrowOwnSockets() {
-        borrow(Request.OWN_SOCKETS, "");
+    /** Once every address has been opened. */
+    void releaseUnused() {
+        held.workerServes();
     }
 
     /** Every listening socket that this process has for the host's traffic. */
     List<FileDescriptor> sockets() {
-        return Stream.concat(borrowed.stream(), bound.used().stream()).toList();
+        return Stream.concat(borrowed.stream(), held.forWorkers().stream()).toList();
     }
 
     Optional<HostSettings> lastSettings() {
@@ -70,21 +77,21 @@ final class SupervisorClient implements ListeningSockets {
     }
 
     private List<FileDescriptor> borrow(Request request, String argument) {
-        List<FileDescriptor> sockets =
-                ask(request, argument).stream().map(FileDescriptor.class::cast).toList();
-        borrowed.addAll(sockets);
-        return sockets;
+        return ask(request, argument, DomainSocketReadMode.FILE_DESCRIPTORS).stream()
+                .map(FileDescriptor.class::cast)
+                .toList();
+    }
+
+    private List<Object> ask(Request request, String argument) {
+        return ask(request, argument, DomainSocketReadMode.BYTES);
     }
 
     /** Returns descriptors or arrays of bytes. */
-    private List<Object> ask(Request request, String argument) {
+    private List<Object> ask(Request request, String argument, DomainSocketReadMode mode) {
         List<Object> answer = new CopyOnWriteArrayList<>();
         if (name.isEmpty()) {
             return answer;
         }
-        DomainSocketReadMode mode = request == Request.LISTEN || request == Request.OWN_SOCKETS
-                ? DomainSocketReadMode.FILE_DESCRIPTORS
-                : DomainSocketReadMode.BYTES;
         ChannelFuture connecting =
                 LocalSockets.connect(loop, name.get(), mode, answer::add).awaitUninterruptibly();
         if (connecting.isSuccess()) {

@@ -58,7 +58,7 @@ public final class SupervisorCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         AgentConfig config = firstSettings();
         Spool.installForLog();
-        HeldSockets sockets = new HeldSockets();
+        HeldSockets sockets = new HeldSockets(true);
         LastSettings last = new LastSettings(Optional.ofNullable(keep).or(config::state));
         History history = HistoryFiles.openWithoutWaiting(config.history(), "supervisor" + config.host());
         RelayKeeper relay = new RelayKeeper();

@@ -31,6 +31,8 @@ final class SupervisorSocket implements AutoCloseable {
         LISTEN,
         /** The answer is the listening sockets that the supervisor serves itself. */
         OWN_SOCKETS,
+        /** The answer is all the others. */
+        WORKERS_SOCKETS,
         /** The answer is the last settings that worked, or nothing. */
         LAST_SETTINGS,
         /** With the settings that the agent now serves with. */
@@ -95,6 +97,9 @@ final class SupervisorSocket implements AutoCloseable {
             }
             case OWN_SOCKETS -> {
                 return sockets.own();
+            }
+            case WORKERS_SOCKETS -> {
+                return sockets.forWorkers();
             }
             case LAST_SETTINGS -> {
                 return List.of(Unpooled.copiedBuffer(last.text(), StandardCharsets.UTF_8));

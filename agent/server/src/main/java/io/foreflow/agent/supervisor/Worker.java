@@ -55,7 +55,7 @@ public final class Worker {
 
     private void work() {
         HostSettings prepared = readSettings();
-        supervisor.reserve(prepared.agent().gateway());
+        supervisor.holdPorts(prepared.agent().gateway());
         HostService service = serviceFor(prepared);
         boolean wanted = lifeline.awaitStart(() -> {
             service.warmUp();
@@ -66,6 +66,8 @@ public final class Worker {
             // A standby may have waited for days.
             HostSettings settings = readSettings();
             serve(settings.equals(prepared) ? service : serviceFor(settings), settings);
+        } else {
+            new Handover(file, prepared.agent().gateway()).offerAsSpare(supervisor.sockets());
         }
     }
 
@@ -94,7 +96,7 @@ public final class Worker {
         }
         lifeline.govern(service.drain(), problems);
         service.start(supervisor, problems);
-        supervisor.borrowOwnSockets();
+        supervisor.releaseUnused();
         if (role == WorkerRole.AGENT) {
             supervisor.worked(settings);
         } else {
@@ -103,7 +105,7 @@ public final class Worker {
         runInBackground("heartbeat", () -> lifeline.beatFor(service.loop()));
         runInBackground("supervisor-watch", () -> {
             Handover handover = new Handover(file, settings.agent().gateway());
-            lifeline.obey(service.drain(), () -> handover.offer(supervisor.sockets()), handover::withdraw);
+            lifeline.obey(service.drain(), () -> handover.offerAsOrphan(supervisor.sockets()), handover::withdraw);
             lifeline.end(service.drain());
         });
         Runtime.getRuntime().addShutdownHook(new Thread(() -> end(service)));

@@ -10,15 +10,19 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.StatusClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -80,6 +84,36 @@ class HandoverIT {
         awaitAgentOtherThan(incarnation, this::pass);
     }
 
+    /** The agent's death here stands for the moment at the end of a drain when it has left, and its successor has not begun. */
+    @Test
+    void aClientWaitsWhenOnlyTheStandbyIsLeft() throws Exception {
+        Process supervisor = supervise(config);
+        awaitAgentOtherThan(0);
+        ProcessHandle agent = supervisor.children().findFirst().orElseThrow();
+        try (Socket reducer = connect();
+                Socket unanswered = host.pass(reducer, MESSAGE)) {
+            client.post(
+                            Address.loopback(host.statusPort),
+                            "/api/drain?limit=5m",
+                            Optional.of(host.directory.resolve("state/admin.token")))
+                    .join();
+            String listener = listenerOf(agent);
+            await().atMost(PATIENCE).ignoreExceptions().until(() -> supervisor
+                    .children()
+                    .anyMatch(child -> !child.equals(agent)
+                            && isWorker(child)
+                            && socketsOf(child).contains(listener)));
+            started.addAll(supervisor.children().toList());
+            supervisor.destroyForcibly().waitFor();
+            agent.destroyForcibly();
+            assertThatThrownBy(() -> reducer.getInputStream().read()).isInstanceOf(SocketException.class);
+        }
+        try (Socket reducer = connect()) {
+            supervise(config);
+            host.pass(reducer, MESSAGE).close();
+        }
+    }
+
     @Test
     @Tag("long")
     void anAgentEndsSoonAfterItsSupervisorIsStoppedForGood() throws Exception {
@@ -107,7 +141,11 @@ class HandoverIT {
 
     private Process supervise(Path settings) throws IOException {
         Process supervisor = ChildJvm.running(
-                        HandoverIT.class, List.of("-XX:TieredStopAtLevel=1"), "--config", settings.toString())
+                        HandoverIT.class,
+                        List.of("-XX:TieredStopAtLevel=1"),
+                        "--config",
+                        settings.toString(),
+                        "--no-standby")
                 .start();
         started.add(supervisor.toHandle());
         return supervisor;
@@ -135,6 +173,43 @@ class HandoverIT {
             served.getOutputStream().write(MESSAGE);
             assertThat(reducer.getInputStream().readNBytes(MESSAGE.length)).isEqualTo(MESSAGE);
         }
+    }
+
+    /** Until then, a new child has all of its parent's descriptors. */
+    private static boolean isWorker(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
+                    .contains(Worker.class.getName());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** As {@link #socketsOf} names it. */
+    private String listenerOf(ProcessHandle process) throws IOException {
+        List<String> lines = new ArrayList<>();
+        for (String table : List.of("tcp", "tcp6")) {
+            Path file = Path.of("/proc/" + process.pid() + "/net", table);
+            lines.addAll(Files.exists(file) ? Files.readAllLines(file) : List.of());
+        }
+        return lines.stream()
+                .map(line -> line.trim().split(" +"))
+                .filter(fields -> fields[1].endsWith(":%04X".formatted(host.port)) && fields[3].equals("0A"))
+                .map(fields -> "socket:[" + fields[9] + "]")
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static List<String> socketsOf(ProcessHandle process) {
+        List<String> names = new ArrayList<>();
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/" + process.pid() + "/fd"))) {
+            for (Path descriptor : descriptors) {
+                names.add(Files.readSymbolicLink(descriptor).toString());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return names;
     }
 
     private Socket connect() throws IOException {

@@ -187,7 +187,7 @@ class SupervisorIT {
         };
         return new Supervisor(
                 new Supervisor.Options(config, SettingsFile.parse("{}", GatewayConfig.class), false),
-                new HeldSockets(),
+                new HeldSockets(false),
                 new LastSettings(Optional.of(host.directory)),
                 history,
                 () -> {});
