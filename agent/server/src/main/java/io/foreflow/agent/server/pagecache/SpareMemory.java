@@ -19,6 +19,12 @@ public final class SpareMemory {
     /** The kernel starts to reclaim well above {@code min_free_kbytes}. */
     private static final int RESERVES = 3;
 
+    /** How far one reading moves the estimate of what the kernel keeps free, and what is left of it after each. */
+    private static final double RISE = 0.1;
+
+    private static final double FALL = 0.3;
+    private static final double FADING = 0.999;
+
     /** A group reclaims only at its limit, and the agent's own memory grows meanwhile. */
     private static final double GROUP_SHARE = 0.9;
 
@@ -42,18 +48,20 @@ public final class SpareMemory {
             List.of("file_dirty", "file_writeback"));
 
     private final Path root;
+    private long reclaimedPages = Long.MAX_VALUE;
+    private double keptFreeKibibytes;
 
     /** {@code /proc} and {@code /sys} are looked for under {@code root}. */
     public SpareMemory(Path root) {
         this.root = root;
     }
 
-    /** The agent's share, now. */
+    /** The agent's share, now. Call it a few times a second, from one thread. */
     public long readShareBytes() throws IOException {
         Map<String, Long> host = table(root.resolve("proc/meminfo"));
         long spareKibibytes = sum(host, List.of("MemFree:", "Inactive(file):"))
                 - sum(host, List.of("Dirty:", "Writeback:"))
-                - RESERVES * number(root.resolve("proc/sys/vm/min_free_kbytes"));
+                - reserveKibibytes(sum(host, List.of("MemFree:")));
         long spareBytes = spareKibibytes << 10;
         long shareBytes = Math.min(spareBytes, (spareBytes + TAKEN_WHOLE_BYTES) / 2);
         for (String line : Files.readAllLines(root.resolve("proc/self/cgroup"))) {
@@ -63,6 +71,19 @@ public final class SpareMemory {
             }
         }
         return Math.max(0, shareBytes);
+    }
+
+    /**
+     * How much the kernel keeps free. Where memory is fragmented, or lies in the wrong zone, it reclaims pages while far
+     * more is free than its settings ask for. So this follows the least that is free while it reclaims.
+     */
+    private long reserveKibibytes(long freeKibibytes) throws IOException {
+        long reclaimed = sum(table(root.resolve("proc/vmstat")), List.of("pgsteal_kswapd"));
+        double step = freeKibibytes < keptFreeKibibytes ? FALL : reclaimed > reclaimedPages ? RISE : 0;
+        keptFreeKibibytes = FADING * keptFreeKibibytes + step * (freeKibibytes - keptFreeKibibytes);
+        reclaimedPages = reclaimed;
+        long minKibibytes = number(root.resolve("proc/sys/vm/min_free_kbytes"));
+        return Math.max(RESERVES * minKibibytes, (long) keptFreeKibibytes + minKibibytes / 2);
     }
 
     /** A container sees its own group as the mount, whatever its path is, so every directory up to there is tried. */

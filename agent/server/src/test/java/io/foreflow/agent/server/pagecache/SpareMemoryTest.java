@@ -19,6 +19,7 @@ class SpareMemoryTest {
         root = directory;
         write("proc/sys/vm/min_free_kbytes", 50 * 1024);
         write("proc/self/cgroup", "0::/");
+        write("proc/vmstat", "pgsteal_kswapd 7");
         host(64 * 1024, 0, 0);
     }
 
@@ -26,6 +27,26 @@ class SpareMemoryTest {
     void aTightHostGivesItsFreeAndCleanInactivePagesLessTheKernelsReserve() throws IOException {
         host(200, 500, 100);
         assertThat(shareMebibytes()).isEqualTo(200 + 500 - 100 - 150);
+    }
+
+    @Test
+    void whatTheKernelKeepsFreeWhileItReclaimsIsNotSpare() throws IOException {
+        SpareMemory memory = new SpareMemory(root);
+        host(400, 200, 0);
+        assertThat(memory.readShareBytes() / MIB).isEqualTo(450);
+
+        for (int reading = 1; reading <= 50; reading++) {
+            write("proc/vmstat", "pgsteal_kswapd " + 100 * reading);
+            memory.readShareBytes();
+        }
+        assertThat(memory.readShareBytes() / MIB).isBetween(175L, 190L);
+
+        // It lets the free memory fall again.
+        host(100, 500, 0);
+        for (int reading = 0; reading < 20; reading++) {
+            memory.readShareBytes();
+        }
+        assertThat(memory.readShareBytes() / MIB).isEqualTo(450);
     }
 
     @Test
