@@ -5,6 +5,12 @@ from dataclasses import dataclass, field
 
 TUNED_SQL = {"spark.shuffle.sort.bypassMergeThreshold": "0"}
 TUNED_RDD = TUNED_SQL | {"spark.serializer": "org.apache.spark.serializer.KryoSerializer"}
+SPECULATION = {"spark.speculation": "true", "spark.speculation.quantile": "0.5", "spark.speculation.multiplier": "1.1"}
+TWO_EXECUTORS = {
+    "spark.executor.cores": "2",
+    "spark.executor.memory": "1400m",
+    "spark.executor.extraJavaOptions": "-Xms1400m -XX:+AlwaysPreTouch -XX:-UsePerfData",
+}
 ENCRYPTED = {"spark.network.crypto.enabled": "true"}
 
 
@@ -36,6 +42,12 @@ WORKS = {
     "tiny-blocks": Work(["repartition:900:800:8000"], TUNED_RDD, "reduce"),
     "mixed": Work(["window:120:240:4000", "repartition:24:48:3000", "skewed-join:96:300:3000"], stagger_s=4),
     "roomy": Work(["repartition:720:400:20000"], TUNED_RDD, "reduce", memory_mb=2000),
+    "self-join": Work(["self-join:240:360:6000"]),
+    "star": Work(["star:180:500:7000"]),
+    "wide-join": Work(["skewed-join:360:1500:7000"]),
+    "speculation": Work(["repartition:360:240:8000"], TUNED_RDD | SPECULATION, "reduce"),
+    "two-executors": Work(["repartition:360:300:9000"], TUNED_RDD | TWO_EXECUTORS, "reduce"),
+    "tiny-shuffles": Work(["tiny-shuffles:6:3:1000", "repartition:360:240:8000"], TUNED_RDD, stagger_s=10),
     "short-queries": Work(["session:24:200:100"], memory_mb=None),
     "cached": Work(["repartition:480:200:9600"], TUNED_RDD, memory_mb=None),
     "cached-sql": Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL, memory_mb=None),

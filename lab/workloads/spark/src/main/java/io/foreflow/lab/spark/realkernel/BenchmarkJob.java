@@ -28,6 +28,9 @@ interface BenchmarkJob {
             case "window" -> SumQuery.window(shape);
             case "two-joins" -> SumQuery.twoJoins(shape);
             case "read-twice" -> SumQuery.readTwice(shape);
+            case "self-join" -> SumQuery.selfJoin(shape);
+            case "star" -> SumQuery.star(shape);
+            case "tiny-shuffles" -> new TinyShuffles(shape);
             case "session" -> new Session(SumQuery.twoJoins(shape), 25);
             default -> throw new IllegalArgumentException("No job is called " + fields[0]);
         };

@@ -59,6 +59,24 @@ record SumQuery(
                     select sum(crc32(p)) c from spread union all select sum(crc32(p) % 7) c from spread)""");
     }
 
+    /** Each task reads the same shuffle twice, once for each side. */
+    static SumQuery selfJoin(Shape shape) {
+        long facts = shape.rows(Rows.PAYLOAD_BYTES);
+        Rows.Column term = id -> Rows.payloadCrc(id) + Rows.payloadCrc(id) % 7;
+        return new SumQuery(SumQuery::selfJoin, shape, facts, 1, id -> id, term, """
+                select /*+ merge(b) */ sum(crc32(a.p) + crc32(b.p) % 7) from fact a join fact b on a.k = b.k""");
+    }
+
+    /** Each task reads three shuffles of different sizes, of which the largest is skewed. */
+    static SumQuery star(Shape shape) {
+        long keys = shape.rows(Rows.PAYLOAD_BYTES) / 5;
+        Rows.Column key = id -> (long) (keys * Math.pow(Rows.uniform(id, 0), 3));
+        Rows.Column term = id -> Rows.payloadCrc(id) ^ Rows.payloadCrc(~key.applyAsLong(id));
+        return new SumQuery(SumQuery::star, shape, 4 * keys, keys, key, term, """
+                select /*+ merge(a), merge(b) */ sum((crc32(f.p) ^ crc32(a.p)) + length(b.q) - 300)
+                from fact f join other a on f.k = a.k join (select k, substr(p, 1, 300) q from other) b on f.k = b.k""");
+    }
+
     @Override
     public long expected(SparkSession spark) {
         return Rows.sum(spark, facts, term);
