@@ -32,6 +32,9 @@ final class BlockCache {
 
     private static final long READ_ON_MAX_BYTES = 16_000_000;
 
+    /** Some work goes through the held blocks one by one, and more would stall the loop. */
+    private static final int HELD_BLOCKS_MAX = 1_000_000;
+
     private static final int CACHED_LOADS_MIN = 64;
 
     /** Where a range's bytes are. */
@@ -68,6 +71,7 @@ final class BlockCache {
     private long droppedNanos;
 
     private long heldBytes;
+    private long heldBlocks;
     private long earlyBytes;
     private long readBytes;
     private long usedBytes;
@@ -84,7 +88,10 @@ final class BlockCache {
 
     /** What it may hold now. It can shrink to less than it holds. */
     long capacityBytes() {
-        return actions.memoryBytes();
+        long memoryBytes = actions.memoryBytes();
+        return 2 * heldBlocks < HELD_BLOCKS_MAX
+                ? memoryBytes
+                : Math.min(memoryBytes, (long) ((double) heldBytes / heldBlocks * HELD_BLOCKS_MAX));
     }
 
     boolean queuesLoads() {
@@ -198,6 +205,7 @@ final class BlockCache {
         Blocks blocks = blocksOf(output);
         blocks.held.set(first, end);
         blocks.loading.set(first, end);
+        heldBlocks += end - first;
         for (int partition = first; partition < end; partition++) {
             charge(output, partition, output.sizeBytes(partition));
         }
@@ -428,6 +436,7 @@ final class BlockCache {
         for (int at = blocks.held.nextSetBit(first); at >= 0 && at < end; at = blocks.held.nextSetBit(at + 1)) {
             if (!blocks.loading.get(at) && test.test(at)) {
                 blocks.held.clear(at);
+                heldBlocks--;
                 charge(output, at, -output.sizeBytes(at));
                 bytes += output.sizeBytes(at);
             }

@@ -11,7 +11,7 @@ final class Launches {
     /** Launches have reached a partition if this part of those just before it has started. */
     private static final double REACHED_SHARE = 0.3;
     /** A larger part than this cannot all be tasks on this host. */
-    private static final double SKIPPED_SHARE = 0.3;
+    private static final double SKIPPED_SHARE = 0.4;
     /** So many tasks make a sample. */
     private static final int SAMPLE_TASKS = 16;
 
