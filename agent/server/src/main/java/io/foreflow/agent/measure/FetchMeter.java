@@ -26,11 +26,10 @@ public final class FetchMeter implements Observer {
     /** A hold that has ended counts as recent for one to two of these, so that no scrape misses it. */
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private final CompositeMeterRegistry registry = new CompositeMeterRegistry();
-
     final Totals totals = new Totals();
-    final Histograms parsed = Histograms.of("parsed", registry);
-    final Histograms encrypted = Histograms.of("encrypted", registry);
+    /** Not behind a composite registry once bound, which would allocate at each fetch. */
+    Histograms parsed = Histograms.of("parsed", new CompositeMeterRegistry());
+    Histograms encrypted = Histograms.of("encrypted", new CompositeMeterRegistry());
     final Set<ConnectionMeter> connections = new ReferenceLinkedOpenHashSet<>();
 
     private final Object2ObjectLinkedOpenHashMap<String, ShuffleAccount> accounts =
@@ -46,9 +45,10 @@ public final class FetchMeter implements Observer {
         this.recentSinceNanos = nowNanos;
     }
 
-    /** Publishes the histograms. */
+    /** The histograms record nothing until then. */
     public void bindTo(MeterRegistry metrics) {
-        registry.add(metrics);
+        parsed = Histograms.of("parsed", metrics);
+        encrypted = Histograms.of("encrypted", metrics);
     }
 
     public ObservedWaits observation() {
