@@ -142,12 +142,16 @@ final class SocketDuplex extends ChannelInboundHandlerAdapter implements Duplex 
 
     @Override
     public int passTo(Duplex other, long maxBytes) {
-        if (pipe == null || maxBytes < SPLICE_MIN_BYTES || !(other instanceof SocketDuplex target)) {
+        if (!(other instanceof SocketDuplex target)) {
+            return 0;
+        }
+        // Nothing more will join them in this turn, and the next socket's read can then use the same buffer.
+        target.sendBatch();
+        if (pipe == null || maxBytes < SPLICE_MIN_BYTES) {
             return 0;
         }
         int passed = 0;
         long limit = Math.min(maxBytes, SPLICE_TURN_BYTES);
-        target.sendBatch();
         while (passed < limit && target.heldBytes == 0 && channel.isActive() && target.channel.isActive()) {
             int wanted = (int) Math.min(limit - passed, Math.min(SPLICE_STEP_BYTES, transit.readMaxBytes()));
             int taken = pipe.fillFrom(channel.fd(), wanted);
