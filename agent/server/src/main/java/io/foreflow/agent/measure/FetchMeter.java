@@ -29,6 +29,7 @@ public final class FetchMeter implements Observer {
     final Totals totals = new Totals();
     /** Not behind a composite registry once bound, which would allocate at each fetch. */
     Histograms parsed = Histograms.of("parsed", new CompositeMeterRegistry());
+
     Histograms encrypted = Histograms.of("encrypted", new CompositeMeterRegistry());
     final Set<ConnectionMeter> connections = new ReferenceLinkedOpenHashSet<>();
 
