@@ -1,5 +1,6 @@
 package io.foreflow.common.net;
 
+import io.netty.util.AttributeKey;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
@@ -41,23 +42,35 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** Opens Foreflow's own connections: in the clear on loopback, and with mutual TLS anywhere else. */
 public final class Network {
     /** Loopback only. */
-    public static final Network PLAIN = new Network(Optional.empty());
+    public static final Network PLAIN = new Network(Optional.empty(), false);
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
+    private static final AttributeKey<Boolean> BELIEVED = AttributeKey.valueOf("believed");
+
     private final Optional<Tls> tls;
+    private final boolean believing;
     /** So that reconnecting from an event loop looks nothing up. */
     private final Set<String> loopbackHosts = ConcurrentHashMap.newKeySet();
 
     /** A name may have several addresses, of which only some answer. These have failed at their first. */
     private final Set<Address> doubted = ConcurrentHashMap.newKeySet();
 
-    private Network(Optional<Tls> tls) {
+    private Network(Optional<Tls> tls, boolean believing) {
         this.tls = tls;
+        this.believing = believing;
     }
 
     public static Network of(Optional<TlsFiles> files) {
-        return new Network(files.map(Tls::new));
+        return new Network(files.map(Tls::new), false);
+    }
+
+    /**
+     * For a process that talks to a throwaway server of its own, to have the code of TLS compiled. Like {@link #PLAIN}, it
+     * keeps to loopback and believes whatever name the other end gives.
+     */
+    public Network forWarmUp() {
+        return new Network(tls, true);
     }
 
     /** With the operator's certificate from a directory that {@code foreflow certs} wrote, or without TLS. */
@@ -215,15 +228,17 @@ public final class Network {
 
     /** The same, with the handshake's computing done by {@code handshakes}. */
     public void secure(Channel channel, boolean asServer, Executor handshakes) {
+        channel.attr(BELIEVED).set(believing);
         tls.ifPresent(present -> present.secure(channel, asServer, handshakes));
     }
 
     /** Whether Foreflow's own connections may use an address: any with certificates, and otherwise only loopback. */
     public boolean allows(Address address) {
-        if (tls.isEmpty() && !loopbackHosts.contains(address.host()) && address.isLoopback()) {
+        boolean anywhere = tls.isPresent() && !believing;
+        if (!anywhere && !loopbackHosts.contains(address.host()) && address.isLoopback()) {
             loopbackHosts.add(address.host());
         }
-        return tls.isPresent() || loopbackHosts.contains(address.host());
+        return anywhere || loopbackHosts.contains(address.host());
     }
 
     /** Refuses an address beyond loopback unless there are certificates. */
@@ -240,6 +255,7 @@ public final class Network {
      */
     public static boolean isFrom(Channel channel, NodeId node) {
         return channel.pipeline().get(SslHandler.class) == null
+                || Boolean.TRUE.equals(channel.attr(BELIEVED).get())
                 || certified(channel).equals(Optional.of(node));
     }
 

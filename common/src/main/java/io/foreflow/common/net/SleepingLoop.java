@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 final class SleepingLoop extends SingleThreadIoEventLoop {
     private static final long SELECT_MIN_NANOS = 500_000;
 
+    /** Netty runs tasks for up to a second before it looks at sockets or timers, if more keep coming. */
+    private static final long TASKS_MAX_NANOS = 2_000_000;
+
     private final long gapNanos;
+    private long tasksEndNanos;
+    
     private long foundNanos = System.nanoTime();
 
     /** @param gapNanos the least time from one look that finds something on the sockets to the next */
@@ -37,6 +42,12 @@ final class SleepingLoop extends SingleThreadIoEventLoop {
                 LockSupport.parkNanos(dueNanos);
             }
         }
+        tasksEndNanos = System.nanoTime() + TASKS_MAX_NANOS;
         return handled;
+    }
+
+    @Override
+    protected @Nullable Runnable pollTask() {
+        return gapNanos > 0 && System.nanoTime() - tasksEndNanos > 0 ? null : super.pollTask();
     }
 }

@@ -60,6 +60,19 @@ class TlsTest {
     }
 
     @Test
+    void onlyAWarmUpBelievesAnyNameAndItKeepsToLoopback() throws IOException {
+        Authority authority = Authority.in(directory);
+        Address server = echo(authority.issue(SERVER));
+        Network real = Network.of(Optional.of(authority.issue(FIRST)));
+        Network warmUp = real.forWarmUp();
+
+        assertThat(Network.isFrom(greet(warmUp, server).orElseThrow(), SECOND)).isTrue();
+        assertThat(Network.isFrom(greet(real, server).orElseThrow(), SECOND)).isFalse();
+        assertThat(warmUp.allows(new Address("192.0.2.1", 7600))).isFalse();
+        assertThat(real.allows(new Address("192.0.2.1", 7600))).isTrue();
+    }
+
+    @Test
     void changesTheAuthorityInThreeSteps() throws IOException {
         Authority authority = Authority.in(directory);
         Address server = echo(authority.issue(SERVER, List.of("ctl0.example.com", "192.0.2.1")));

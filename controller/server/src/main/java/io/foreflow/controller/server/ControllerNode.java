@@ -86,7 +86,7 @@ public final class ControllerNode implements AutoCloseable {
                 .json("/api/status", Runnable::run, this::status)
                 .listen(config.status(), network, config.adminToken());
         // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
-        WarmUp.run(topology, config.planner());
+        WarmUp.run(topology, config.planner(), network);
         warmedUp = true;
         LoggerFactory.getLogger(ControllerNode.class)
                 .info("controller{} takes agents and switches on {}", id, config.listen());

@@ -72,6 +72,7 @@ public final class IoShard {
 
     /** Answers the nonces that had arrived when the round began. */
     void confirm(Term confirmed, long round) {
+        long queuedNanos = clockNanos.getAsLong();
         run(() -> {
             // They add up to enough for one piece of news to everyone.
             sparePackets = Math.min(SPARE_PACKETS_MIN + peers.size(), sparePackets + SPARE_PACKETS_PER_ROUND);
@@ -79,7 +80,12 @@ public final class IoShard {
                 Ask ask = asks.remove();
                 ask.session().peer.confirmed(ask.session(), ask.nonce());
             }
-            replayNanosLeft = REPLAY_NANOS;
+            long nowNanos = clockNanos.getAsLong();
+            boolean behind = nowNanos - queuedNanos > Controller.ROUND_NANOS;
+            if (behind) {
+                confirmed.shardBehindNanos = nowNanos;
+            }
+            replayNanosLeft = behind ? 0 : REPLAY_NANOS;
             runReplays();
         });
     }

@@ -42,6 +42,7 @@ final class PlannerFeed {
     private final Queue<PeerEvent> inbox = new ConcurrentLinkedQueue<>();
     private volatile long ranNanos;
     private long advancedNanos;
+    private long releasedNanos;
 
     PlannerFeed(
             Term term,
@@ -57,6 +58,8 @@ final class PlannerFeed {
         this.agentReports = agentReports;
         this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
+        this.releasedNanos = nowNanos;
+        term.shardBehindNanos = nowNanos - ADVICE_DELAY_MAX_NANOS;
         this.burstBackoff = new BurstBackoff(nowNanos);
         this.planHold = new PlanHold(nowNanos);
     }
@@ -174,6 +177,11 @@ final class PlannerFeed {
             term.planner.advance(nowNanos, guidedSessions);
             advancedNanos = nowNanos;
         }
-        guidedSessions.releaseAdvice(nowNanos, !planHold.holds(nowNanos));
+        // More advice would keep a shard that is behind from catching up, and its leases would lapse.
+        boolean behind = nowNanos - term.shardBehindNanos < 2 * Controller.ROUND_NANOS;
+        if (!behind || nowNanos - releasedNanos >= ADVICE_DELAY_MAX_NANOS) {
+            releasedNanos = nowNanos;
+            guidedSessions.releaseAdvice(nowNanos, !planHold.holds(nowNanos));
+        }
     }
 }

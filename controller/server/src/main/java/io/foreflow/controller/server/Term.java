@@ -19,6 +19,9 @@ final class Term {
     /** The planning thread owns it, and replaces it if it fails. Shards call only {@link Planner#choose}. */
     volatile Planner planner;
 
+    /** When a shard last took more than a round to get to its renewals. */
+    volatile long shardBehindNanos;
+
     private final AtomicLong sequence;
     private final AtomicLong rounds = new AtomicLong();
 

@@ -47,20 +47,21 @@ final class WarmUp {
     private final Semaphore acknowledged = new Semaphore(0);
     private final List<Runnable> reporters = new ArrayList<>();
 
-    private WarmUp(Topology topology, Address controller, long deadlineNanos) {
+    private WarmUp(Topology topology, Network network, Address controller, long deadlineNanos) {
         this.topology = topology;
-        this.access = ControllerAccess.of(Network.PLAIN, List.of(controller), topology);
+        this.access = ControllerAccess.of(network, List.of(controller), topology);
         this.deadlineNanos = deadlineNanos;
     }
 
     /** Takes up to a few seconds, and on a slow machine gives up after fifteen. */
-    static void run(Topology topology, PlannerSettings settings) throws InterruptedException {
+    static void run(Topology topology, PlannerSettings settings, Network real) throws InterruptedException {
         boolean large = topology.hosts().size() >= LARGE_HOSTS;
+        Network network = large ? real.forWarmUp() : Network.PLAIN;
         long startedNanos = System.nanoTime();
         for (int pass = 0; pass < (large ? PASSES : 1) && System.nanoTime() - startedNanos < PATIENCE_NANOS; pass++) {
             EventLoopGroup loops = Network.eventLoops("warm-up", 2);
-            try (WarmUpController controller = new WarmUpController(topology, settings)) {
-                new WarmUp(topology, controller.address(), startedNanos + PATIENCE_NANOS)
+            try (WarmUpController controller = new WarmUpController(topology, settings, network)) {
+                new WarmUp(topology, network, controller.address(), startedNanos + PATIENCE_NANOS)
                         .runStorms(controller, loops, large ? STORMS_PER_PASS : STORMS_MIN);
             } finally {
                 Network.stop(loops);

@@ -22,7 +22,7 @@ public final class WarmUpController implements AutoCloseable {
     private final ControllerServer server;
     private final Address address;
 
-    public WarmUpController(Topology topology, PlannerSettings settings) {
+    public WarmUpController(Topology topology, PlannerSettings settings, Network network) {
         // The same classes as in earnest, or the compiler would specialise the code for the wrong ones.
         server = new ControllerServer(
                 topology,
@@ -31,7 +31,7 @@ public final class WarmUpController implements AutoCloseable {
                 History.NONE,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         InetSocketAddress bound = (InetSocketAddress)
-                server.listen(Network.PLAIN, Address.loopback(0)).localAddress();
+                server.listen(network, Address.loopback(0)).localAddress();
         address = Address.loopback(bound.getPort());
         server.start(
                 new MemoryLog(server.controller(), applying),

@@ -1,5 +1,8 @@
 package io.foreflow.lab.harness.storm;
 
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.ManagementFactory;
+
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Authority;
@@ -50,9 +53,12 @@ public final class LoadCommand implements Callable<Integer> {
         if (config.racks().isEmpty() || config.racks().stream().anyMatch(rack -> rack >= topology.countRacks())) {
             throw settings.errorAt("racks must name at least one rack, and only the topology's", "racks");
         }
-        warmUp(config, topology);
+        Network own = Network.of(config.tls());
+        warmUp(config, topology, own.forWarmUp());
+        Function<NodeId, Network> networks = node -> Network.of(
+                config.tls().map(files -> Authority.filesOf(files.certificate().resolveSibling(""), node.toString())));
         groups =
-                connect(Network.crowdedLoops("load", threadsOf(config)), relayLoops("relay", config), config, topology);
+                connect(Network.crowdedLoops("load", threadsOf(config)), relayLoops("relay", config), config, topology, networks);
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
@@ -63,19 +69,19 @@ public final class LoadCommand implements Callable<Integer> {
                 .action("/api/tally", requests, query -> tally())
                 .get("/api/tallied", requests, query -> Reply.json(isDone(outcome)))
                 .get("/api/outcome", requests, query -> outcome.isDone() ? Reply.json(outcome.join()) : tooEarly())
-                .listen(Optional.of(config.status()), Network.of(config.tls()), config.adminToken());
+                .listen(Optional.of(config.status()), own, config.adminToken());
         Thread.currentThread().join();
         return 0;
     }
 
     /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
-    private void warmUp(LoadConfig config, Topology topology) throws InterruptedException {
+    private void warmUp(LoadConfig config, Topology topology, Network network) throws InterruptedException {
         EventLoopGroup loops = Network.crowdedLoops("warm-up", threadsOf(config));
         EventLoopGroup relayLoops = relayLoops("warm-up", config);
         int hosts = topology.hosts().size();
         long deadlineNanos = System.nanoTime() + WARM_UP_PATIENCE.toNanos();
-        try (WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT)) {
-            groups = connect(loops, relayLoops, config.against(controller.address()), topology);
+        try (WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT, network)) {
+            groups = connect(loops, relayLoops, config.against(controller.address()), topology, node -> network);
             for (int number = 0; number <= WARM_UP_STORMS; number++) {
                 while (!isSettled() && System.nanoTime() - deadlineNanos < 0) {
                     Thread.sleep(WARM_UP_POLL_MILLIS);
@@ -105,9 +111,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private static List<LoadGroup> connect(
-            EventLoopGroup loops, EventLoopGroup relayLoops, LoadConfig config, Topology topology) {
-        Function<NodeId, Network> networks = node -> Network.of(
-                config.tls().map(own -> Authority.filesOf(own.certificate().resolveSibling(""), node.toString())));
+            EventLoopGroup loops, EventLoopGroup relayLoops, LoadConfig config, Topology topology, Function<NodeId, Network> networks) {
         List<LoadGroup> made = Stream.generate(
                         () -> new LoadGroup(loops.next(), topology, config.controllers(), networks))
                 .limit(threadsOf(config))
@@ -128,8 +132,18 @@ public final class LoadCommand implements Callable<Integer> {
     private Reply prepare(Map<String, String> query, Topology topology) {
         Storm storm = new Storm(StormSpec.parse(query), topology.hosts().size());
         // Real agents share no heap, so no pause stops thousands of them. This one has room for a storm afterwards.
-        preparing = all(group -> group.prepare(storm)).thenRunAsync(System::gc);
+        preparing = CompletableFuture.runAsync(LoadCommand::makeRoom).thenCompose(made -> all(group -> group.prepare(storm)));
         return Reply.json(true);
+    }
+
+    /** The pause is long enough to cost leases, so it is taken only when a storm might not fit. */
+    private static void makeRoom() {
+        if (ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().contains("Eden"))
+                .map(MemoryPoolMXBean::getUsage)
+                .anyMatch(eden -> eden.getUsed() > eden.getCommitted() / 4)) {
+            System.gc();
+        }
     }
 
     private Reply begin(Map<String, String> query) {

@@ -33,9 +33,9 @@ record LoadConfig(
         @Setting("Its own certificate. Those of the nodes that it plays lie beside it.")
         Optional<TlsFiles> tls) {
 
-    /** The same nodes, speaking in the clear to one controller on this machine. */
+    /** The same nodes, speaking to one controller on this machine. */
     LoadConfig against(Address controller) {
         return new LoadConfig(
-                topology, List.of(controller), racks, spines, threads, relays, status, adminToken, Optional.empty());
+                topology, List.of(controller), racks, spines, threads, relays, status, adminToken, tls);
     }
 }
