@@ -62,7 +62,12 @@ public final class Network {
     }
 
     public static Network of(Optional<TlsFiles> files) {
-        return new Network(files.map(Tls::new), false);
+        return new Network(files.map(present -> new Tls(present, Certificates::jdkEngines)), false);
+    }
+
+    /** For a controller, which handles a hundred thousand small TLS records a second. It takes half a second to set up. */
+    public static Network forManyPeers(Optional<TlsFiles> files) {
+        return new Network(files.map(present -> new Tls(present, Certificates::nativeEngines)), false);
     }
 
     /**
