@@ -39,7 +39,7 @@ public final class ControllerServer implements AutoCloseable {
     public ControllerServer(
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
         int cores = Runtime.getRuntime().availableProcessors();
-        int shards = Math.min(topology.hosts().size() / HOSTS_PER_SHARD, Math.min(cores / 2, SHARDS_MAX));
+        int shards = Math.min(topology.hosts().size() / HOSTS_PER_SHARD, Math.min(cores * 3 / 4, SHARDS_MAX));
         this.loops = shards > 1 ? Network.crowdedLoops("shard", shards) : Network.eventLoops("shard", 1);
         loops.forEach(threads::add);
         this.handshakes = new Handshakes(Math.max(1, cores / 2));
