@@ -49,7 +49,6 @@
     <test.compiler>-XX:TieredStopAtLevel=1</test.compiler>
     <hadoop.version>3.5.0</hadoop.version>
     <netty.version>4.2.13.Final</netty.version>
-    <tcnative.version>2.0.76.Final</tcnative.version>
     <protobuf.version>4.33.5</protobuf.version>
     <slf4j.version>2.0.17</slf4j.version>
     <spark.version>4.3.0</spark.version>

@@ -48,7 +48,6 @@
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
         <include>io.netty:netty-transport-native-epoll</include>
-        <include>io.netty:netty-tcnative-boringssl-static</include>
         <include>net.java.dev.jna:jna</include>
       </includes>
       <unpack>true</unpack>

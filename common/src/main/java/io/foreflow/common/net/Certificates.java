@@ -1,10 +1,5 @@
 package io.foreflow.common.net;
 
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,7 +32,6 @@ public record Certificates(
         PrivateKey key,
         List<X509Certificate> authorities,
         List<X509CRL> revocations) {
-    private static final String PROTOCOL = "TLSv1.3";
     /** How long before an expiry the warnings begin. */
     public static final Duration NOTICE = Duration.ofDays(30);
 
@@ -100,39 +94,11 @@ public record Certificates(
                 : Optional.of("is not signed by " + files.authority());
     }
 
-    /** The JDK's, which are ready soonest. */
-    Engines jdkEngines() {
-        SSLContext context = context();
-        return (allocator, asServer) -> {
-            SSLEngine engine = context.createSSLEngine();
-            engine.setUseClientMode(!asServer);
-            engine.setNeedClientAuth(true);
-            engine.setEnabledProtocols(new String[] {PROTOCOL});
-            engine.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"});
-            return engine;
-        };
-    }
-
-    /** BoringSSL's, which cost less for each record and make no garbage. */
-    Engines nativeEngines() {
-        SslContext server = build(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
-        SslContext client = build(SslContextBuilder.forClient().keyManager(key, chain).endpointIdentificationAlgorithm(null));
-        return (allocator, asServer) -> (asServer ? server : client).newEngine(allocator);
-    }
-
-    private SslContext build(SslContextBuilder builder) {
-        try {
-            return builder.trustManager(authorities).protocols(PROTOCOL).build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new BadInputException("tls: " + e.getMessage(), e);
-        }
-    }
-
     /**
      * For clients and servers alike. Netty's builder would load Bouncy Castle's signed jars, and stretch a password for a
      * key store that never leaves memory, which together take most of a second at every start.
      */
-    private SSLContext context() {
+    SSLContext context() {
         try {
             char[] noPassword = {};
             KeyStore own = emptyStore();
@@ -145,7 +111,7 @@ public record Certificates(
             }
             TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(trusted);
-            SSLContext context = SSLContext.getInstance(PROTOCOL);
+            SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
             context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
             return context;
         } catch (GeneralSecurityException | IOException e) {

@@ -1,6 +1,5 @@
 package io.foreflow.common.net;
 
-import io.netty.util.AttributeKey;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
@@ -24,6 +23,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
@@ -62,12 +62,7 @@ public final class Network {
     }
 
     public static Network of(Optional<TlsFiles> files) {
-        return new Network(files.map(present -> new Tls(present, Certificates::jdkEngines)), false);
-    }
-
-    /** For a controller, which handles a hundred thousand small TLS records a second. It takes half a second to set up. */
-    public static Network forManyPeers(Optional<TlsFiles> files) {
-        return new Network(files.map(present -> new Tls(present, Certificates::nativeEngines)), false);
+        return new Network(files.map(Tls::new), false);
     }
 
     /**

@@ -16,7 +16,7 @@ final class SleepingLoop extends SingleThreadIoEventLoop {
 
     private final long gapNanos;
     private long tasksEndNanos;
-    
+
     private long foundNanos = System.nanoTime();
 
     /** @param gapNanos the least time from one look that finds something on the sockets to the next */

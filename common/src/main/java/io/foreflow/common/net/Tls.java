@@ -1,7 +1,5 @@
 package io.foreflow.common.net;
 
-import java.util.function.Function;
-
 import io.foreflow.common.BadInputException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -38,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * connections are closed only if the new authority file refuses their other end.
  */
 final class Tls {
-    
+    static final String PROTOCOL = "TLSv1.3";
 
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
     private static final int RELOAD_SECONDS = 2;
@@ -48,10 +46,13 @@ final class Tls {
     private static final ScheduledExecutorService RELOADER =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificates", true));
 
-    private record Loaded(Certificates certificates, Certificates.Expiry expiry, Engines engines) {}
+    private record Loaded(Certificates certificates, Certificates.Expiry expiry, SSLContext context) {
+        Loaded(Certificates certificates) {
+            this(certificates, certificates.expiry(), certificates.context());
+        }
+    }
 
     private final TlsFiles files;
-    private final Function<Certificates, Engines> provider;
     private final Set<PeerCheck> peers = ConcurrentHashMap.newKeySet();
     /** Until when each warning is not repeated. */
     private final Map<String, Instant> warned = new ConcurrentHashMap<>();
@@ -59,10 +60,9 @@ final class Tls {
     private volatile Loaded loaded;
 
     /** Files that peers will refuse are only logged, because an agent must serve fetches whatever its certificate. */
-    Tls(TlsFiles files, Function<Certificates, Engines> provider) {
-this.files = files;
-this.provider = provider;
-this.loaded = load(Certificates.read(files));
+    Tls(TlsFiles files) {
+        this.files = files;
+        this.loaded = new Loaded(Certificates.read(files));
         warnOfFault();
         warnOfExpiry();
         RELOADER.scheduleWithFixedDelay(this::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
@@ -78,12 +78,13 @@ this.loaded = load(Certificates.read(files));
 
     /** A certificate names a node and not a host, so {@link Network#isFrom} takes the place of the host name check. */
     void secure(Channel channel, boolean asServer, Executor handshakes) {
-        SslHandler handler = new SslHandler(loaded.engines.create(channel.alloc(), asServer), handshakes);
+        SSLEngine engine = loaded.context.createSSLEngine();
+        engine.setUseClientMode(!asServer);
+        engine.setNeedClientAuth(true);
+        engine.setEnabledProtocols(new String[] {PROTOCOL});
+        engine.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"});
+        SslHandler handler = new SslHandler(engine, handshakes);
         channel.pipeline().addLast(handler, new PeerCheck(channel, handler));
-    }
-
-    private Loaded load(Certificates certificates) {
-        return new Loaded(certificates, certificates.expiry(), provider.apply(certificates));
     }
 
     private void reload() {
@@ -104,7 +105,7 @@ this.loaded = load(Certificates.read(files));
     }
 
     private void adopt(Certificates fresh) {
-        loaded = load(fresh);
+        loaded = new Loaded(fresh);
         LOG.info("Using new certificates, valid until {}", fresh.expiry().time());
         peers.forEach(peer -> peer.channel.eventLoop().execute(peer::judge));
     }

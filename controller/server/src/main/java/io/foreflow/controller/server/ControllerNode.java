@@ -51,7 +51,7 @@ public final class ControllerNode implements AutoCloseable {
             throws InterruptedException {
         Topology topology = Topology.read(config.topology());
         topologyWatch = new TopologyWatch(config.topology(), topology);
-        network = Network.forManyPeers(config.tls());
+        network = Network.of(config.tls());
         id = config.replica().id();
         server = new ControllerServer(
                 topology,

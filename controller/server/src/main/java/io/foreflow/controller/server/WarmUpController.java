@@ -30,8 +30,8 @@ public final class WarmUpController implements AutoCloseable {
                 Long.MAX_VALUE,
                 History.NONE,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
-        InetSocketAddress bound = (InetSocketAddress)
-                server.listen(network, Address.loopback(0)).localAddress();
+        InetSocketAddress bound =
+                (InetSocketAddress) server.listen(network, Address.loopback(0)).localAddress();
         address = Address.loopback(bound.getPort());
         server.start(
                 new MemoryLog(server.controller(), applying),

@@ -1,8 +1,5 @@
 package io.foreflow.lab.harness.storm;
 
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.ManagementFactory;
-
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Authority;
@@ -13,6 +10,8 @@ import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.controller.server.WarmUpController;
 import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -57,8 +56,12 @@ public final class LoadCommand implements Callable<Integer> {
         warmUp(config, topology, own.forWarmUp());
         Function<NodeId, Network> networks = node -> Network.of(
                 config.tls().map(files -> Authority.filesOf(files.certificate().resolveSibling(""), node.toString())));
-        groups =
-                connect(Network.crowdedLoops("load", threadsOf(config)), relayLoops("relay", config), config, topology, networks);
+        groups = connect(
+                Network.crowdedLoops("load", threadsOf(config)),
+                relayLoops("relay", config),
+                config,
+                topology,
+                networks);
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
@@ -111,7 +114,11 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private static List<LoadGroup> connect(
-            EventLoopGroup loops, EventLoopGroup relayLoops, LoadConfig config, Topology topology, Function<NodeId, Network> networks) {
+            EventLoopGroup loops,
+            EventLoopGroup relayLoops,
+            LoadConfig config,
+            Topology topology,
+            Function<NodeId, Network> networks) {
         List<LoadGroup> made = Stream.generate(
                         () -> new LoadGroup(loops.next(), topology, config.controllers(), networks))
                 .limit(threadsOf(config))
@@ -132,7 +139,8 @@ public final class LoadCommand implements Callable<Integer> {
     private Reply prepare(Map<String, String> query, Topology topology) {
         Storm storm = new Storm(StormSpec.parse(query), topology.hosts().size());
         // Real agents share no heap, so no pause stops thousands of them. This one has room for a storm afterwards.
-        preparing = CompletableFuture.runAsync(LoadCommand::makeRoom).thenCompose(made -> all(group -> group.prepare(storm)));
+        preparing = CompletableFuture.runAsync(LoadCommand::makeRoom)
+                .thenCompose(made -> all(group -> group.prepare(storm)));
         return Reply.json(true);
     }
 

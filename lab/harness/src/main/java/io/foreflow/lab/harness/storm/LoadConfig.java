@@ -35,7 +35,6 @@ record LoadConfig(
 
     /** The same nodes, speaking to one controller on this machine. */
     LoadConfig against(Address controller) {
-        return new LoadConfig(
-                topology, List.of(controller), racks, spines, threads, relays, status, adminToken, tls);
+        return new LoadConfig(topology, List.of(controller), racks, spines, threads, relays, status, adminToken, tls);
     }
 }

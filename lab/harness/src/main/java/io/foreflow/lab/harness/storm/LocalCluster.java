@@ -57,7 +57,10 @@ final class LocalCluster {
             children.add(sandbox.start(
                     "load" + index,
                     forLatency(jvm, "lab/storm-load.options", cores)
-                            .options("-XX:ParallelGCThreads=" + Math.min(8, cores), "-Xmn" + youngMegabytes + "m", "-Xms" + youngMegabytes * 3 / 2 + "m")));
+                            .options(
+                                    "-XX:ParallelGCThreads=" + Math.min(8, cores),
+                                    "-Xmn" + youngMegabytes + "m",
+                                    "-Xms" + youngMegabytes * 3 / 2 + "m")));
         }
     }
 

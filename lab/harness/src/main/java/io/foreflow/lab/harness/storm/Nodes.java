@@ -73,7 +73,7 @@ final class Nodes implements AutoCloseable {
     /** What to add to this process's clock to get each load's, to within the quickest answer's time on the way. */
     long[] clockOffsetsNanos() {
         return cluster.loads().parallelStream()
-.mapToLong(address -> IntStream.range(0, CLOCK_SAMPLES)
+                .mapToLong(address -> IntStream.range(0, CLOCK_SAMPLES)
                         .mapToLong(sample ->
                                 await(address, client.get(address, "/api/clock").thenApply(reply -> {
                                     long receivedNanos = System.nanoTime();
