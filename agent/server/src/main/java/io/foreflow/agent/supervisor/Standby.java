@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Standby {
     private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
 
-    /** Some twenty times what a standby takes. It is dismissed at a quarter of this. */
+    /** Of the agent's share of spare memory: 25 times what a standby takes. It is dismissed at half of this. */
     private static final long SPARE_MIN_BYTES = 2L << 30;
 
     /** Leaves a new agent the processor while it warms up. */
@@ -73,7 +73,7 @@ final class Standby {
     void review(long nowNanos) throws IOException, InterruptedException {
         if (nowNanos - reviewNanos >= 0) {
             boolean ended = process != null && process.awaitEnd(0);
-            kept = keptWarm && !ended && spareBytes() >= (kept ? SPARE_MIN_BYTES / 4 : SPARE_MIN_BYTES);
+            kept = keptWarm && !ended && spareBytes() >= (kept ? SPARE_MIN_BYTES / 2 : SPARE_MIN_BYTES);
             reviewNanos = nowNanos + (ended ? RETRY_NANOS : REVIEW_NANOS);
             if (kept) {
                 start();
