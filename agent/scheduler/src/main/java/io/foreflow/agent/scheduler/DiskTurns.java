@@ -145,7 +145,7 @@ final class DiskTurns implements DiskGate.Valve {
         while (gate.undecided && !gate.loadFailed) {
             // A short load takes a seek all the same.
             long queuedSeeks = Math.max(gate.loadingBytes() / seekBytes, gate.streams());
-            Read waiter = gate.next(nowNanos);
+            Read waiter = gate.queue.next(nowNanos);
             Block range = queuedSeeks < GANG_QUEUE_SEEKS
                     ? readAhead.proposeMore(disk, waiter, queuedSeeks < QUEUE_SEEKS, nowNanos)
                     : null;
@@ -165,7 +165,7 @@ final class DiskTurns implements DiskGate.Valve {
     private void releaseLong(DiskGate gate, long nowNanos) {
         while (!toldLimit && gate.streams() < LONG_STREAMS_MAX) {
             Read best = null;
-            for (Read waiter : gate.waiting) {
+            for (Read waiter : gate.queue.reads) {
                 boolean isLong = waiter.large && readAhead.isQueued(waiter.output) && !readAhead.loadsFirst(waiter);
                 best = isLong && (best == null || waiter.rank < best.rank) ? waiter : best;
             }

@@ -278,14 +278,14 @@ final class Fetches {
         if (stage == read.stage) {
             return;
         } else if (read.stage == Read.Stage.WAITING) {
-            gates.touch(read.output.disk).withdraw(read);
+            gates.touch(read.output.disk).queue.remove(read);
         } else if (read.stage == Read.Stage.BLOCKED) {
             readAhead.queued.remove(read);
         }
         read.stage = stage;
         if (stage == Read.Stage.WAITING) {
             guide.apply(read);
-            gates.touch(read.output.disk).enqueue(read);
+            gates.touch(read.output.disk).queue.add(read);
         } else if (stage == Read.Stage.BLOCKED) {
             guide.apply(read);
             readAhead.queued.add(read);

@@ -277,7 +277,7 @@ final class GangReads implements ReadPolicy {
         startedBytes += sign * run.gang.startedBytesPerRun;
     }
 
-    boolean isInGang(Read read) {
+    private boolean isInGang(Read read) {
         return isInGang(read.output.shuffle, read.firstPartition);
     }
 

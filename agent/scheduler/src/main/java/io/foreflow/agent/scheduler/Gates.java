@@ -71,11 +71,11 @@ final class Gates {
     void tick(long nowNanos) {
         double waitingBytes = 0;
         for (DiskGate gate : all) {
-            waitingBytes += (double) gate.waitingBytes;
+            waitingBytes += (double) gate.queue.bytes;
         }
         for (int disk = 0; disk < all.size(); disk++) {
             DiskGate gate = touch(disk);
-            double share = gate.waitingBytes == 0 ? 1 : (double) gate.waitingBytes / waitingBytes;
+            double share = gate.queue.bytes == 0 ? 1 : (double) gate.queue.bytes / waitingBytes;
             gate.tick(share * nicBytesPerSecond, nowNanos);
         }
     }

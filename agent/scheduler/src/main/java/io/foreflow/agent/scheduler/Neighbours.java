@@ -28,12 +28,13 @@ final class Neighbours implements ReadPolicy {
         }
         LocalOutput output = waiter.output;
         Block block = waiter.block();
-        if (gates.of(disk).waiting.size() < 2 || cache.holdsAny(output, block.firstPartition(), block.endPartition())) {
+        if (gates.of(disk).queue.reads.size() < 2
+                || cache.holdsAny(output, block.firstPartition(), block.endPartition())) {
             return null;
         }
         Block range = around(waiter);
         // The fetch waits for the whole run, which only a queue as long as that repays.
-        return range.equals(block) || gates.of(disk).waitingBytes < range.sizeBytes() ? null : range;
+        return range.equals(block) || gates.of(disk).queue.bytes < range.sizeBytes() ? null : range;
     }
 
     /** The fetch's block, of which the cache must hold nothing, and the neighbours that are worth reading with it. */

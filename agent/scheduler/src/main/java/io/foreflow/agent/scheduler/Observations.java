@@ -111,9 +111,9 @@ final class Observations {
             observation.addDisks(DiskState.newBuilder()
                     .setBytesPerSecond((long) gate.profile.bytesPerSecond())
                     .setStreams(gate.streams())
-                    .setWaiting(gate.waiting.size())
+                    .setWaiting(gate.queue.reads.size())
                     .setRunBytes(gate.profile.seeks() ? gangs.backlogBytes(disk) : 0)
-                    .setQueuedMillis((int) (gate.queuedNanos() / 1e6)));
+                    .setQueuedMillis((int) (gate.queue.nanos() / 1e6)));
         }
         reports.observed(observation.build());
         unreported.clear();

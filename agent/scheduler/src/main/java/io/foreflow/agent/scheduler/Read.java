@@ -58,7 +58,7 @@ final class Read extends DiskStream {
     /** Its shuffle is getting too far ahead of its slowest disk, so it waits a while even at an idle one. */
     boolean braked;
 
-    // What DiskGate has decided.
+    // What its gate has decided.
     /** It has waited so long that it goes before everything else. */
     boolean overdue;
     /** It, or a fetch behind it, has gone without payload for so long that it has the top class. */

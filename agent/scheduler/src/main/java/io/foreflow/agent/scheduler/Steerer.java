@@ -7,9 +7,6 @@ import java.util.function.Consumer;
 
 /** Tells the caller each released fetch's path, class and cap, whenever one of them changes. */
 final class Steerer {
-    /** The next gang waits for the memory that a gang holds, so its blocks go in the first class of large fetches. */
-    private static final int GANG_PRIORITY = 1;
-
     private final HostScheduler.Actions actions;
     private final Gates gates;
     private final ReadAhead readAhead;
@@ -38,7 +35,7 @@ final class Steerer {
 
     void tick(long nowNanos) {
         for (Read read : sending) {
-            read.effectivePriority = DiskGate.priorityOf(read, nowNanos);
+            read.effectivePriority = Pacing.priorityOf(read, nowNanos);
             adjust(read);
         }
     }
@@ -61,9 +58,6 @@ final class Steerer {
     void adjust(Read read) {
         Steering told = read.steering;
         int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
-        if (read.stage == Read.Stage.CACHED && readAhead.gangs.isInGang(read)) {
-            priority = Math.min(priority, GANG_PRIORITY);
-        }
         long cap = read.yielding && !readAhead.isQueued(read.output) ? read.capBytesPerSecond : 0;
         if (told.basis() == read.basis
                 && told.label() == read.label

@@ -1,0 +1,91 @@
+package io.foreflow.agent.scheduler;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each of a disk's open fetches its class, and says which of them yield. Behind a long block the less urgent
+ * streams run at a trickle, and take over the moment that it ends or is held back.
+ */
+final class Pacing {
+    /** Stopping and starting a stream takes a moment, which only a long block repays. */
+    private static final double WORTH_YIELDING_NANOS = 500_000_000;
+
+    private static final long OVERDUE_RANK = -1;
+
+    private static final Comparator<DiskStream> BY_EFFECTIVE_RANK =
+            (one, other) -> Long.compare(one.effectiveRank, other.effectiveRank);
+
+    private final List<DiskStream> running;
+    private final DiskProfile profile;
+    private final Stalls stalls;
+    private final DiskGate.Valve valve;
+
+    /** @param running the gate's own list, which this keeps in order of urgency */
+    Pacing(List<DiskStream> running, DiskProfile profile, Stalls stalls, DiskGate.Valve valve) {
+        this.running = running;
+        this.profile = profile;
+        this.stalls = stalls;
+        this.valve = valve;
+    }
+
+    /** @param blocked the waiter that is next, if the disk has no place for it */
+    void update(@Nullable Read blocked, long nowNanos) {
+        for (int i = 0; i < running.size(); i++) {
+            running.get(i).effectiveRank = rankOf(running.get(i));
+            if (running.get(i) instanceof Read read) {
+                read.effectivePriority = stalls.isSuspect(read) ? 0 : priorityOf(read, nowNanos);
+            }
+        }
+        if (blocked != null) {
+            makeWayFor(blocked, nowNanos);
+        }
+        // Stable, so that of equals the one that is flowing keeps the disk.
+        running.sort(BY_EFFECTIVE_RANK);
+        int flowing = 0;
+        for (int i = 0; i < running.size(); i++) {
+            DiskStream stream = running.get(i);
+            if (stream instanceof Read read) {
+                read.yielding = read.capBytesPerSecond > 0
+                        && nowNanos - read.arrivedNanos < Deadlines.YIELD_NANOS
+                        && flowing >= profile.width()
+                        && profile.isWidthKnown();
+                valve.adjust(read);
+            }
+            flowing += !stream.heldBack && isWorthYieldingTo(stream) ? 1 : 0;
+        }
+    }
+
+    private boolean isWorthYieldingTo(DiskStream stream) {
+        double rate = profile.bytesPerSecond();
+        return rate > 0 && (double) stream.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * rate && !profile.isRoomy();
+    }
+
+    /** Lends a waiter's urgency to the fetch in its way that is nearest its end. Starved streams would lock the disk. */
+    private void makeWayFor(Read blocked, long nowNanos) {
+        Read nearest = null;
+        for (int i = 0; i < running.size(); i++) {
+            if (running.get(i) instanceof Read read
+                    && read.effectiveRank > rankOf(blocked)
+                    && (nearest == null || read.remainingBytes() < nearest.remainingBytes())) {
+                nearest = read;
+            }
+        }
+        if (nearest != null) {
+            nearest.effectiveRank = rankOf(blocked);
+            nearest.effectivePriority = Math.min(nearest.effectivePriority, priorityOf(blocked, nowNanos));
+        }
+    }
+
+    static long rankOf(DiskStream stream) {
+        return stream instanceof Read read && read.overdue ? OVERDUE_RANK : stream.rank;
+    }
+
+    /** Whatever has gone without payload for too long rises to the top class, as does what is in its way. */
+    static int priorityOf(Read read, long nowNanos) {
+        read.silent = nowNanos - read.activeNanos > Deadlines.OVERDUE_NANOS
+                || read.connection.holdsOverdue(nowNanos, nowNanos);
+        return read.overdue || read.silent ? 0 : read.priority;
+    }
+}
