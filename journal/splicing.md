@@ -1,7 +1,7 @@
 # Splicing, and where the data path's time goes
 
 The goal was 25 Gbit/s and 100,000 small fetches a second on two cores, and a job whose data is all cached within 3% of direct.
-The first is met. The other two are not.
+The first is met here. The other two were taken up again with [a short path](short-path.md).
 
 ## The limit
 

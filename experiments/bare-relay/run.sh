@@ -26,5 +26,5 @@ for relay in "$@"; do
     python3 -c 'import json, sys
 rate, cores = (json.load(open(sys.argv[1]))[1][key] for key in ("fetches_per_second", "agent_cores_used"))
 print(f"{sys.argv[2]:20} {rate:7.0f} fetches/s {1e6 * cores / rate:6.1f} us each")' "$work/result" "$relay"
-    [ $pid = $server ] || kill $pid
+    [ $pid = $server ] || { kill $pid && wait $pid || true; }
 done

@@ -1,0 +1,104 @@
+# A short path for cached blocks
+
+Small fetches had fallen from 46,000 a second to 27,400, against a goal of 100,000 on two cores. A job whose data was all cached was
+3.4% slower than direct, and its agents each used 4 s of processor time for 1.6 GB. [The earlier profile](splicing.md) was called flat.
+
+## The limit
+
+[A bare relay in C](../experiments/bare-relay) carried the same loads between Spark's own server and client. These are single runs on a
+virtual machine of 8 cores, but for the first row, which is three runs on one of 32.
+
+| Relay | 10 kB blocks, µs a fetch | 100 kB blocks, µs a fetch |
+|---|---|---|
+| One thread that copies, 32 cores | 8.3 to 9.2, or 105,000 to 118,000 fetches a second | |
+| One thread that copies | 8.4, and 10.7 under BBR | 35 |
+| The same with a receive window of 2 MB | 9.4, and 9.1 under BBR | |
+| One thread that splices | 7.6, and 12.0 under BBR | 25 |
+| Two threads that copy | 12.5 | 34 |
+
+So the goal leaves one thread about 1.3 µs a fetch for all that is not the kernel's. The agent took 32 µs in all.
+
+## Why it had regressed
+
+The profile was flat by method, but not by thread. A third of the samples were in the four threads that load pages. The benchmark reads its
+shuffle again and again, so every request found its block unloaded, and each caused a `stat`, an `open`, an `fadvise` and two hand-overs
+between threads, to learn that the block was there. The 27,400 was also a slow day: the same commit gave 45,000 to 50,000 on a quieter machine.
+
+## What each change gained
+
+Each row adds to the one above. They are medians of three runs of `bench datapath` on the 8 cores, where direct Spark itself reached only
+50,000 to 100,000 fetches a second, so processor time says more than the rate. Runs differ by 10%.
+
+| Change | 10 kB: µs a fetch | Fetches a second | 100 kB: µs a fetch | Resident MB |
+|---|---|---|---|---|
+| b54f342a | 32.5 | 37,300 | 64 | 142 |
+| Decide once for a stream, only count its fetches, and forward its frames in runs | 16.9 | 57,300 | 56 | 139 |
+| No loads while all is cached, but one probe every 20 ms | 10.4 | 73,900 | 49 | 129 |
+| Probe every 50 ms, and look at no index to see that a block is small | 11.5 | 66,800 | 52 | 132 |
+| Another series, with no composite registry behind the histograms | 12.4 | 78,900 | 46 | 125 |
+| Send each read on before the next socket is read | 10.9 | 86,900 | 48 | 104 |
+
+The fourth and fifth rows are within the noise, and were kept because a profile showed 2% for each. In the last row, 32 connections' reads
+no longer each hold a buffer until the loop's turn ends.
+
+| Tried, and not kept | 10 kB: µs a fetch | Against | |
+|---|---|---|---|
+| The optimising compiler, with less inlining | 12.0 | 11.5 | 159 MB. With its defaults, b54f342a fell from 51,000 to 23,000 a second in its first 6 s |
+| More inlining by the quick compiler | 11.9 | 11.5 | |
+| One cached buffer of each size | 11.6 | 10.9 | |
+| Reads of at most 256 kB, or 128 kB | 13.6, 12.8 | 11.6 | |
+
+Three quarters of the loop's time is now in `recv` and `send`. A second thread is the only large step left, and was not built. Netty
+closes a descriptor on its own loop whenever a read fails, so a helper that only writes could write to a descriptor that has been reused.
+Giving the clients' sockets a loop of their own is safe, but it adds two wake-ups to every read, and wake-ups are what a real job pays for.
+
+## What a real job pays for
+
+The short path made the benchmark three times cheaper, and a real job only a tenth. That was my wrong guess. In the real-kernel benchmark's `cached`
+job an agent passes 16,000 blocks in 10,000 wake-ups, on cores whose caches Spark has just filled, and each wake-up costs 270 µs. A profile of
+one of three workers at b54f342a:
+
+| Part | ms |
+|---|---|
+| `recv`, `send` and `epoll`, of which 330 is copying | 830 |
+| Parsing, metering and scheduling | 640 |
+| The rest of the loop: Netty, the interpreter, interrupts | 880 |
+| Compiling | 680 |
+| Watching files and logs, on three threads | 480 |
+| Messages to and from the controller, mostly TLS in Java | 350 |
+| Reading `/proc/meminfo`, and loading pages | 160 |
+
+The job's time varied by 10% or more from run to run, so variants were compared by the agent's share of the worker's busy time, which repeats to about 0.2 points.
+
+| Build | Agent's seconds | Share | Runs |
+|---|---|---|---|
+| b54f342a | 3.85 | 7.9% | 4 |
+| The short path, probes, and lazy watching | 3.60 | 7.1% | 4 |
+| And compiling 5 times later | 4.43 | 9.0% | 4 |
+| Or 5 times sooner | 3.04 | 6.4% | 4 |
+| Or 20 times sooner | 2.90 | 6.1% | 3 |
+| Or huge pages | 3.62 | 7.2% | 3 |
+
+I had expected later compiling to save time. But most of the agent's code runs a few times a second, and so stayed interpreted for much of the first
+job. Ten times sooner was chosen. Part of its gain only moves work to the agent's start, which takes 0.15 s more of processor time and no longer. It adds 4 MB, which a smaller first
+heap takes back. The shuffle service uses about 1 s less behind the agent than it does direct, since it sends only over loopback.
+
+The profile also showed that the first reducer stalled the loop for 150 ms. A protocol message was a map's key, and its hash loads every descriptor.
+
+## Watching lazily
+
+In a session of short queries, the three watching threads took 1.7 s in 36 s, and 0.7 s when events were gathered for 50 ms. Doing that whenever all
+is cached would have cost predictions: large fetches are steered even when they are cached, and a late log line is already the commonest
+miss. So logs have an inotify instance of their own, and are read lazily only on a host that has seen no large block for a minute.
+
+## Not built
+
+- **Splicing blocks of 100 kB.** It would save at most the 330 ms of copying, and add calls to each wake-up, which carries only 160 kB.
+- **Waking less often with `SO_RCVLOWAT`**, for the same reason.
+- **A rehearsal at start**, as the controller has. It would move about 1 s of compiling out of the first job, and into the moment when a restarted agent is busiest.
+
+## Finding out that it is no longer true
+
+A probe loads one random block that has not been sent, and never the block that is asked for, which the server may reach first. The first design
+probed only when a stream opened. A wave's streams all open within one interval, so a half-evicted shuffle could have passed unscheduled for a whole
+wave. Probes now also go on while blocks pass.
