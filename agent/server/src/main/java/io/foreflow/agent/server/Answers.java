@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the server's answers on one connection: tells the scheduler how each goes, and steers and paces it as told. */
 final class Answers {
+    /**
+     * A fetch ends when its last byte has been written, and from then on nobody revises its class. Later jobs may take
+     * the classes above it and starve those bytes, and with them their reducer. So they keep it only for this long.
+     */
+    private static final long LAST_BYTES_STEERED_NANOS = 500_000_000;
+
     private final ServedConnection connection;
     private final Dispatcher dispatcher;
     private final OpenRequests open;
@@ -18,6 +24,10 @@ final class Answers {
     private final BackPressure backPressure;
 
     private @Nullable ServedFetch streaming;
+    /** The fetch that has ended last, while the connection still has its steering. */
+    private @Nullable ServedFetch written;
+
+    private long writtenNanos;
     private boolean paused;
     private boolean wasHeldBack;
 
@@ -44,6 +54,7 @@ final class Answers {
         sent.accepted = true;
         ServedFetch fetch = sent.fetches.get(block);
         streaming = fetch;
+        written = null;
         fetch.runUnreleased(dispatcher);
         client.rehash();
         applySteering();
@@ -164,11 +175,17 @@ final class Answers {
                     });
         }
         wasHeldBack = heldBack;
+        if (written != null && nowNanos - writtenNanos >= LAST_BYTES_STEERED_NANOS) {
+            client.steer(Steering.DEFAULT, dispatcher.isLarge(written));
+            written = null;
+        }
     }
 
     private void end(ServedFetch fetch, boolean complete) {
         if (fetch == streaming) {
             streaming = null;
+            written = fetch;
+            writtenNanos = dispatcher.nowNanos();
             applyCap();
         }
         fetch.end(complete, dispatcher);

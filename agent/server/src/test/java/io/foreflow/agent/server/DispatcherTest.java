@@ -216,6 +216,21 @@ class DispatcherTest {
     }
 
     @Test
+    void aBlocksLastBytesAreNotLeftInALowClassButTheNextBlockKeepsItsOwn() {
+        Link link = steered().answer(1_000_000);
+        timers.passMillis(400);
+        assertThat(link.client.steering).isEqualTo(CAPPED);
+        timers.passMillis(200);
+        assertThat(link.client.steering).isEqualTo(Steering.DEFAULT);
+
+        link.ask("get b 10").answer(10).ask("get c 1000000");
+        dispatcher.actions().steer(fetches.get(2), CAPPED);
+        link.answer(1);
+        timers.passMillis(1000);
+        assertThat(link.client.steering).isEqualTo(CAPPED);
+    }
+
+    @Test
     void observingChangesNothingAndStillCounts() {
         Link running = steered().answer(5000).ask("get b 500");
         dispatcher.setMode(Mode.OBSERVE);
