@@ -27,10 +27,7 @@ final class BlockCache {
 
     private static final long REFRESH_MAX_BYTES = 8_000_000;
 
-    /** More than the sockets take of a block before the agent has seen it. */
-    private static final long READ_ON_MIN_BYTES = 5_000_000;
 
-    private static final long READ_ON_MAX_BYTES = 16_000_000;
 
     /** Some work goes through the held blocks one by one, and more would stall the loop. */
     private static final int HELD_BLOCKS_MAX = 1_000_000;
@@ -262,18 +259,6 @@ final class BlockCache {
             end++;
         }
         actions.refresh(new Block(output.file, first, end));
-    }
-
-    /** Has the kernel read on ahead of a fetch that the server is reading from the disk, which it would do in small pieces. */
-    void readOn(Read read) {
-        // A stream's share of the disk follows its share of the queue, so the largest reducers do not end last.
-        long aheadBytes = Math.min(
-                Math.max(READ_ON_MIN_BYTES, Math.min(READ_ON_MAX_BYTES, read.sizeBytes / 4)), capacityBytes() / 16);
-        if (queuesLoads() && read.hintedBytes < Math.min(read.sizeBytes, read.sentBytes + aheadBytes)) {
-            long end = Math.min(read.sizeBytes, read.sentBytes + 2 * aheadBytes);
-            actions.readOn(read.output.file, read.block().offset() + read.hintedBytes, end - read.hintedBytes);
-            read.hintedBytes = end;
-        }
     }
 
     void loadIndexes(LocalShuffle shuffle) {

@@ -17,17 +17,15 @@ final class DiskTurns implements DiskGate.Valve {
     /** A stage's first reducers show themselves in any order, so its queue deepens only this fast. */
     private static final long GATHER_NANOS_PER_SEEK = 2_000_000;
 
-    private static final int LONG_STREAMS_MAX = 12;
-
     final Gates gates;
     final ReadAhead readAhead;
     final Steerer steerer;
     final Fetches fetches;
+    final PerDisk<LongReads> longReads;
 
     private final BlockCache cache;
     private final Guide guide;
     private final Inventory inventory;
-    private final boolean toldLimit;
     private final long seekBytes;
     private final long depthBytes;
     private long cacheVersion;
@@ -47,8 +45,8 @@ final class DiskTurns implements DiskGate.Valve {
         gates = new Gates(settings, nicBytesPerSecond, cache.queuesLoads(), inventory, this);
         readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
         steerer = new Steerer(actions, gates, readAhead);
-        fetches = new Fetches(settings, actions, cache, guide, gates, readAhead, steerer);
-        toldLimit = settings.streamsPerDisk().isPresent();
+        longReads = new PerDisk<>(disk -> new LongReads(actions, cache, settings.largeFetch().bytes()));
+        fetches = new Fetches(settings, actions, cache, guide, gates, readAhead, steerer, longReads);
         seekBytes = settings.largeFetch().bytes();
         depthBytes = DEPTH_SEEKS * seekBytes;
     }
@@ -67,7 +65,7 @@ final class DiskTurns implements DiskGate.Valve {
             fetches.routeAll(nowNanos);
             for (int disk = 0; cache.queuesLoads() && disk < gates.all.size(); disk++) {
                 fillQueue(disk, nowNanos);
-                releaseLong(gates.of(disk), nowNanos);
+                readLong(disk, nowNanos);
             }
             gates.decide(nowNanos);
         } while (!fetches.areRouted());
@@ -102,9 +100,11 @@ final class DiskTurns implements DiskGate.Valve {
     }
 
     @Override
-    public boolean use(int disk, @Nullable Read waiter, long nowNanos) {
+    public boolean use(int disk, @Nullable Read next, long nowNanos) {
         DiskGate gate = gates.of(disk);
-        Block range = gate.loadFailed ? null : readAhead.propose(disk, waiter, nowNanos);
+        Block range = gate.loadFailed ? null : readAhead.propose(disk, next, nowNanos);
+        // A long fetch waits at the gate, but takes its turn from LongReads.
+        Read waiter = next != null && readAhead.isLong(next) ? oldestShort(gate) : next;
         Bundle bundle = waiter == null ? null : waiter.bundle;
         if (range != null && gate.loadingBytes() >= depthBytes) {
             return false;
@@ -161,19 +161,17 @@ final class DiskTurns implements DiskGate.Valve {
         }
     }
 
-    /** The kernel reads far ahead of a long block, so a disk loses little to many at once, and no reducer idles. */
-    private void releaseLong(DiskGate gate, long nowNanos) {
-        while (!toldLimit && gate.streams() < LONG_STREAMS_MAX) {
-            Read best = null;
-            for (Read waiter : gate.queue.reads) {
-                boolean isLong = waiter.large && readAhead.isQueued(waiter.output) && !readAhead.loadsFirst(waiter);
-                best = isLong && (best == null || waiter.rank < best.rank) ? waiter : best;
-            }
-            if (best == null) {
-                return;
-            }
-            fetches.release(best, nowNanos);
+    private void readLong(int disk, long nowNanos) {
+        LongReads reads = longReads.of(disk);
+        for (Read read; (read = reads.nextToRelease()) != null; ) {
+            fetches.release(read, nowNanos);
+            fetches.routeAll(nowNanos);
         }
+        reads.fill(gates.of(disk).queue.reads, readAhead.queued.on(disk), readAhead::isLong, nowNanos);
+    }
+
+    private @Nullable Read oldestShort(DiskGate gate) {
+        return gate.queue.reads.stream().filter(read -> !readAhead.isLong(read)).findFirst().orElse(null);
     }
 
     private boolean loadMissing(Read read, long nowNanos) {

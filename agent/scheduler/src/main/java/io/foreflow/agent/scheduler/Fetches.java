@@ -20,6 +20,7 @@ final class Fetches {
     private final Gates gates;
     private final ReadAhead readAhead;
     private final Steerer steerer;
+    private final PerDisk<LongReads> longReads;
     private final BundleAdmission bundles;
     private final boolean toldLimit;
     /** While a connection owes more, a disk would wait for it. */
@@ -44,7 +45,9 @@ final class Fetches {
             Guide guide,
             Gates gates,
             ReadAhead readAhead,
-            Steerer steerer) {
+            Steerer steerer,
+            PerDisk<LongReads> longReads) {
+        this.longReads = longReads;
         this.actions = actions;
         this.cache = cache;
         this.guide = guide;
@@ -85,7 +88,6 @@ final class Fetches {
         read.activeNanos = bytes > 0 ? nowNanos : read.activeNanos;
         if (read.stage == Read.Stage.RUNNING) {
             gates.progressed(read, bytes, nowNanos);
-            readOn(read);
         }
     }
 
@@ -243,7 +245,9 @@ final class Fetches {
                 cache.setDone(read.output, read.firstPartition, read.endPartition, true);
             }
             gates.touch(read.output.disk).run(read, nowNanos);
-            readOn(read);
+            if (read.large && readAhead.isQueued(read.output)) {
+                longReads.of(read.output.disk).released(read);
+            }
         } else {
             read.fetch.wasReadAhead = true;
             cache.refresh(read.output, read.firstPartition, nowNanos);
@@ -251,12 +255,6 @@ final class Fetches {
         }
         if (read.bundle != null) {
             unrouted.add(read);
-        }
-    }
-
-    private void readOn(Read read) {
-        if (read.large && readAhead.isQueued(read.output)) {
-            cache.readOn(read);
         }
     }
 

@@ -43,8 +43,8 @@ public interface HostScheduler extends Observer, Guidance {
         /** Reads the output's index, which the framework needs before any of its blocks. Nothing answers. */
         default void loadIndex(MapOutput output) {}
 
-        /** Starts to read some bytes that the server is about to. Nothing answers. */
-        default void readOn(MapOutput output, long offset, long lengthBytes) {}
+        /** Reads some bytes that the server is about to. The caller answers with {@link #readOnEnded}, even if it fails. */
+        default void readOn(ReadOn run) {}
 
         /** Gives up whatever the cache holds of a range, however it came there. */
         void drop(Block range);
@@ -96,6 +96,8 @@ public interface HostScheduler extends Observer, Guidance {
     void ended(Fetch fetch, boolean complete, long nowNanos);
 
     void loadEnded(Load load, Load.Outcome outcome, long nowNanos);
+
+    default void readOnEnded(ReadOn run, long nowNanos) {}
 
     /**
      * Acts on timers and sends batched reports. Call it after each batch of events, and again after the returned

@@ -283,6 +283,11 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public void readOnEnded(ReadOn run, long nowNanos) {
+        turns.longReads.of(run.read.output.disk).ended(run);
+    }
+
+    @Override
     public void topologyChanged(Topology topology) {
         hosts = topology.hosts().size();
         guide.topologyChanged(topology);

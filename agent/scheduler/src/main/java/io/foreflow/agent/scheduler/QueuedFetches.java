@@ -4,6 +4,7 @@ import io.foreflow.common.model.Block;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class QueuedFetches implements ReadPolicy {
     private final BlockCache cache;
     private final Neighbours neighbours;
+    private final Predicate<Read> isLong;
     private final PerDisk<Set<Read>> queued = new PerDisk<>(disk -> new ReferenceLinkedOpenHashSet<>());
     private int count;
 
-    QueuedFetches(BlockCache cache, Neighbours neighbours) {
+    /** @param isLong picks the fetches that are left to {@link LongReads} */
+    QueuedFetches(BlockCache cache, Neighbours neighbours, Predicate<Read> isLong) {
+        this.isLong = isLong;
         this.cache = cache;
         this.neighbours = neighbours;
     }
@@ -27,6 +31,10 @@ final class QueuedFetches implements ReadPolicy {
 
     void remove(Read read) {
         count -= queued.of(read.output.disk).remove(read) ? 1 : 0;
+    }
+
+    Set<Read> on(int disk) {
+        return queued.of(disk);
     }
 
     void forEach(Consumer<Read> action) {
@@ -50,6 +58,7 @@ final class QueuedFetches implements ReadPolicy {
 
     private boolean isWorthReading(Read read) {
         return !read.braked
+                && !isLong.test(read)
                 && read.sizeBytes > 0
                 && !read.output.removed
                 && !cache.isDone(read.output, read.firstPartition)

@@ -40,8 +40,10 @@ final class Read extends DiskStream {
     Bundle bundle;
 
     long sentBytes;
-    /** How much of it the kernel has been asked to read. */
-    long hintedBytes;
+    /** How much of it {@link LongReads} has had the kernel read, and whether the first of that has arrived. */
+    long queuedBytes;
+
+    boolean hasFirstRun;
     /** When it arrived, or last made progress. */
     long activeNanos;
 

@@ -29,6 +29,7 @@ final class ReadAhead {
     private final Runs runs;
     private final SpareRuns spareRuns;
     private final boolean enabled;
+    private final boolean toldLimit;
     private final long memoryMinBytes;
     final Evictions evictions;
     final CriticalReducers critical;
@@ -45,6 +46,7 @@ final class ReadAhead {
         this.inventory = inventory;
         this.gates = gates;
         enabled = settings.readAhead();
+        toldLimit = settings.streamsPerDisk().isPresent();
         memoryMinBytes = MEMORY_SEEKS_MIN * settings.largeFetch().bytes();
         runs = new Runs(cache, settings.largeFetch().bytes());
         evictions = new Evictions(cache);
@@ -54,7 +56,7 @@ final class ReadAhead {
         workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
         localReducers = new LocalReducers(cache, gangs);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
-        queued = new QueuedFetches(cache, neighbours);
+        queued = new QueuedFetches(cache, neighbours, this::isLong);
         policies = List.of(localReducers, gangs, critical, neighbours, queued, workAhead);
     }
 
@@ -226,6 +228,11 @@ final class ReadAhead {
                 && read.output.shuffle.live
                 && !read.output.removed
                 && read.sizeBytes <= Math.min(cache.capacityBytes() / 4, runs.usualBytes / 2);
+    }
+
+    /** Whether a fetch that misses is read by {@link LongReads} while it is being sent. */
+    boolean isLong(Read read) {
+        return !toldLimit && read.large && isQueued(read.output) && !loadsFirst(read);
     }
 
     private void follow(LocalShuffle shuffle, long nowNanos) {

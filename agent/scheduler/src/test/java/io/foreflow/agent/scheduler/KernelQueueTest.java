@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -20,6 +21,7 @@ class KernelQueueTest {
     private static final class PageCacheHost extends CacheHost {
         final List<Block> refreshed = new ArrayList<>();
         final List<MapOutput> indexes = new ArrayList<>();
+        final List<ReadOn> runs = new ArrayList<>();
         long readOnBytes;
 
         @Override
@@ -45,9 +47,26 @@ class KernelQueueTest {
         }
 
         @Override
-        public void readOn(MapOutput output, long offset, long lengthBytes) {
-            assertThat(offset + lengthBytes).isLessThanOrEqualTo(output.offsetOf(output.partitions()));
-            readOnBytes += lengthBytes;
+        public void readOn(ReadOn run) {
+            assertThat(run.lengthBytes()).isPositive();
+            assertThat(run.offset() + run.lengthBytes()).isLessThanOrEqualTo(run.output().offsetOf(run.output().partitions()));
+            runs.add(run);
+            readOnBytes += run.lengthBytes();
+        }
+
+        ReadOn finishRun() {
+            ReadOn run = runs.remove(0);
+            scheduler.readOnEnded(run, nowNanos);
+            scheduler.advance(nowNanos);
+            return run;
+        }
+
+        List<MapOutput> finishRuns() {
+            List<MapOutput> order = new ArrayList<>();
+            while (!runs.isEmpty()) {
+                order.add(finishRun().output());
+            }
+            return order;
         }
     }
 
@@ -180,15 +199,67 @@ class KernelQueueTest {
     }
 
     @Test
-    void aLongBlockIsReleasedAtOnceAndTheKernelKeepsAheadOfIt() {
+    void aLongBlockIsReleasedAfterItsFirstRunAndTheKernelKeepsAheadOfIt() {
         Fetch fetch = host.request(host.find(0, 1, 4, 200 * MB).get(0), 0);
+        assertThat(host.released).isEmpty();
+        host.finishRun();
         assertThat(host.released).containsExactly(fetch);
 
         for (long sent = 0; sent < 200 * MB; sent += MB) {
-            assertThat(host.readOnBytes).isBetween(Math.min(200 * MB, sent + 15 * MB), sent + 32 * MB);
+            host.finishRuns();
+            assertThat(host.readOnBytes).isBetween(Math.min(200 * MB, sent + 32 * MB), sent + 48 * MB);
             host.scheduler.progressed(fetch, MB, host.nowNanos);
+            host.scheduler.advance(host.nowNanos);
         }
         assertThat(host.readOnBytes).isEqualTo(200 * MB);
+    }
+
+    @Test
+    void longBlocksAreReadOneAfterAnotherAndTheLongerGoesFirst() {
+        MapOutput first = host.find(0, 1, 4, 30 * MB).get(0);
+        List<MapOutput> others = host.find(1, 2, 4, 20 * MB);
+        host.request(first, 0);
+        host.request(others.get(0), 0);
+        host.nowNanos += 100_000_000;
+        host.request(new Fetch(new Block(others.get(1), 1, 3), 1));
+
+        List<MapOutput> order = host.finishRuns();
+        assertThat(order.stream().distinct()).containsExactly(first, others.get(1), others.get(0));
+        assertThat(order).isSortedAccordingTo(Comparator.comparingInt(order::indexOf));
+        assertThat(host.released).hasSize(3);
+    }
+
+    @Test
+    void aReaderThatTakesNothingOfALongBlockHoldsUpNoOther() {
+        List<MapOutput> outputs = host.find(0, 40, 4, 500 * MB);
+        for (MapOutput output : outputs) {
+            Fetch fetch = host.request(output, 0);
+            host.finishRuns();
+            assertThat(host.released).contains(fetch);
+        }
+    }
+
+    @Test
+    void aLongBlockThatWaitsForItsConnectionIsReadMeanwhile() {
+        List<MapOutput> outputs = host.find(0, 2, 4, 30 * MB);
+        Connection connection = new Connection();
+        Fetch first = host.request(fetchOn(connection, new Block(outputs.get(0), 0, 1)));
+        host.finishRuns();
+        Fetch second = host.request(fetchOn(connection, new Block(outputs.get(1), 1, 2)));
+        host.finishRuns();
+        assertThat(host.readOnBytes).isEqualTo(60 * MB);
+        assertThat(host.released).containsExactly(first);
+
+        host.send(first);
+        assertThat(host.released).contains(second);
+    }
+
+    @Test
+    void aShortBlockDoesNotWaitBehindLongOnes() {
+        host.find(0, 3, 4, 40 * MB).forEach(output -> host.request(output, 0));
+        Fetch small = host.request(host.find(1, 1, 1, 100_000).get(0), 0);
+        host.finishLoads();
+        assertThat(host.released).containsExactly(small);
     }
 
     static IntStream seeds() {
@@ -236,11 +307,23 @@ class KernelQueueTest {
         assertThat(host.scheduler.cachedBytes()).isZero();
     }
 
+    private static Fetch fetchOn(Connection connection, Block block) {
+        return new Fetch(block, 1) {
+            @Override
+            protected Connection connection() {
+                return connection;
+            }
+        };
+    }
+
     private void work(Set<Fetch> open, Load.Outcome outcome) {
         host.nowNanos += 1_000_000;
         host.scheduler.advance(host.nowNanos);
         if (!host.loads.isEmpty()) {
             host.finishLoad(outcome);
+        }
+        if (!host.runs.isEmpty()) {
+            host.finishRun();
         }
         while (!host.released.isEmpty()) {
             Fetch fetch = host.released.remove(0);

@@ -5,6 +5,7 @@ import io.foreflow.agent.proxy.BytesInTransit;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.scheduler.ReadOn;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Steering;
@@ -86,9 +87,14 @@ final class SchedulerActions implements HostScheduler.Actions {
     }
 
     @Override
-    public void readOn(MapOutput output, long offset, long lengthBytes) {
+    public void readOn(ReadOn run) {
+        MapOutput output = run.output();
+        Runnable ended = () -> dispatcher.scheduler().readOnEnded(run, dispatcher.heard(timers.nanoTime()));
         if (dispatcher.isActive()) {
-            cache.startLoad(new Cache.Range(output.disk(), dispatcher.adapter().fileOf(output), offset, lengthBytes));
+            cache.load(new Cache.Range(output.disk(), dispatcher.adapter().fileOf(output), run.offset(), run.lengthBytes()))
+                    .thenRun(() -> timers.execute(ended));
+        } else {
+            timers.execute(ended);
         }
     }
 

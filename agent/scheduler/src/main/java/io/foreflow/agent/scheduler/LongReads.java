@@ -1,0 +1,134 @@
+package io.foreflow.agent.scheduler;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one disk's long blocks into the page cache, one after another, while the server sends them. Left to itself the
+ * server would read them all at once, {@code read_ahead_kb} at a time, and loading a block whole before its release would
+ * keep its reducer waiting twice. So a fetch is released when its first run has arrived, and the next block begins when
+ * the last is all in the kernel's queue, or its reader has fallen behind. journal/map-stage.md has the figures.
+ */
+final class LongReads {
+    private static final int RUN_SEEKS = 8;
+
+    /** Another run is queued while less than this is. */
+    private static final int DEPTH_SEEKS = 16;
+
+    /** How far a block is read ahead of its reader at most. */
+    private static final int LEAD_SEEKS = 48;
+
+    /**
+     * A reducer fetches about one long block at a time, so the one with the longest would end last. A block therefore counts as
+     * having waited this much longer for each byte, which is a few times what reading and sending it take.
+     */
+    private static final long HEAD_START_NANOS_PER_BYTE = 60;
+
+    /** A reader that has taken nothing for this long no longer has a share of the memory. */
+    private static final long STILL_NANOS = 2_000_000_000L;
+
+    private final HostScheduler.Actions actions;
+    private final BlockCache cache;
+    private final long seekBytes;
+
+    /** The fetches of which some has been queued or sent, oldest first. */
+    private final List<Read> begun = new ArrayList<>();
+
+    private long queuedBytes;
+
+    LongReads(HostScheduler.Actions actions, BlockCache cache, long seekBytes) {
+        this.actions = actions;
+        this.cache = cache;
+        this.seekBytes = seekBytes;
+    }
+
+    /** The server is reading this block from the disk, though it may not have had its turn. */
+    void released(Read read) {
+        if (read.queuedBytes == 0) {
+            begun.add(read);
+        }
+    }
+
+    void ended(ReadOn run) {
+        queuedBytes -= run.lengthBytes();
+        run.read.hasFirstRun = true;
+    }
+
+    /** Of the fetches that wait only for the disk, returns the most urgent whose first run has arrived. */
+    @Nullable
+    Read nextToRelease() {
+        return mostUrgent(begun, read -> read.hasFirstRun && read.stage == Read.Stage.WAITING);
+    }
+
+    /**
+     * Keeps the disk's queue filled from the blocks that have been begun, and then from those that wait for the disk.
+     *
+     * @param blocked fetches that wait for their connections, which come last, and only while runs can stay whole
+     */
+    void fill(Collection<Read> waiting, Collection<Read> blocked, Predicate<Read> isLong, long nowNanos) {
+        if (begun.isEmpty() && waiting.isEmpty() && blocked.isEmpty()) {
+            return;
+        }
+        Predicate<Read> isNew = read -> read.queuedBytes == 0 && isLong.test(read);
+        begun.removeIf(read -> read.stage == Read.Stage.ENDED || read.stage == Read.Stage.CACHED);
+        while (queuedBytes < DEPTH_SEEKS * seekBytes) {
+            long leadBytes = leadBytes(nowNanos);
+            long runBytes = Math.min(RUN_SEEKS * seekBytes, leadBytes / 2);
+            Read read = firstBehind(leadBytes - runBytes);
+            if (read == null) {
+                read = mostUrgent(waiting, isNew);
+                read = read == null && runBytes == RUN_SEEKS * seekBytes ? mostUrgent(blocked, isNew) : read;
+                if (read == null) {
+                    return;
+                }
+                begun.add(read);
+            }
+            read.queuedBytes = Math.max(read.queuedBytes, read.sentBytes);
+            ReadOn run = new ReadOn(read, Math.min(runBytes, read.sizeBytes - read.queuedBytes));
+            read.queuedBytes += run.lengthBytes();
+            queuedBytes += run.lengthBytes();
+            actions.readOn(run);
+        }
+    }
+
+    /** The blocks that are moving, and one more, share half of the memory. */
+    private long leadBytes(long nowNanos) {
+        int moving = 1;
+        for (Read read : begun) {
+            moving += read.isHeld() || nowNanos - read.activeNanos < STILL_NANOS ? 1 : 0;
+        }
+        return Math.max(seekBytes, Math.min(LEAD_SEEKS * seekBytes, cache.capacityBytes() / 2 / moving));
+    }
+
+    private @Nullable Read firstBehind(long leadBytes) {
+        for (Read read : begun) {
+            if (Math.max(read.queuedBytes, read.sentBytes) < read.sizeBytes
+                    && read.queuedBytes - read.sentBytes <= leadBytes) {
+                return read;
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Read mostUrgent(Collection<Read> reads, Predicate<Read> test) {
+        Read best = null;
+        for (Read read : reads) {
+            if (test.test(read) && (best == null || goesBefore(read, best))) {
+                best = read;
+            }
+        }
+        return best;
+    }
+
+    private static boolean goesBefore(Read one, Read other) {
+        if (one.overdue != other.overdue) {
+            return one.overdue;
+        } else if (one.output.shuffle != other.output.shuffle && !one.overdue && one.rank != other.rank) {
+            return one.rank < other.rank;
+        }
+        return one.arrivedNanos - other.arrivedNanos < (one.sizeBytes - other.sizeBytes) * HEAD_START_NANOS_PER_BYTE;
+    }
+}
