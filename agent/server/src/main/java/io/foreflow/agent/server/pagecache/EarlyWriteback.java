@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Keeps one disk's short-lived files off the disk. For up to 200 partitions, a Spark map fills a scratch file for each,
@@ -50,9 +49,22 @@ final class EarlyWriteback implements Chore.Round {
 
     private static final long PAUSE_MAX_NANOS = 100_000_000;
 
+    /**
+     * When this many of the last 16 writes were slow to start, the disk's queue is full. That holds the kernel back too,
+     * which then merges small writes and gets to few scratch files in time, so it is left alone for a while.
+     */
+    private static final int SLOW_WRITES_MAX = 10;
+
+    static final long STAND_ASIDE_NANOS = 30_000_000_000L;
+
     /** Says how much memory is dirty now. */
     interface Gauge {
         DirtyMemory read() throws IOException;
+    }
+
+    interface Writer {
+        /** Starts to write what is dirty of the file before {@code end}. Returns whether the kernel took that at once. */
+        boolean start(Path path, long end);
     }
 
     private record Candidate(Path path, long worth) {}
@@ -60,7 +72,7 @@ final class EarlyWriteback implements Chore.Round {
     private final TaskFiles files;
     private final int disks;
     private final Gauge gauge;
-    private final ObjLongConsumer<Path> writer;
+    private final Writer writer;
 
     /** How far each file has been written. Tasks only append. */
     private final Object2LongMap<Path> writtenBytes = new Object2LongOpenHashMap<>();
@@ -69,15 +81,15 @@ final class EarlyWriteback implements Chore.Round {
     private final Queue<Candidate> ranked =
             new PriorityQueue<>(Comparator.comparingLong(Candidate::worth).reversed());
 
+    /** A bit for each of the last 16 writes. */
+    private short slowWrites;
+
     private long rankedNanos;
     private boolean isNeeded;
     private long neededNanos;
 
-    /**
-     * @param disks how many the host has, over which tasks spread their scratch files evenly
-     * @param writer starts to write a file up to an offset
-     */
-    EarlyWriteback(TaskFiles files, int disks, Gauge gauge, ObjLongConsumer<Path> writer) {
+    /** @param disks how many the host has, over which tasks spread their scratch files evenly */
+    EarlyWriteback(TaskFiles files, int disks, Gauge gauge, Writer writer) {
         this.files = files;
         this.disks = disks;
         this.gauge = gauge;
@@ -102,6 +114,10 @@ final class EarlyWriteback implements Chore.Round {
         if (dirty.bytesAbove(SCRATCH_SHARE) > 0) {
             writeScratch(dirty.bytesAbove(SCRATCH_RELIEVED_SHARE) / disks, nowNanos);
         }
+        if (isQueueFull()) {
+            slowWrites = 0;
+            return STAND_ASIDE_NANOS;
+        }
         return Math.max(PAUSE_MIN_NANOS, Math.min(PAUSE_MAX_NANOS, -dirty.bytesAbove(SCRATCH_SHARE)));
     }
 
@@ -114,7 +130,7 @@ final class EarlyWriteback implements Chore.Round {
                             !files.scratch().contains(path) && !files.outputs().contains(path));
         }
         List<Path> finished = files.takeFinished();
-        finished.forEach(path -> writer.accept(path, Long.MAX_VALUE));
+        finished.forEach(path -> write(path, Long.MAX_VALUE));
         boolean wrote = !finished.isEmpty();
         for (Path path : files.outputs()) {
             long end = files.sizeBytes(path) / OUTPUT_STEP_BYTES * OUTPUT_STEP_BYTES;
@@ -131,7 +147,7 @@ final class EarlyWriteback implements Chore.Round {
             rank();
             rankedNanos = nowNanos;
         }
-        for (long leftBytes = bytes; leftBytes > 0 && !ranked.isEmpty(); ) {
+        for (long leftBytes = bytes; leftBytes > 0 && !ranked.isEmpty() && !isQueueFull(); ) {
             Path path = ranked.remove().path;
             long unwrittenBytes = unwrittenBytes(path);
             if (unwrittenBytes >= SCRATCH_LEAST_BYTES) {
@@ -157,8 +173,12 @@ final class EarlyWriteback implements Chore.Round {
         return (files.sizeBytes(path) & -Kernel.PAGE_BYTES) - writtenBytes.getLong(path);
     }
 
+    private boolean isQueueFull() {
+        return Integer.bitCount(slowWrites & 0xffff) >= SLOW_WRITES_MAX;
+    }
+
     private void write(Path path, long end) {
-        writer.accept(path, end);
+        slowWrites = (short) (slowWrites << 1 | (writer.start(path, end) ? 0 : 1));
         writtenBytes.put(path, end);
     }
 }

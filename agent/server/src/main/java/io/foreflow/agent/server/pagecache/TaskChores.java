@@ -24,7 +24,6 @@ final class TaskChores {
     private static final double SPILL_SHARE = 0.1;
 
     private static final Path VMSTAT = Path.of("/proc/vmstat");
-    private static final Logger LOG = LoggerFactory.getLogger(TaskChores.class);
 
     private final LongSupplier spareBytes;
     private final List<Chore> chores = new ArrayList<>();
@@ -44,7 +43,7 @@ final class TaskChores {
             chores.add(new Chore(
                     "writeback-" + disk,
                     WRITEBACK_SHARE / count,
-                    new EarlyWriteback(files, count, () -> DirtyMemory.read(VMSTAT), this::startWriting)));
+                    new EarlyWriteback(files, count, () -> DirtyMemory.read(VMSTAT), new WriteStarter(earlyWrites))));
             chores.add(new Chore(
                     "spills-" + disk,
                     SPILL_SHARE / count,
@@ -59,14 +58,5 @@ final class TaskChores {
         FunctionCounter.builder("foreflow_agent_spill_read_ahead_bytes", spillBytes, AtomicLong::get)
                 .description("Bytes of tasks' spills that were read ahead of their merges.")
                 .register(metrics);
-    }
-
-    private void startWriting(Path path, long end) {
-        try (RegularFile file = RegularFile.open(path)) {
-            Kernel.startWriting(file, Math.min(end, file.sizeBytes()));
-            earlyWrites.incrementAndGet();
-        } catch (IOException e) {
-            LOG.trace("Could not write early: {}", e.toString());
-        }
     }
 }

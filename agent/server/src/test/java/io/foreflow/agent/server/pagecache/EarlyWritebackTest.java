@@ -26,6 +26,7 @@ class EarlyWritebackTest {
     private final TaskFiles files = new TaskFiles();
     private final Map<Path, Long> dirtyBytes = new HashMap<>();
     private final List<String> written = new ArrayList<>();
+    private boolean isQueueFull;
     private long nowNanos;
     private long thresholdBytes = 8 * MIB;
     private final EarlyWriteback writeback =
@@ -79,6 +80,18 @@ class EarlyWritebackTest {
     }
 
     @Test
+    void standsAsideWhereTheDisksQueueIsFull() throws IOException {
+        isQueueFull = true;
+        appendToScratch(0, 200, 64 * KIB);
+        assertThat(runLater()).isEqualTo(EarlyWriteback.STAND_ASIDE_NANOS);
+        assertThat(written).hasSizeLessThan(16);
+
+        isQueueFull = false;
+        assertThat(runLater()).isLessThan(EarlyWriteback.STAND_ASIDE_NANOS);
+        assertThat(dirtyBytes()).isLessThan(thresholdBytes);
+    }
+
+    @Test
     void forgetsAFileWhoseDeletionWasNotHeard() throws IOException {
         appendToScratch(0, 128, 64 * KIB);
         Files.delete(directory.resolve("scratch5"));
@@ -110,9 +123,10 @@ class EarlyWritebackTest {
         return path;
     }
 
-    private void write(Path path, long end) {
+    private boolean write(Path path, long end) {
         written.add(path.getFileName().toString());
         dirtyBytes.put(path, Math.max(0, files.sizeBytes(path) - end));
+        return !isQueueFull;
     }
 
     private long dirtyBytes() {
