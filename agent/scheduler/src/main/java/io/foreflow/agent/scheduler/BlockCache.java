@@ -27,8 +27,6 @@ final class BlockCache {
 
     private static final long REFRESH_MAX_BYTES = 8_000_000;
 
-
-
     /** Some work goes through the held blocks one by one, and more would stall the loop. */
     private static final int HELD_BLOCKS_MAX = 1_000_000;
 

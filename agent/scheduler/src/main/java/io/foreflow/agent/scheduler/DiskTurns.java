@@ -45,7 +45,8 @@ final class DiskTurns implements DiskGate.Valve {
         gates = new Gates(settings, nicBytesPerSecond, cache.queuesLoads(), inventory, this);
         readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
         steerer = new Steerer(actions, gates, readAhead);
-        longReads = new PerDisk<>(disk -> new LongReads(actions, cache, settings.largeFetch().bytes()));
+        longReads = new PerDisk<>(
+                disk -> new LongReads(actions, cache, settings.largeFetch().bytes()));
         fetches = new Fetches(settings, actions, cache, guide, gates, readAhead, steerer, longReads);
         seekBytes = settings.largeFetch().bytes();
         depthBytes = DEPTH_SEEKS * seekBytes;
@@ -171,7 +172,10 @@ final class DiskTurns implements DiskGate.Valve {
     }
 
     private @Nullable Read oldestShort(DiskGate gate) {
-        return gate.queue.reads.stream().filter(read -> !readAhead.isLong(read)).findFirst().orElse(null);
+        return gate.queue.reads.stream()
+                .filter(read -> !readAhead.isLong(read))
+                .findFirst()
+                .orElse(null);
     }
 
     private boolean loadMissing(Read read, long nowNanos) {

@@ -49,7 +49,8 @@ class KernelQueueTest {
         @Override
         public void readOn(ReadOn run) {
             assertThat(run.lengthBytes()).isPositive();
-            assertThat(run.offset() + run.lengthBytes()).isLessThanOrEqualTo(run.output().offsetOf(run.output().partitions()));
+            assertThat(run.offset() + run.lengthBytes())
+                    .isLessThanOrEqualTo(run.output().offsetOf(run.output().partitions()));
             runs.add(run);
             readOnBytes += run.lengthBytes();
         }

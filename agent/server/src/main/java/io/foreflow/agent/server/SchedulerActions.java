@@ -91,7 +91,8 @@ final class SchedulerActions implements HostScheduler.Actions {
         MapOutput output = run.output();
         Runnable ended = () -> dispatcher.scheduler().readOnEnded(run, dispatcher.heard(timers.nanoTime()));
         if (dispatcher.isActive()) {
-            cache.load(new Cache.Range(output.disk(), dispatcher.adapter().fileOf(output), run.offset(), run.lengthBytes()))
+            cache.load(new Cache.Range(
+                            output.disk(), dispatcher.adapter().fileOf(output), run.offset(), run.lengthBytes()))
                     .thenRun(() -> timers.execute(ended));
         } else {
             timers.execute(ended);

@@ -1,17 +1,13 @@
 package io.foreflow.agent.server.pagecache;
 
-import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs {@link EarlyWriteback} and {@link SpillReadAhead} for each disk. Each has a thread, so that a disk that hangs
