@@ -97,6 +97,9 @@ miss. So logs have an inotify instance of their own, and are read lazily only on
 - **Waking less often with `SO_RCVLOWAT`**, for the same reason.
 - **A rehearsal at start**, as the controller has. It would move about 1 s of compiling out of the first job, and into the moment when a restarted agent is busiest.
 
+A shorter time slice for the loop (`sched_setattr`, 0.3 ms) should let it preempt busy tasks. Beside three busy loops on its two cores, one
+fetch took 1.1 and 2.1 ms at the median with it, and 0.6 and 0.7 ms without.
+
 ## Finding out that it is no longer true
 
 A probe loads one random block that has not been sent, and never the block that is asked for, which the server may reach first. The first design

@@ -11,6 +11,8 @@ TWO_EXECUTORS = {
     "spark.executor.memory": "1400m",
     "spark.executor.extraJavaOptions": "-Xms1400m -XX:+AlwaysPreTouch -XX:-UsePerfData",
 }
+# On uneven machines Spark keeps slots idle for 3 s at a time, which would drown a difference of a few percent.
+NO_IDLE_SLOTS = {"spark.locality.wait": "0"}
 ENCRYPTED = {"spark.network.crypto.enabled": "true"}
 
 
@@ -48,9 +50,9 @@ WORKS = {
     "speculation": Work(["repartition:360:240:8000"], TUNED_RDD | SPECULATION, "reduce"),
     "two-executors": Work(["repartition:360:300:9000"], TUNED_RDD | TWO_EXECUTORS, "reduce"),
     "tiny-shuffles": Work(["tiny-shuffles:6:3:1000", "repartition:360:240:8000"], TUNED_RDD, stagger_s=10),
-    "short-queries": Work(["session:24:200:100"], memory_mb=None),
-    "cached": Work(["repartition:480:200:9600"], TUNED_RDD, memory_mb=None),
-    "cached-sql": Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL, memory_mb=None),
+    "short-queries": Work(["session:24:200:100"], NO_IDLE_SLOTS, memory_mb=None),
+    "cached": Work(["repartition:480:200:9600"], TUNED_RDD | NO_IDLE_SLOTS, memory_mb=None),
+    "cached-sql": Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL | NO_IDLE_SLOTS, memory_mb=None),
 }
 
 
