@@ -272,7 +272,7 @@ public final class ClusterPlanner implements Planner {
             List<ShuffleState> active = shuffles.active(nowNanos);
             Backlog backlog = new Backlog(layout, links, disks);
             urgency.weigh(active, backlog);
-            ordering.rank(precedence.lineUp(active, backlog, nowNanos), backlog);
+            ordering.rank(precedence.lineUp(active, backlog, nowNanos), backlog, nowNanos);
             Shuffles.stage(active, output);
             RunOrder.update(active, disks);
             roundIntervalNanos = Math.max(

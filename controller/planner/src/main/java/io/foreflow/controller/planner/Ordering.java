@@ -25,8 +25,6 @@ final class Ordering {
     private static final double SHARED_MAX = 4;
     /** Of the average host's load. Where all links are alike, hurrying their reducers would only undo the order. */
     private static final double CROWDED_FACTOR = 1.75;
-    /** Of the length of a reducer that would free a slot. */
-    private static final double SLOT_SLACK = 0.1;
     /** Of the slack that a shuffle would have if no disk were idling for it. */
     private static final double FEEDER_SLACK = 0.2;
 
@@ -42,7 +40,7 @@ final class Ordering {
 
     private static final double STAGE_MIN_SECONDS = 2;
 
-    private final FlatTopology layout;
+    private final SlotQueues slotQueues;
     private final DiskReadings disks;
     private final boolean brakes;
     private Ranks ranks = Ranks.NONE;
@@ -50,7 +48,7 @@ final class Ordering {
 
     Ordering(FlatTopology layout, DiskReadings disks, boolean brakes) {
         this.brakes = brakes;
-        this.layout = layout;
+        slotQueues = new SlotQueues(layout.hosts);
         this.disks = disks;
         bytesPerSecond = layout.nicBytesPerSecond;
     }
@@ -62,7 +60,7 @@ final class Ordering {
     }
 
     /** Takes the shuffles as {@link Precedence} lines them up, and fills the empty backlog as it goes. */
-    void rank(List<ShuffleState> order, Backlog backlog) {
+    void rank(List<ShuffleState> order, Backlog backlog, long nowNanos) {
         double totalBytes = 0;
         for (ShuffleState shuffle : order) {
             shuffle.finishSeconds = backlog.add(shuffle);
@@ -87,12 +85,12 @@ final class Ordering {
                 hurry(reducer, backlog);
             }
         }
-        freeSlots(order, backlog);
+        slotQueues.hurry(order, backlog, nowNanos);
         for (ShuffleState shuffle : order) {
             double share = shuffle.isCritical ? CRITICAL_SLACK : 1;
             shuffle.slackSeconds *= share;
             for (ReducerState reducer : shuffle.reducers.values()) {
-                reducer.slackSeconds *= share;
+                reducer.slackSeconds *= reducer.holdsUpCritical ? CRITICAL_SLACK : share;
                 reducer.lifted = reducer.slackSeconds < LIFT_MIN * shuffle.slackSeconds;
             }
         }
@@ -109,36 +107,12 @@ final class Ordering {
                 : Math.max(seconds, Math.min(SHARED_MAX * seconds, linkSeconds));
         ShuffleState shuffle = reducer.shuffle;
         double ofJob = JOB_MARGIN * seconds / shuffle.finishSeconds;
-        double ofNight = NIGHT_MARGIN * sharedSeconds / nightSeconds;
+        double allowedSeconds = shuffle.isInformed() ? shuffle.nightSeconds - shuffle.tailSeconds : nightSeconds;
+        double ofNight = NIGHT_MARGIN * sharedSeconds / Math.max(1e-3, allowedSeconds);
         reducer.slackSeconds = Math.min(
                 shuffle.slackSeconds * Math.max(JOB_SLACK_MIN / (1 + ofJob), 1 - ofJob),
                 nightSeconds * Math.max(NIGHT_SLACK_MIN / Math.pow(Math.max(1, ofNight), NIGHT_POWER), 1 - ofNight));
         reducer.braked = ofNight < 1 && shuffle.supply.stopped();
         reducer.critical = seconds > Math.max(STAGE_MIN_SECONDS, STAGE_SHARE * shuffle.finishSeconds);
-    }
-
-    /**
-     * Reducers that wait for a slot cannot be seen, and one of them may be all that a small job still needs. The hosts
-     * that run the most reducers are taken to be full, and each has its shortest reducer hurried out of the way.
-     */
-    private void freeSlots(List<ShuffleState> shuffles, Backlog backlog) {
-        int[] running = new int[layout.hosts];
-        ReducerState[] shortest = new ReducerState[layout.hosts];
-        int slots = 2;
-        for (ShuffleState shuffle : shuffles) {
-            for (ReducerState reducer : shuffle.reducers.values()) {
-                int host = reducer.host;
-                slots = Math.max(slots, ++running[host]);
-                if (running[host] == 1 || reducer.remainingBytes < shortest[host].remainingBytes) {
-                    shortest[host] = reducer;
-                }
-            }
-        }
-        for (int host = 0; host < layout.hosts; host++) {
-            if (running[host] == slots) {
-                ReducerState reducer = shortest[host];
-                reducer.slackSeconds = Math.min(reducer.slackSeconds, SLOT_SLACK * backlog.seconds(reducer));
-            }
-        }
     }
 }

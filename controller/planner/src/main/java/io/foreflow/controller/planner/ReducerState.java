@@ -16,6 +16,9 @@ final class ReducerState {
     /** It has a rank and class of its own, ahead of its shuffle's. */
     boolean lifted;
 
+    /** A shuffle on the critical path may be waiting for its slot. */
+    boolean holdsUpCritical;
+
     boolean braked;
     /** Its hosts should read its blocks ahead, and have been told so. */
     boolean critical;

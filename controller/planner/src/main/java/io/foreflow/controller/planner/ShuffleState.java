@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** What the planner knows of one shuffle. */
 final class ShuffleState {
@@ -32,6 +33,9 @@ final class ShuffleState {
     /** Every reducer that an agent has reported, by first partition. */
     final Int2ObjectLinkedOpenHashMap<Reducer> hints = new Int2ObjectLinkedOpenHashMap<>();
 
+    /** The round in which one of its reducers first ran. */
+    OptionalLong launchedNanos = OptionalLong.empty();
+
     final List<Reducer> unrelayed = new ArrayList<>();
     final GangWidth gangWidth = new GangWidth();
     /** What {@link RunOrder} has decided for the reducers that start next. */
@@ -52,7 +56,11 @@ final class ShuffleState {
     double dueSeconds;
     /** Within a tier, shuffles go in the order of their remaining bytes over this. */
     double weight = 1;
+    /** How long the rest of the night needs, or 0 if history cannot tell. */
+    double nightSeconds;
     /** The night will end later if it does. */
+    boolean isUrgent;
+    /** It is urgent, and much waits for it, so it passes other jobs' lifted reducers too. */
     boolean isCritical;
 
     double slackSeconds;
@@ -66,6 +74,10 @@ final class ShuffleState {
     ShuffleState(long key, int serial) {
         this.key = key;
         this.serial = serial;
+    }
+
+    boolean isInformed() {
+        return nightSeconds > 0;
     }
 
     /** Most of its reducers read only blocks too small to be announced. It need not have had a byte yet. */

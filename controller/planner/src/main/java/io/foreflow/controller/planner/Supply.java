@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 record Supply(boolean feeder, boolean braked, boolean stopped) {
     static final Supply FREE = new Supply(false, false, false);
 
-    /** A disk with this part of the night's longest backlog cannot afford to idle. */
+    /** A disk with this part of the longest backlog, and of the night if that is known, cannot afford to idle. */
     private static final double CRITICAL_SHARE = 0.6;
 
     private static final double HUNGRY_SECONDS = 5;
@@ -30,6 +30,8 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
     private static final double STOP_SECONDS = 42;
     /** The shuffle that has all of a disk's work brakes this much sooner, so that those with little of it run on. */
     private static final double OWNER_LEAD_SECONDS = 10;
+    /** One with the whole night to spare brakes this much sooner, since an urgent fetch can pass only a short queue. */
+    private static final double SPARE_LEAD_SECONDS = 15;
     /** A shuffle with less than this on a disk is no cause of its queue. */
     private static final double OWN_MIN_SECONDS = 3;
 
@@ -49,7 +51,7 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
                 double queued = disks.queuedSeconds(host, disk);
                 feeder |= queued < HUNGRY_SECONDS
                         && disks.streams(host, disk) <= HUNGRY_STREAMS_MAX
-                        && allSeconds > CRITICAL_SHARE * backlog.longestSeconds()
+                        && allSeconds > CRITICAL_SHARE * Math.max(backlog.longestSeconds(), shuffle.nightSeconds)
                         && ownSeconds > FEEDER_SHARE * allSeconds;
                 if (ownSeconds > OWN_MIN_SECONDS) {
                     queueSeconds = Math.max(queueSeconds, queued);
@@ -60,9 +62,12 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
         feeder &= !shuffle.reducers.isEmpty();
         // What will be over before a gate's longest hold cannot make a fetch wait longer than that.
         boolean lasting = shuffle.finishSeconds > STOP_SECONDS;
+        double spareShare = shuffle.isInformed()
+                ? Math.max(0, 1 - (shuffle.finishSeconds + shuffle.tailSeconds) / shuffle.nightSeconds)
+                : 0;
         return new Supply(
                 feeder,
-                lasting && (feeder ? queueSeconds : blameSeconds) > BRAKE_SECONDS,
+                lasting && (feeder ? queueSeconds : blameSeconds) > BRAKE_SECONDS - SPARE_LEAD_SECONDS * spareShare,
                 lasting && queueSeconds > STOP_SECONDS);
     }
 

@@ -16,12 +16,14 @@ import java.util.List;
  */
 final class Urgency {
     /** A weight grows by e for each such part of the night that the chain gains. */
-    private static final double WEIGHT_SCALE = 0.05;
+    private static final double WEIGHT_SCALE = 0.1;
     /** Shuffles far from the critical path all weigh about this, so that among them the smallest goes first. */
     private static final double WEIGHT_MIN = 0.01;
 
-    /** A chain of this part of the night is critical. */
-    private static final double CRITICAL_CHAIN = 0.9;
+    /** A chain of this part of the night is urgent. */
+    private static final double URGENT_CHAIN = 0.9;
+    /** With less of the night after it, the lift for its long reducers is enough. */
+    private static final double CRITICAL_TAIL = 0.1;
 
     private final Foresight foresight;
 
@@ -46,7 +48,8 @@ final class Urgency {
             shuffle.chainSeconds =
                     new Work(prospect.tailSeconds(), progress.get(i).aloneSeconds()).seconds();
             shuffle.weight = 1;
-            shuffle.isCritical = false;
+            shuffle.nightSeconds = 0;
+            shuffle.isUrgent = shuffle.isCritical = false;
         }
         if (!timed) {
             return;
@@ -55,7 +58,9 @@ final class Urgency {
         if (outlook.isInformed() && nightSeconds > 0) {
             for (ShuffleState shuffle : shuffles) {
                 shuffle.weight = WEIGHT_MIN + Math.exp((shuffle.chainSeconds / nightSeconds - 1) / WEIGHT_SCALE);
-                shuffle.isCritical = shuffle.chainSeconds > CRITICAL_CHAIN * nightSeconds;
+                shuffle.nightSeconds = nightSeconds;
+                shuffle.isUrgent = shuffle.chainSeconds > URGENT_CHAIN * nightSeconds;
+                shuffle.isCritical = shuffle.isUrgent && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
             }
         }
     }

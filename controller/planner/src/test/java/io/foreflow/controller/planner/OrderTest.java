@@ -1,6 +1,8 @@
 package io.foreflow.controller.planner;
 
+import static io.foreflow.controller.planner.TestCluster.DAY_MILLIS;
 import static io.foreflow.controller.planner.TestCluster.MB;
+import static io.foreflow.controller.planner.TestCluster.TONIGHT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.NodeId;
@@ -8,8 +10,10 @@ import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.JobRun;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
+import io.foreflow.wire.RunLogChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +153,57 @@ class OrderTest {
     }
 
     @Test
+    void aLargeShuffleGoesFirstOnceItsLongSuccessorIsKnown() {
+        cluster.demand(0, 1, 3000 * MB);
+        cluster.demand(1, 2, 1000 * MB);
+        cluster.run(1);
+        assertThat(rank(1, 0)).isGreaterThan(rank(2, 0));
+
+        learnThatALongJobWaitsForJob1();
+        cluster.run(3);
+        assertThat(rank(1, 0)).isLessThan(rank(2, 0));
+    }
+
+    @Test
+    void aShuffleWithTimeToSpareIsBrakedAtAShorterQueue() {
+        cluster.demand(0, 2, 30_000 * MB);
+        cluster.queue(0, 20);
+        cluster.run(2);
+        assertThat(braked(2)).isFalse();
+
+        learnThatALongJobWaitsForJob1();
+        cluster.run(3);
+        assertThat(braked(2)).isTrue();
+    }
+
+    @Test
+    void reducersMakeWayWhereACriticalShuffleMayBeWaitingForASlot() {
+        learnThatALongJobWaitsForJob1();
+        cluster.demand(0, 1, 3000 * MB);
+        cluster.demand(1, 2, 90_000 * MB);
+        for (int partition = 0; partition < 6; partition++) {
+            cluster.place(1, 2, partition, 2 + partition / 3, 1, (1000 + partition) * MB);
+        }
+        cluster.run(3);
+        assertThat(rank(2, 0)).isLessThan(rank(2, 1));
+        assertThat(rank(2, 1)).isEqualTo(rank(2, 2));
+
+        cluster.place(0, 1, 0, 4, 1, 100 * MB);
+        cluster.run(3);
+        // Hosts 2 and 3 fill up. A later shuffle starts on host 3, so job 1 is not waiting there.
+        cluster.place(1, 2, 6, 2, 1, 9000 * MB);
+        cluster.place(1, 3, 0, 3, 1, 9000 * MB);
+        cluster.run(3);
+        assertThat(List.of(rank(2, 0), rank(2, 1), rank(2, 2), rank(2, 3), rank(2, 4)))
+                .isSorted()
+                .doesNotHaveDuplicates();
+        assertThat(rank(2, 4)).isEqualTo(rank(2, 5));
+
+        cluster.run(30);
+        assertThat(rank(2, 4)).isLessThan(rank(2, 5));
+    }
+
+    @Test
     void aPriorityPutsALargeJobFirstButNotAheadOfAnotherTenantsShare() {
         cluster.demand(0, 1, 9000 * MB);
         cluster.demand(1, 2, 100 * MB);
@@ -194,6 +249,21 @@ class OrderTest {
 
         cluster.run(55);
         assertThat(rank(1, 0)).isLessThan(rank(2, 0));
+    }
+
+    private void learnThatALongJobWaitsForJob1() {
+        long lastNight = TONIGHT_MILLIS - DAY_MILLIS;
+        cluster.runs.apply(RunLogChange.newBuilder()
+                .addRuns(run("job1", lastNight).setEndMillis(lastNight + 100_000))
+                .addRuns(run("job2", lastNight).setEndMillis(lastNight + 200_000))
+                .addRuns(run("long", lastNight + 100_000).setEndMillis(lastNight + 5_000_000))
+                .addRuns(run("job1", TONIGHT_MILLIS).setId("job1"))
+                .addRuns(run("job2", TONIGHT_MILLIS).setId("job2"))
+                .build());
+    }
+
+    private static JobRun.Builder run(String name, long startMillis) {
+        return JobRun.newBuilder().setId(name + startMillis).setName(name).setStartMillis(startMillis);
     }
 
     private static JobRule rule(String yaml) {

@@ -5,6 +5,8 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.JobRule;
+import io.foreflow.controller.planner.jobs.Nights;
+import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
@@ -25,6 +27,8 @@ final class TestCluster implements Planner.Output {
     static final long MB = 1_000_000;
     static final long UPLINK = 1000 * MB;
     static final int SPINES = 4;
+    static final long DAY_MILLIS = 86_400_000;
+    static final long TONIGHT_MILLIS = 2 * DAY_MILLIS;
     private static final long STEP_NANOS = 250_000_000;
 
     /** What one of rack 0's uplinks shows in its counters. */
@@ -35,6 +39,7 @@ final class TestCluster implements Planner.Output {
         private long bytes;
     }
 
+    final RunLog runs = new RunLog();
     final ClusterPlanner planner;
     final Uplink[] uplinks = {new Uplink(), new Uplink(), new Uplink(), new Uplink()};
     final Map<Integer, List<Advice>> advice = new HashMap<>();
@@ -49,7 +54,15 @@ final class TestCluster implements Planner.Output {
 
     TestCluster(int ruleCapacity) {
         Topology topology = Topology.uniform(4, 2, SPINES, new Rate(1250 * MB), new Rate(UPLINK), ruleCapacity);
-        planner = new ClusterPlanner(PlannerSettings.DEFAULT, topology, Foresight.ofRules(() -> jobRules));
+        planner = new ClusterPlanner(
+                PlannerSettings.DEFAULT,
+                topology,
+                new Foresight(
+                        runs,
+                        Nights.DAYS,
+                        () -> jobRules,
+                        () -> TONIGHT_MILLIS + nowNanos / 1_000_000,
+                        Foresight.Learning.AT_ONCE));
         for (int i = 0; i < 8; i++) {
             planner.joined(new NodeId(NodeId.Role.AGENT, i), 0);
             planner.joined(new NodeId(NodeId.Role.LEAF, i / 2), 0);

@@ -1,0 +1,131 @@
+package io.foreflow.controller.planner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/**
+ * Hurries running reducers to make way for those that wait for a slot. These cannot be seen, and one of them may be all
+ * that a job still needs. The hosts that run the most are taken to be full, and each hurries its shortest reducer.
+ *
+ * <p>On a night that history describes, it also works out how far behind each host's queue is. Slots go first come, first
+ * served, so a reducer that starts shows that its host has served every shuffle launched before its own. Hosts that are far
+ * behind hurry more, and those on which an urgent shuffle may be waiting hurry most. The constants are from journal/slots.md.
+ */
+final class SlotQueues {
+    /** Of the length of a reducer that would free a slot. */
+    private static final double SLOT_SLACK = 0.1;
+    /** Each further reducer that is hurried on a host has this many times more slack. */
+    private static final double NEXT_SLACK = 3;
+
+    /** A host hurries one more reducer for each such time that its queue is behind. */
+    private static final double LAG_STEP_SECONDS = 30;
+
+    private static final int HURRIED_MAX = 3;
+    private static final int SLOTS_MIN = 2;
+    /** A reducer keeps its slot for a while after its last fetch. */
+    private static final long FULL_NANOS = 10_000_000_000L;
+    /** A few hosts may seem to run more reducers than they have slots, since one that was killed lingers. */
+    private static final int HOSTS_PER_OUTLIER = 20;
+    /** Of a reducer's bytes. Less than this, beyond the running reducers', does not show that another is waiting. */
+    private static final double WAITING_MIN = 0.3;
+
+    private final List<List<ReducerState>> running;
+    /** By host: every reducer of a shuffle that was launched before this has started. */
+    private final long[] servedNanos;
+    /** By host: it counts as full until then. */
+    private final long[] fullUntilNanos;
+
+    /** The most that hosts have run since the cluster was last idle. */
+    private int slots = SLOTS_MIN;
+
+    private boolean started;
+
+    SlotQueues(int hosts) {
+        running =
+                Stream.<List<ReducerState>>generate(ArrayList::new).limit(hosts).toList();
+        servedNanos = new long[hosts];
+        fullUntilNanos = new long[hosts];
+    }
+
+    /** Once a round, after the reducers' own slack is set. */
+    void hurry(List<ShuffleState> shuffles, Backlog backlog, long nowNanos) {
+        int fullest = observe(shuffles, nowNanos);
+        boolean isInformed = shuffles.stream().anyMatch(ShuffleState::isInformed);
+        long[] urgentLaunches = shuffles.stream()
+                .filter(shuffle -> shuffle.isUrgent && hasWaitingReducers(shuffle))
+                .flatMapToLong(shuffle -> shuffle.launchedNanos.stream())
+                .toArray();
+        for (int host = 0; host < running.size(); host++) {
+            List<ReducerState> here = running.get(host);
+            if (here.size() == fullest) {
+                hurryShortest(here, 1, 0, backlog);
+            }
+            if (isInformed && fullUntilNanos[host] - nowNanos > 0) {
+                long served = servedNanos[host];
+                double lag = (nowNanos - served) / 1e9 / LAG_STEP_SECONDS;
+                if (Arrays.stream(urgentLaunches).anyMatch(launched -> launched - served >= 0)) {
+                    // They keep their brakes, without which fetches wait almost until they time out.
+                    hurryShortest(here, HURRIED_MAX, lag, backlog).forEach(reducer -> reducer.holdsUpCritical = true);
+                } else {
+                    int count = (int) Math.min(HURRIED_MAX, 1 + lag);
+                    hurryShortest(here, count - Math.max(0, slots - here.size()), lag, backlog);
+                }
+            }
+        }
+    }
+
+    /** Returns the most reducers that a host runs, and two at least. */
+    private int observe(List<ShuffleState> shuffles, long nowNanos) {
+        running.forEach(List::clear);
+        for (ShuffleState shuffle : shuffles) {
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                if (shuffle.launchedNanos.isEmpty()) {
+                    shuffle.launchedNanos = OptionalLong.of(nowNanos);
+                }
+                running.get(reducer.host).add(reducer);
+                reducer.holdsUpCritical = false;
+                servedNanos[reducer.host] += Math.max(0, shuffle.launchedNanos.getAsLong() - servedNanos[reducer.host]);
+            }
+        }
+        int[] counts = running.stream().mapToInt(List::size).sorted().toArray();
+        int usual = counts[counts.length - 1 - counts.length / HOSTS_PER_OUTLIER];
+        slots = Math.max(shuffles.isEmpty() ? SLOTS_MIN : slots, usual);
+        for (int host = 0; host < running.size(); host++) {
+            boolean isFull = running.get(host).size() >= slots;
+            if (!started || (!isFull && fullUntilNanos[host] - nowNanos <= 0)) {
+                servedNanos[host] = fullUntilNanos[host] = nowNanos;
+            }
+            if (isFull) {
+                fullUntilNanos[host] = nowNanos + FULL_NANOS;
+            }
+        }
+        started = true;
+        return Math.max(SLOTS_MIN, counts[counts.length - 1]);
+    }
+
+    private static boolean hasWaitingReducers(ShuffleState shuffle) {
+        long unclaimedBytes = shuffle.remainingBytes
+                - shuffle.reducers.values().stream()
+                        .mapToLong(reducer -> reducer.remainingBytes)
+                        .sum();
+        return (double) unclaimedBytes * shuffle.reducersAnnounced
+                > WAITING_MIN * (double) (shuffle.totalBytes - unclaimedBytes);
+    }
+
+    /** Returns those that it has hurried. */
+    private static List<ReducerState> hurryShortest(
+            List<ReducerState> reducers, int count, double lag, Backlog backlog) {
+        reducers.sort(Comparator.comparingLong(reducer -> reducer.remainingBytes));
+        List<ReducerState> shortest = reducers.subList(0, Math.max(0, Math.min(count, reducers.size())));
+        double share = SLOT_SLACK / Math.pow(1 + lag, 2);
+        for (ReducerState reducer : shortest) {
+            reducer.slackSeconds = Math.min(reducer.slackSeconds, share * backlog.seconds(reducer));
+            share *= NEXT_SLACK;
+        }
+        return shortest;
+    }
+}
