@@ -30,7 +30,7 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
         public Jvm jvm(Path config) {
             if (this == AGENT) {
                 // Dozens of hosts share this machine, and each would take its spare memory for its own.
-                return Jvm.asShippedAgent(command, "--config", config, "--no-standby");
+                return Jvm.asShippedAgent(command, "--no-standby", "--config", config);
             } else if (this == FORWARDER) {
                 return Jvm.asShippedAgent(command, "--config", config);
             }
