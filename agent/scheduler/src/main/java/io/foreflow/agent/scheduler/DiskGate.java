@@ -239,7 +239,7 @@ final class DiskGate {
         return running.size() - Math.max(0, loads - 1);
     }
 
-    private boolean isBusy() {
+    boolean isBusy() {
         return any(stream -> !stream.heldBack);
     }
 

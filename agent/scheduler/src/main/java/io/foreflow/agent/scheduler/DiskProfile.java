@@ -158,7 +158,7 @@ final class DiskProfile {
         } else if (saturated) {
             usualRate = smooth(usualRate, plainRate);
             if (sample.streams() > width + NOISE) {
-                compare(sample.streams(), rate);
+                compare(sample.streams(), rate, sample.nanos());
             } else {
                 calibrate(rate);
             }
@@ -183,15 +183,15 @@ final class DiskProfile {
     }
 
     /** The disk gave all that it could to more streams than its width. */
-    private void compare(double streams, double rate) {
+    private void compare(double streams, double rate, long nanos) {
         if (fullRate == 0) {
             // Nothing shows whether fewer streams would give more, so go back and see.
             if (!seekless && rate < (1 - NOISE) * nicBytesPerSecond) {
                 startAgain();
             }
         } else if (isPoor(rate)) {
-            // A busy machine can spoil one sample.
-            if (wasPoor || streams > FIRST_LIMIT + NOISE) {
+            // A busy machine can spoil one short sample.
+            if (wasPoor || nanos >= PATIENCE_NANOS || streams > FIRST_LIMIT + NOISE) {
                 collapsed((int) Math.ceil(streams - NOISE));
             }
             wasPoor = true;

@@ -107,7 +107,7 @@ final class DiskTurns implements DiskGate.Valve {
         // A long fetch waits at the gate, but takes its turn from LongReads.
         Read waiter = next != null && readAhead.isLong(next) ? oldestShort(gate) : next;
         Bundle bundle = waiter == null ? null : waiter.bundle;
-        if (range != null && gate.loadingBytes() >= depthBytes) {
+        if (range != null && mustWait(gate, range)) {
             return false;
         } else if (range != null) {
             load(range, waiter, nowNanos);
@@ -176,6 +176,12 @@ final class DiskTurns implements DiskGate.Valve {
                 .filter(read -> !readAhead.isLong(read))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** A long load tells no progress, and so would make a slow test of whether the disk can bear a second stream. */
+    private boolean mustWait(DiskGate gate, Block range) {
+        return gate.loadingBytes() >= depthBytes
+                || (range.sizeBytes() > depthBytes && gate.isBusy() && !gate.profile.isWidthKnown());
     }
 
     private boolean loadMissing(Read read, long nowNanos) {
