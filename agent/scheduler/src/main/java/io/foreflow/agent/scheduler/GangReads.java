@@ -86,6 +86,7 @@ final class GangReads implements ReadPolicy {
     }
 
     private final BlockCache cache;
+    private final Inventory inventory;
     private final Runs runs;
     private final SpareRuns spareRuns;
     private final Evictions evictions;
@@ -97,9 +98,10 @@ final class GangReads implements ReadPolicy {
     /** Of those, about what started reducers need. */
     private long startedBytes;
 
-    GangReads(BlockCache cache, Runs runs, SpareRuns spareRuns, Evictions evictions, Guide guide) {
+    GangReads(BlockCache cache, Inventory inventory, Runs runs, SpareRuns spareRuns, Evictions evictions, Guide guide) {
         this.spareRuns = spareRuns;
         this.cache = cache;
+        this.inventory = inventory;
         this.runs = runs;
         this.evictions = evictions;
         this.guide = guide;
@@ -115,7 +117,7 @@ final class GangReads implements ReadPolicy {
     }
 
     int proposeWidth(LocalShuffle shuffle) {
-        return shuffle.outputs.isEmpty() ? 0 : Gangs.proposeWidth(shuffle, runs, cache.capacityBytes());
+        return shuffle.outputs.isEmpty() ? 0 : Gangs.proposeWidth(shuffle, runs, cache, inventory);
     }
 
     /** The controller has chosen the width of a shuffle's gangs. */

@@ -27,6 +27,7 @@ final class Inventory {
     private final boolean reporting;
     private long[] remainingBytesByDisk = new long[0];
     private long liveBytes;
+    private long liveBlocks;
 
     Inventory(boolean reporting) {
         this.reporting = reporting;
@@ -60,6 +61,7 @@ final class Inventory {
         deleted.remove(file);
         shuffle.add(output);
         liveBytes += shuffle.live ? output.remainingBytes : 0;
+        liveBlocks += shuffle.live ? file.partitions() : 0;
         addRemaining(output.disk, output.remainingBytes);
         changed(shuffle);
         return output;
@@ -75,6 +77,7 @@ final class Inventory {
         long sizeBytes = output.file.sizeBytes(0, output.file.partitions());
         shuffle.sizeBytes -= sizeBytes;
         liveBytes -= shuffle.live ? sizeBytes : 0;
+        liveBlocks -= shuffle.live ? output.file.partitions() : 0;
         if (shuffle.outputs.isEmpty()) {
             shuffles.remove(shuffle.id.key());
         }
@@ -94,13 +97,20 @@ final class Inventory {
     }
 
     void setLive(LocalShuffle shuffle, boolean live) {
-        liveBytes += live == shuffle.live ? 0 : live ? shuffle.sizeBytes : -shuffle.sizeBytes;
+        int sign = Boolean.compare(live, shuffle.live);
+        liveBytes += sign * shuffle.sizeBytes;
+        shuffle.outputs.forEach(output -> liveBlocks += (long) sign * output.file.partitions());
         shuffle.live = live;
     }
 
     /** The size of the shuffles that are being read ahead. */
     long liveBytes() {
         return liveBytes;
+    }
+
+    /** The mean size of their blocks. */
+    long liveBlockBytes() {
+        return liveBytes / Math.max(1, liveBlocks);
     }
 
     private void addRemaining(int disk, long bytes) {

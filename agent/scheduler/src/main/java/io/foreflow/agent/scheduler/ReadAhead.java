@@ -52,7 +52,7 @@ final class ReadAhead {
         evictions = new Evictions(cache);
         critical = new CriticalReducers(cache, guide);
         spareRuns = new SpareRuns(cache, runs);
-        gangs = new GangReads(cache, runs, spareRuns, evictions, guide);
+        gangs = new GangReads(cache, inventory, runs, spareRuns, evictions, guide);
         workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
         localReducers = new LocalReducers(cache, gangs);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
