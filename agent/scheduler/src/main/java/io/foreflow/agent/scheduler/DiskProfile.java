@@ -24,6 +24,9 @@ final class DiskProfile {
 
     private static final double SMOOTHING = 0.2;
 
+    /** For how long the rate must be poor to count. It takes several times longer for what once did no harm. */
+    private static final long POOR_NANOS = 500_000_000;
+
     /** One more stream is worth having if it adds this part of what each of the others gives. */
     private static final double WIDENING_GAIN = 0.5;
 
@@ -73,7 +76,7 @@ final class DiskProfile {
     private int calibrationsDue = FIRST_CALIBRATIONS;
 
     private int comparisons;
-    private boolean wasPoor;
+    private long poorNanos;
     private long starvedNanos;
     private int starvedReads;
 
@@ -190,11 +193,12 @@ final class DiskProfile {
                 startAgain();
             }
         } else if (isPoor(rate)) {
-            // A busy machine can spoil one short sample.
-            if (wasPoor || nanos >= PATIENCE_NANOS || streams > FIRST_LIMIT + NOISE) {
-                collapsed((int) Math.ceil(streams - NOISE));
+            // A busy machine or a slow reader can spoil a few samples.
+            int level = (int) Math.ceil(streams - NOISE);
+            poorNanos += nanos;
+            if (level > FIRST_LIMIT || poorNanos >= (level <= harmless ? 4 : 1) * POOR_NANOS) {
+                collapsed(level);
             }
-            wasPoor = true;
         } else if (streams + NOISE >= width + 1) {
             if (!isWidthKnown() && rate > (1 + WIDENING_GAIN / width) * fullRate) {
                 width = (int) (streams + NOISE);
@@ -203,7 +207,7 @@ final class DiskProfile {
             }
             fullRate = smooth(fullRate, rate);
             bore(streams);
-            wasPoor = false;
+            poorNanos = 0;
             limitBeforeCollapse = 0;
             calibrationsDue += ++comparisons % COMPARISONS_PER_CALIBRATION == 0 ? 1 : 0;
         }

@@ -47,9 +47,10 @@ final class Gangs {
         double blockBytes = Math.max(1, (double) shuffle.sizeBytes / shuffle.partitions() / files);
         double shortBytes = Math.min((double) SHORT_SEEKS * runs.seekBytes, 0.9 * SHARE_MAX * memoryBytes / files);
         double runBytes = Math.min((double) runs.usualBytes, Math.max(USUAL_SHARE * memoryBytes / files, shortBytes));
-        boolean leftToBusyDisks = Math.min(blockBytes, inventory.liveBlockBytes()) > MIDDLING_SEEKS * runs.seekBytes
-                && inventory.liveBytes() > SCARCE_MEMORIES * memoryBytes
-                && !cache.isReadDirectly(shuffle.outputs.first());
+        boolean leftToBusyDisks =
+                Math.min(blockBytes, (double) inventory.liveBlockBytes()) > MIDDLING_SEEKS * runs.seekBytes
+                        && inventory.liveBytes() > SCARCE_MEMORIES * memoryBytes
+                        && !cache.isReadDirectly(shuffle.outputs.first());
         return leftToBusyDisks || blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
                 ? 1
                 : (int) Math.max(1, Math.min(shuffle.partitions(), runBytes / blockBytes));
