@@ -26,8 +26,8 @@ final class EarlyWriteback implements Chore.Round {
     /** The parts of the kernel's threshold at which outputs and scratch files are written, and down to which the latter are. */
     private static final double OUTPUT_SHARE = 0.33;
 
-    private static final double SCRATCH_SHARE = 0.85;
-    private static final double SCRATCH_RELIEVED_SHARE = 0.8;
+    private static final double SCRATCH_SHARE = 0.8;
+    private static final double SCRATCH_RELIEVED_SHARE = 0.76;
 
     /** An unfinished output is written in multiples of this, so that the device gets whole requests. */
     private static final long OUTPUT_STEP_BYTES = 2 << 20;

@@ -66,7 +66,7 @@ class EarlyWritebackTest {
         appendToScratch(9, 10, 600 * KIB);
         runLater();
         assertThat(written).startsWith("scratch7").hasSizeLessThan(4);
-        assertThat(dirtyBytes()).isBetween(thresholdBytes * 3 / 4, thresholdBytes);
+        assertThat(dirtyBytes()).isBetween(thresholdBytes * 2 / 3, thresholdBytes);
     }
 
     @Test
