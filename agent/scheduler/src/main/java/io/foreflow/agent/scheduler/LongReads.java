@@ -27,6 +27,9 @@ final class LongReads {
      */
     private static final long HEAD_START_NANOS_PER_BYTE = 60;
 
+    /** The kernel itself reads this much at a time, whatever a seek is said to be worth. */
+    private static final long SEEK_MIN_BYTES = 128 << 10;
+
     /** A reader that has taken nothing for this long no longer has a share of the memory. */
     private static final long STILL_NANOS = 2_000_000_000L;
 
@@ -42,7 +45,7 @@ final class LongReads {
     LongReads(HostScheduler.Actions actions, BlockCache cache, long seekBytes) {
         this.actions = actions;
         this.cache = cache;
-        this.seekBytes = seekBytes;
+        this.seekBytes = Math.max(seekBytes, SEEK_MIN_BYTES);
     }
 
     /** The server is reading this block from the disk, though it may not have had its turn. */
@@ -77,14 +80,16 @@ final class LongReads {
         while (queuedBytes < DEPTH_SEEKS * seekBytes) {
             long leadBytes = leadBytes(nowNanos);
             long runBytes = Math.min(RUN_SEEKS * seekBytes, leadBytes / 2);
-            Read read = firstBehind(leadBytes - runBytes);
-            if (read == null) {
-                read = mostUrgent(waiting, isNew);
-                read = read == null && runBytes == RUN_SEEKS * seekBytes ? mostUrgent(blocked, isNew) : read;
-                if (read == null) {
-                    return;
-                }
-                begun.add(read);
+            Read read = furthestBehind(leadBytes - runBytes);
+            Read next = mostUrgent(waiting, isNew);
+            if (read == null && next == null && runBytes == RUN_SEEKS * seekBytes) {
+                next = mostUrgent(blocked, isNew);
+            }
+            if (next != null && (read == null || next.overdue)) {
+                begun.add(next);
+                read = next;
+            } else if (read == null) {
+                return;
             }
             read.queuedBytes = Math.max(read.queuedBytes, read.sentBytes);
             ReadOn run = new ReadOn(read, Math.min(runBytes, read.sizeBytes - read.queuedBytes));
@@ -103,14 +108,18 @@ final class LongReads {
         return Math.max(seekBytes, Math.min(LEAD_SEEKS * seekBytes, cache.capacityBytes() / 2 / moving));
     }
 
-    private @Nullable Read firstBehind(long leadBytes) {
+    /** The unfinished block that is read least far ahead of its reader, if that is no more than this. */
+    private @Nullable Read furthestBehind(long mostBytes) {
+        Read best = null;
+        long leastBytes = mostBytes + 1;
         for (Read read : begun) {
-            if (Math.max(read.queuedBytes, read.sentBytes) < read.sizeBytes
-                    && read.queuedBytes - read.sentBytes <= leadBytes) {
-                return read;
+            long aheadBytes = read.queuedBytes - read.sentBytes;
+            if (aheadBytes < leastBytes && Math.max(read.queuedBytes, read.sentBytes) < read.sizeBytes) {
+                best = read;
+                leastBytes = aheadBytes;
             }
         }
-        return null;
+        return best;
     }
 
     private static @Nullable Read mostUrgent(Collection<Read> reads, Predicate<Read> test) {

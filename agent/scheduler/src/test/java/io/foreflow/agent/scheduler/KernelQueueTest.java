@@ -256,6 +256,19 @@ class KernelQueueTest {
     }
 
     @Test
+    void aHugeBlockSharesTheDiskWithOneThatIsOverdue() {
+        Fetch huge = host.request(host.find(0, 1, 1, 100_000 * MB).get(0), 0);
+        Fetch other = host.request(host.find(1, 1, 1, 30 * MB).get(0), 0);
+        while (!host.released.contains(other)) {
+            host.nowNanos += 50_000_000;
+            host.scheduler.progressed(
+                    huge, host.runs.get(0).output() == huge.block().output() ? 8 * MB : 0, host.nowNanos);
+            host.finishRun();
+        }
+        assertThat(host.scheduler.counts().deadlinesExpired()).isZero();
+    }
+
+    @Test
     void aShortBlockDoesNotWaitBehindLongOnes() {
         host.find(0, 3, 4, 40 * MB).forEach(output -> host.request(output, 0));
         Fetch small = host.request(host.find(1, 1, 1, 100_000).get(0), 0);

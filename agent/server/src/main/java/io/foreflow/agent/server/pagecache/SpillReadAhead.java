@@ -20,7 +20,12 @@ import java.util.function.LongSupplier;
  */
 final class SpillReadAhead implements Chore.Round {
     /** The distance between the pages that are looked at. Runs are multiples of it. */
-    static final long STEP_BYTES = 2 << 20;
+    private static final long STEP_BYTES = 2 << 20;
+
+    /** Jobs choose how many files they make, and how large. Beyond these, spills are left to the kernel. */
+    private static final int STEPS_MAX = 8192;
+
+    private static final int SPILLS_MAX = 1024;
 
     private static final long RUN_MAX_BYTES = 32 << 20;
 
@@ -34,6 +39,9 @@ final class SpillReadAhead implements Chore.Round {
     static final long SURVEY_NANOS = 250_000_000;
 
     private static final long FOLLOW_NANOS = 4_000_000;
+
+    /** Finding new spills takes a look at each of thousands of scratch files, and a new spill is still cached. */
+    private static final int SURVEYS_PER_SEARCH = 4;
 
     private static final class Spill {
         /** The steps whose first page was missing when it was last looked at. */
@@ -55,6 +63,7 @@ final class SpillReadAhead implements Chore.Round {
     private final AtomicLong readBytes;
 
     private long surveyNanos;
+    private long surveys;
 
     /** @param readBytes counts what it asks of the device */
     SpillReadAhead(TaskFiles files, LongSupplier memoryBytes, AtomicLong readBytes) {
@@ -69,11 +78,13 @@ final class SpillReadAhead implements Chore.Round {
         boolean isSurvey = Math.abs(nowNanos - surveyNanos) >= SURVEY_NANOS;
         if (isSurvey) {
             surveyNanos = nowNanos;
-            findSpills();
+            if (surveys++ % SURVEYS_PER_SEARCH == 0) {
+                findSpills();
+            }
         }
         spills.forEach((path, spill) -> {
             if (isSurvey || spill.isMerging(nowNanos)) {
-                look(path, spill, isSurvey ? Integer.MAX_VALUE : spill.next + 1, nowNanos);
+                look(path, spill, isSurvey ? STEPS_MAX : spill.next + 1, nowNanos);
             }
         });
         return countMerging(nowNanos) > 0 ? FOLLOW_NANOS : SURVEY_NANOS;
@@ -81,7 +92,7 @@ final class SpillReadAhead implements Chore.Round {
 
     private void findSpills() {
         for (Path path : files.scratch()) {
-            if (!spills.containsKey(path) && files.sizeBytes(path) >= 2 * STEP_BYTES) {
+            if (!spills.containsKey(path) && files.sizeBytes(path) >= 2 * STEP_BYTES && spills.size() < SPILLS_MAX) {
                 spills.put(path, new Spill());
             }
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +59,16 @@ class SpillReadAheadTest {
         readAhead.run(2 * SURVEY_NANOS);
         assertThat(DiskFiles.deviceBytesToRead(spill, 21 * MIB, 24 * MIB)).isZero();
         assertThat(DiskFiles.deviceBytesToRead(spill, MIB, 2 * MIB)).isPositive();
+    }
+
+    @Test
+    void looksAtOnlyTheStartOfAnEnormousFile() throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(spill.toFile(), "rw")) {
+            file.setLength(1L << 40);
+        }
+        readAhead.run(2 * SURVEY_NANOS);
+        DiskFiles.deviceBytesToRead(spill, 1L << 39, (1L << 39) + 1);
+        assertThat(readAhead.run(3 * SURVEY_NANOS)).isEqualTo(SURVEY_NANOS);
     }
 
     @Test
