@@ -25,6 +25,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 |---|---|---|
 | [Ordering](ordering.md) | Order by slack, and brake shuffles that pile up at one disk | 578 / 96, against 696 / 101 for smallest first |
 | [Foresight](foresight.md) | Learn the graph of jobs from earlier nights | 7.4% off the makespan of twelve nights, for 10% more mean job time |
+| [Slots](slots.md) | With history, hurry the reducers on hosts whose slot queues are behind | Harrow's night took 3,417 s, against 3,897 s with history alone. Unbraking them took waits to 111 s |
+| [Forecast](forecast.md) | Play the learnt night out 200 times, and let unknown runs stand in for renamed jobs | Within 10% on 85% of 48 nights, against 58% |
 | [Job rules](job-rules.md) | Make priorities and tenants tiers that no heuristic crosses | A job beside another tenant's burst ended at 56 s instead of 129 s |
 | [Paths](paths.md) | Split traffic by estimated capacity, with rules for whole racks | Reacting to queues ended 30% later. A rule for each announced transfer took 652 s against 307 s |
 | [Paths of fast flows](paths-of-fast-flows.md) | Choose a fast transfer's spine again when it starts | Simulated nights of few, fast flows end 5 to 6% sooner. Choosing by live bytes at the announcement gained nothing |

@@ -6,6 +6,8 @@ Smallest first gives the best mean job time, but a night ends when its longest c
 head is often large. [Ordering](ordering.md) concluded that knowing the graph would be worth most, and that it cannot be seen
 from outside. It can be learnt, because the night recurs.
 
+The order and the forecast below were the first ones. [Slots](slots.md) and [the forecast](forecast.md) tell what replaced parts of them.
+
 ## What the prototype had measured
 
 At 2cd9e61's planner, before connections were shared in the simulator. Makespan / mean job in seconds, as geometric means.

@@ -32,6 +32,9 @@ final class ForecastCommand implements Callable<Integer> {
             return "There is no forecast until the controllers have watched one night, through jobs.sources in their settings.\n"
                     + warnings;
         }
+        if (forecast.criticalPath().isEmpty()) {
+            return "None of the usual jobs has run tonight, and they are long overdue.\n" + warnings;
+        }
         StringBuilder text = new StringBuilder(
                 "Tonight is expected to end at %s, between %s and %s, judging by %d earlier night(s).%n"
                         .formatted(

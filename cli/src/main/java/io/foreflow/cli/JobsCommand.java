@@ -52,13 +52,15 @@ final class JobsCommand implements Callable<Integer> {
         }
         System.out.printf(ROW, "nights", "takes", "shuffles", "bytes", "job");
         for (LearntJob job : jobs) {
+            String owner = (job.user() + " " + job.queue()).strip();
             System.out.printf(
                     ROW,
                     job.nights(),
                     ClockTimes.span(job.seconds()),
                     job.shuffles(),
                     new Size(job.shuffleBytes()).rounded(),
-                    job.name() + " (" + (job.user() + " " + job.queue()).strip() + ")"
+                    job.name()
+                            + (owner.isEmpty() ? "" : " (" + owner + ")")
                             + (job.after().isEmpty() ? "" : ", after " + String.join(", ", job.after()))
                             + (job.expected() ? "" : "; not expected tonight"));
         }

@@ -157,6 +157,7 @@ const clock = millis => new Date(millis).toLocaleString('en-GB', { weekday: 'sho
 function tonight(forecast) {
   const title = 'When will tonight end?';
   if (!forecast.nights_learnt) return section(title, 'There is no forecast until the controllers have watched one night, through the setting jobs.sources.');
+  if (!forecast.critical_path.length) return section(title, 'None of the usual jobs has run tonight, and they are long overdue.');
   const ahead = forecast.critical_path.filter(job => job.state !== 'ended');
   return section(title, `Judging by ${count(forecast.nights_learnt)} earlier night(s).`,
     el('div', 'tiles', tile(clock(forecast.expected_end_millis), `between ${clock(forecast.earliest_end_millis)} and ${clock(forecast.latest_end_millis)}`)),

@@ -215,12 +215,10 @@ final class Tonight {
         if (!isOverdue(part) || predecessors(part).anyMatch(Part::isToCome)) {
             return State.WAITING;
         }
-        double givenUpSeconds = -LATE_MAX * routine.nightSeconds;
         // Had it only been left out, the next job would have started in its place.
-        boolean holdsUpOthers = part.readySeconds > givenUpSeconds
+        boolean holdsUpOthers = -part.readySeconds < LATE_MAX * routine.nightSeconds
                 && waitingAfter(part).anyMatch(next -> routine.expects(next.job) && isOverdue(next));
-        boolean isOwed = Double.isFinite(part.deadlineSeconds) && part.deadlineSeconds > givenUpSeconds;
-        return holdsUpOthers || isOwed ? State.LATE : State.ABSENT;
+        return holdsUpOthers || Double.isFinite(part.deadlineSeconds) ? State.LATE : State.ABSENT;
     }
 
     private boolean isOverdue(Part part) {

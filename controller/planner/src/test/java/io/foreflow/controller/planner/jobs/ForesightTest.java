@@ -171,10 +171,12 @@ class ForesightTest {
         start("extract", 0);
         assertThat(foresight.forecast().atRisk()).isEmpty();
 
-        nowMillis += 400_000;
-        assertThat(foresight.forecast().atRisk())
-                .extracting(Forecast.AtRisk::job)
-                .containsExactly("backup #");
+        for (int seconds : List.of(400, 20_000)) {
+            nowMillis = nightMillis + 1000L * seconds;
+            assertThat(foresight.forecast().atRisk())
+                    .extracting(Forecast.AtRisk::job)
+                    .containsExactly("backup #");
+        }
     }
 
     @Test
