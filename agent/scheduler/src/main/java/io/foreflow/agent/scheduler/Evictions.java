@@ -19,12 +19,14 @@ final class Evictions {
     private static final long SEARCH_NANOS = 100_000_000;
 
     private final BlockCache cache;
+    private final SpareRuns spareRuns;
     /** Loads of which some block may still be held, oldest first. */
     private final List<CacheRead> loads = new ArrayList<>();
 
     private long searchedNanos;
 
-    Evictions(BlockCache cache) {
+    Evictions(BlockCache cache, SpareRuns spareRuns) {
+        this.spareRuns = spareRuns;
         this.cache = cache;
     }
 
@@ -48,15 +50,19 @@ final class Evictions {
     }
 
     /**
-     * The same, but it gives up only blocks whose reducers Spark has skipped. Spark comes back for the lowest first, so
-     * those stay.
+     * The same, but it gives up only blocks whose reducers Spark has skipped or which lie among strays. Spark comes
+     * for the lowest first, so those stay.
      */
     boolean makeRoomFromSkipped(long bytes, double earlyShare) {
         long earlyBytesMax = (long) (earlyShare * cache.capacityBytes());
         for (int i = loads.size() - 1; i >= 0 && cache.freeBytes() < bytes && cache.earlyBytes() > earlyBytesMax; i--) {
-            Launches launches = loads.get(i).output.shuffle.launches;
-            if (launches.areOutOfOrder()) {
-                evict(loads.get(i), launches::isSkipped);
+            CacheRead load = loads.get(i);
+            LocalShuffle shuffle = load.output.shuffle;
+            if (shuffle.launches.haveStrays()) {
+                evict(load, partition -> spareRuns.isBetweenFronts(shuffle, partition));
+            }
+            if (shuffle.launches.skipSome()) {
+                evict(load, shuffle.launches::isSkipped);
             }
         }
         return cache.freeBytes() >= bytes;

@@ -300,9 +300,7 @@ final class GangReads implements ReadPolicy {
         LocalOutput output = run.output;
         int first = firstLacking(run);
         long askedBytes = (long) (ASKED_SHARE * cache.capacityBytes());
-        Block range = output.shuffle.launches.haveReached(first)
-                ? spareRuns.lengthened(output, first)
-                : spareRuns.running(output, first);
+        Block range = spareRuns.lengthened(output, first);
         if (evictions.makeRoomFromSkipped(range.sizeBytes() + askedBytes, EARLY_SHARE)) {
             return range;
         } else if (canWait) {

@@ -3,27 +3,44 @@ package io.foreflow.agent.scheduler;
 import java.util.BitSet;
 
 /**
- * What the gaps among a shuffle's started reducers mean. Frameworks launch reducers in the order of their partitions.
- * A few gaps are tasks on this host, which read the files themselves and which no log has placed. Many gaps are tasks
- * that Spark has skipped because they prefer a busy host, and will come back for.
+ * Where in a shuffle reducers are being launched. Frameworks launch them in the order of their partitions, so there is
+ * one front. A few gaps behind it are tasks on this host, which read the files themselves and which no log has placed.
+ *
+ * <p>But Spark keeps some tasks for a host that has much of their input, and launches those in an order of their own. If
+ * they are few they run ahead of the front, as strays. If they are many the front skips them, and they come late.
  */
 final class Launches {
-    /** Launches have reached a partition if this part of those just before it has started. */
+    /** The front has reached a partition if this part of those just before it has started. */
     private static final double REACHED_SHARE = 0.3;
-    /** A larger part than this cannot all be tasks on this host. */
+    /** More gaps than this cannot all be tasks on this host. */
     private static final double SKIPPED_SHARE = 0.4;
     /** So many tasks make a sample. */
-    private static final int SAMPLE_TASKS = 16;
+    private static final int SAMPLE_TASKS = 32;
+    /** So many late or stray tasks are no accident. */
+    private static final int PATTERN_TASKS = 3;
+
+    /** A place in the shuffle now, at the last {@link #age}, and at the one before. */
+    private static final class Mark {
+        int now;
+        int young;
+        int old;
+
+    void age() {
+            old = young;
+            young = now;
+        }
+    }
 
     final long begunNanos;
 
     private final BitSet seen;
-    private int taskPartitions = 1;
-    private boolean underWay;
-    /** How far launches had come at the last {@link #age}, and at the one before. */
-    private int youngFront;
+    private final Mark front = new Mark();
+    /** Just behind the last late task. */
+    private final Mark lateFront = new Mark();
 
-    private int oldFront;
+    private int taskPartitions = 1;
+    private int lateTasks;
+    private int strayTasks;
     /** How many partitions had not started when the old front passed them. */
     private int gaps;
 
@@ -32,53 +49,82 @@ final class Launches {
         this.begunNanos = begunNanos;
     }
 
-    /** Returns whether this is the first reducer that is more than a stray one. */
+    /** Returns whether this is the first reducer that is more than a stray. */
     boolean started(int first, int end) {
         taskPartitions = Math.max(taskPartitions, end - first);
-        boolean isFirst = !underWay && haveReached(first);
-        underWay |= isFirst;
-        return isFirst;
-    }
-
-    boolean areUnderWay() {
-        return underWay;
-    }
-
-    /** Whether a reducer here is more than a stray one. */
-    boolean haveReached(int partition) {
-        int from = partition - SAMPLE_TASKS * taskPartitions;
-        return from <= 0 || seen.get(from, partition).cardinality() >= REACHED_SHARE * (partition - from);
+        boolean wasUnderWay = areUnderWay();
+        if (first < front.old) {
+            lateTasks++;
+            lateFront.now = first;
+        } else if (isCrowdedBefore(first)) {
+            front.now = Math.max(front.now, end);
+        } else if (!haveReached(first)) {
+            strayTasks++;
+        }
+        return areUnderWay() && !wasUnderWay;
     }
 
     /** Call it about once a second. */
     void age() {
-        gaps += youngFront - oldFront - seen.get(oldFront, youngFront).cardinality();
-        oldFront = youngFront;
-        for (int end = seen.length(); end > youngFront; end = seen.previousSetBit(end - 2) + 1) {
-            youngFront = haveReached(end - 1) ? end : youngFront;
-        }
+        gaps += front.young - front.old - seen.get(front.old, front.young).cardinality();
+        front.age();
+        lateFront.age();
+    }
+
+    boolean areUnderWay() {
+        return front.now > 0;
+    }
+
+    int front() {
+        return front.now;
     }
 
     int oldFront() {
-        return oldFront;
+        return front.old;
     }
 
-    /** Whether Spark is launching reducers out of order. */
-    boolean areOutOfOrder() {
-        return gaps > SKIPPED_SHARE * Math.max(oldFront, 3 * SAMPLE_TASKS * taskPartitions);
+    /** Whether a reducer here is more than a stray. */
+    boolean haveReached(int partition) {
+        // A stage's first tasks show themselves in any order.
+        return partition <= SAMPLE_TASKS / 2 * taskPartitions || isCrowdedBefore(partition);
+    }
+
+    private boolean isCrowdedBefore(int partition) {
+        int from = Math.max(0, partition - SAMPLE_TASKS * taskPartitions);
+        return seen.get(from, partition).cardinality() >= REACHED_SHARE * (partition - from);
+    }
+
+    /** Whether enough tasks have started this near before a stray to expect more just after it. */
+    boolean areDense(int partition, int reachPartitions) {
+        return seen.get(Math.max(0, partition - reachPartitions), partition).cardinality()
+                >= (PATTERN_TASKS - 1) * taskPartitions;
+    }
+
+    /** Whether strays are running ahead of the front. */
+    boolean haveStrays() {
+        return strayTasks >= PATTERN_TASKS && !haveReached(seen.length() - 1);
+    }
+
+    /** Whether the gaps alone show that the front skips reducers. */
+    private boolean skipMany() {
+        return gaps > SKIPPED_SHARE * Math.max(front.old, SAMPLE_TASKS * taskPartitions);
+    }
+
+    boolean skipSome() {
+        return lateTasks >= PATTERN_TASKS || skipMany();
     }
 
     /** Whether the reducer of a partition that lies just before a started one may be running too. */
     boolean mayBeRunning(int partition) {
-        return seen.get(partition) || (partition >= oldFront && !areOutOfOrder());
+        return seen.get(partition) || (partition >= front.old && partition < Math.max(front.now, SAMPLE_TASKS * taskPartitions) && !skipMany());
     }
 
     /** Whether its reducer is thought to run here, and has had time to read the files. */
     boolean isPresumedRead(int partition) {
-        return partition < oldFront && !seen.get(partition) && !areOutOfOrder();
+        return partition < (skipSome() ? Math.min(lateFront.old, lateFront.now) : front.old) && !seen.get(partition);
     }
 
     boolean isSkipped(int partition) {
-        return partition < youngFront && !seen.get(partition) && areOutOfOrder();
+        return partition < front.young && !seen.get(partition);
     }
 }

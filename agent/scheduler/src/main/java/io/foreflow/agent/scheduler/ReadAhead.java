@@ -49,9 +49,9 @@ final class ReadAhead {
         toldLimit = settings.streamsPerDisk().isPresent();
         memoryMinBytes = MEMORY_SEEKS_MIN * settings.largeFetch().bytes();
         runs = new Runs(cache, settings.largeFetch().bytes());
-        evictions = new Evictions(cache);
-        critical = new CriticalReducers(cache, guide);
         spareRuns = new SpareRuns(cache, runs);
+        evictions = new Evictions(cache, spareRuns);
+        critical = new CriticalReducers(cache, guide);
         gangs = new GangReads(cache, inventory, runs, spareRuns, evictions, guide);
         workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
         localReducers = new LocalReducers(cache, gangs);

@@ -12,8 +12,8 @@ final class SpareRuns {
     /** One run from every file of the shuffles that are being read takes at most this part of the memory. */
     private static final double MEMORY_SHARE = 0.85;
 
-    /** While launches are out of order, most of a longer run would be given up unused. */
-    private static final double OUT_OF_ORDER_SHARE = 0.45;
+    /** Runs shrink to this part while reducers are launched at two places, which must share the memory. */
+    private static final double OUT_OF_ORDER_SHARE = 0.55;
 
     private static final long BUSY_NANOS = 5_000_000_000L;
 
@@ -52,19 +52,51 @@ final class SpareRuns {
     /** That run, lengthened. A device takes about a seek's worth in one request, so it ends just short of a whole one. */
     Block lengthened(LocalOutput output, int first) {
         Block running = running(output, first);
-        LocalShuffle shuffle = output.shuffle;
-        double share =
-                (double) shuffle.sizeBytes / (double) (busyBytes + (busy.contains(shuffle) ? 0 : shuffle.sizeBytes));
-        double seeks = MEMORY_SHARE * share * cache.capacityBytes() / shuffle.outputs.size() / runs.seekBytes;
-        seeks = shuffle.launches.areOutOfOrder() ? Math.min(seeks, Math.max(1, seeks * OUT_OF_ORDER_SHARE)) : seeks;
+        Launches launches = output.shuffle.launches;
+        double seeks = seeksOf(output.shuffle);
+        if (output.shuffle.seen.get(first) && !launches.haveReached(first)) {
+            seeks = Math.min(1, seeks);
+            if (!launches.areDense(first, partitionsIn(output.shuffle, seeks))) {
+                return running;
+            }
+        }
         // Reducers start in order, so those just before a running one are running too, though nothing has said so.
-        long usualBytes = (long) (Math.max(1, seeks) * runs.seekBytes);
-        int from = runs.extend(
-                        output, first, first + 1, usualBytes, at -> at < first && shuffle.launches.mayBeRunning(at))
+        long backBytes = (long) (Math.max(1, seeks) * runs.seekBytes);
+        int from = runs.extend(output, first, first + 1, backBytes, at -> at < first && launches.mayBeRunning(at))
                 .firstPartition();
         long runningSeeks = output.file.sizeBytes(from, running.endPartition()) / runs.seekBytes + 1;
         double bytes = (seeks >= 1 ? Math.max((long) seeks, runningSeeks) : seeks) * runs.seekBytes;
         return runs.extend(output, from, running.endPartition(), Math.min((long) bytes, maxBytes()), at -> at > first);
+    }
+
+    /** Whether strays are so near each other that they are read in runs too, which need memory of their own. */
+    boolean hasTwoFronts(LocalShuffle shuffle) {
+        Launches launches = shuffle.launches;
+        int end = shuffle.seen.length();
+        int reach = partitionsIn(shuffle, 1);
+        return launches.haveStrays() && end + reach / 4 < shuffle.partitions() && launches.areDense(end, reach);
+    }
+
+    /** Whether only strays have come near it. */
+    boolean isBetweenFronts(LocalShuffle shuffle, int partition) {
+        return partition >= shuffle.launches.front() + partitionsIn(shuffle, 1)
+                && partition < shuffle.seen.length()
+                && !shuffle.seen.get(partition);
+    }
+
+    private double seeksOf(LocalShuffle shuffle) {
+        long sharedBytes = busyBytes + (busy.contains(shuffle) ? 0 : shuffle.sizeBytes);
+        double share = MEMORY_SHARE * shuffle.sizeBytes / Math.max(1, sharedBytes);
+        double seeks = share * cache.capacityBytes() / shuffle.outputs.size() / runs.seekBytes;
+        if (hasTwoFronts(shuffle)) {
+            return seeks * OUT_OF_ORDER_SHARE;
+        }
+        return shuffle.launches.skipSome() ? Math.min(seeks, Math.max(1, seeks * OUT_OF_ORDER_SHARE)) : seeks;
+    }
+
+    private int partitionsIn(LocalShuffle shuffle, double seeks) {
+        double meanFileBytes = Math.max(1, (double) shuffle.sizeBytes / shuffle.outputs.size());
+        return (int) (Math.min(1, seeks * runs.seekBytes / meanFileBytes) * shuffle.partitions());
     }
 
     private long maxBytes() {

@@ -78,7 +78,7 @@ final class WorkAhead implements ReadPolicy {
             LocalShuffle shuffle = furthestBehind(files, Collections.min(files.keySet(), this::compare));
             Block range = nextRange(Objects.requireNonNull(files.get(shuffle)));
             if (range != null) {
-                return range.sizeBytes() <= roomBytes ? range : null;
+                return range.sizeBytes() <= roomBytes && !spareRuns.hasTwoFronts(shuffle) ? range : null;
             }
             files.remove(shuffle);
         }
