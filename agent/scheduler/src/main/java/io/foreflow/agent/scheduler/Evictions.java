@@ -15,6 +15,8 @@ final class Evictions {
 
     /** How long a reducer that reads a file itself usually takes over a block that is in memory. */
     private static final long PRESUMED_READ_NANOS = 500_000_000;
+    /** Some of the tasks that share a partition run on this host, and the others have asked by then. */
+    private static final long SPLIT_NANOS = 2_000_000_000L;
     /** A search that has found nothing is not repeated sooner than this. */
     private static final long SEARCH_NANOS = 100_000_000;
 
@@ -85,6 +87,9 @@ final class Evictions {
             if (cache.isReadDirectly(output) && nowNanos - load.endedNanos >= PRESUMED_READ_NANOS) {
                 Launches launches = output.shuffle.launches;
                 cache.leave(output, load.first, Math.min(load.end, launches.oldFront()), launches::isPresumedRead);
+                if (!output.shuffle.split.isEmpty() && nowNanos - load.endedNanos > SPLIT_NANOS) {
+                    cache.leave(output, load.first, load.end, output.shuffle.split::containsKey);
+                }
                 // The server may be seconds behind with what has been released to it.
                 output.forEachAsked(read -> cache.refresh(output, read.block().firstPartition(), nowNanos));
             }

@@ -25,7 +25,7 @@ final class Launches {
         int young;
         int old;
 
-    void age() {
+        void age() {
             old = young;
             young = now;
         }
@@ -66,7 +66,9 @@ final class Launches {
 
     /** Call it about once a second. */
     void age() {
-        gaps += front.young - front.old - seen.get(front.old, front.young).cardinality();
+        // An agent that started late has seen nothing of the beginning.
+        int from = Math.min(front.young, Math.max(front.old, seen.nextSetBit(0)));
+        gaps += front.young - from - seen.get(from, front.young).cardinality();
         front.age();
         lateFront.age();
     }
@@ -116,7 +118,10 @@ final class Launches {
 
     /** Whether the reducer of a partition that lies just before a started one may be running too. */
     boolean mayBeRunning(int partition) {
-        return seen.get(partition) || (partition >= front.old && partition < Math.max(front.now, SAMPLE_TASKS * taskPartitions) && !skipMany());
+        return seen.get(partition)
+                || (partition >= front.old
+                        && partition < Math.max(front.now, SAMPLE_TASKS * taskPartitions)
+                        && !skipMany());
     }
 
     /** Whether its reducer is thought to run here, and has had time to read the files. */

@@ -135,6 +135,56 @@ class KernelQueueTest {
     }
 
     @Test
+    void straysThatAreCloseTogetherShareRuns() {
+        List<MapOutput> outputs = host.find(0, 20, 2000, 10_000);
+        for (int partition = 1000; partition < 1100; partition += 10) {
+            host.fetchAll(outputs, partition, partition + 1);
+        }
+
+        assertThat(host.loaded.size()).isLessThanOrEqualTo(3 * outputs.size());
+    }
+
+    @Test
+    void theBlocksOfSkippedReducersStayOnceSomeHaveComeLate() {
+        List<MapOutput> outputs = host.find(0, 10, 200, 100_000);
+        IntStream.range(0, 40).filter(at -> at % 4 != 3).forEach(at -> host.fetchAll(outputs, at, at + 1));
+        host.idle(3);
+        IntStream.of(3, 7, 11).forEach(at -> host.fetchAll(outputs, at, at + 1));
+        IntStream.range(40, 80).filter(at -> at % 4 != 3).forEach(at -> host.fetchAll(outputs, at, at + 1));
+        host.finishLoads();
+        host.idle(4);
+
+        assertThat(host.request(outputs.get(0), 43)).isIn(host.released);
+    }
+
+    @Test
+    void theLastReducersOfOneReadDoNotSpoilTheNext() {
+        host.memoryBytes = 100 * MB;
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+        host.fetchAll(outputs, 0, 180);
+        host.scheduler.shuffleReadAgain(outputs.get(0).shuffle(), host.nowNanos);
+        host.fetchAll(outputs, 180, 200);
+        host.idle(1);
+        host.loaded.clear();
+
+        host.fetchAll(outputs, 0, 200);
+        assertThat(host.loaded.size()).isLessThanOrEqualTo(8 * outputs.size());
+    }
+
+    @Test
+    void blocksThatALogWronglyGaveToThisHostDoNotStartTheShuffleOver() {
+        host.memoryBytes = 100 * MB;
+        List<MapOutput> outputs = host.find(0, 4, 200, 500_000);
+        host.fetchAll(outputs, 0, 190);
+        host.scheduler.reducerEnded(outputs.get(0).shuffle(), 190, 200, host.nowNanos);
+        host.loaded.clear();
+
+        host.fetchAll(outputs, 190, 200);
+        host.finishLoads();
+        assertThat(host.loaded).allMatch(range -> range.firstPartition() >= 190);
+    }
+
+    @Test
     void aLocalReducersBlocksStayUntilItEnds() {
         host.memoryBytes = 20 * MB;
         List<MapOutput> outputs = host.find(0, 10, 200, 100_000);
