@@ -149,7 +149,7 @@ public final class Controller implements StateMachine {
         held.term().admission.setLate(held.leaderLoop().delayNanos(nowNanos) > LATE_NANOS);
         if (held.leaderLoop().maySteer(nowNanos) && nowNanos - roundNanos >= ROUND_NANOS) {
             roundNanos = nowNanos;
-            startRound(held.term(), log);
+            startRound(held.term(), log, nowNanos);
         }
         GuidedSessions leased = held.feed().guidedSessions;
         leadership = new Leadership(
@@ -253,8 +253,8 @@ public final class Controller implements StateMachine {
     }
 
     /** One question to the quorum answers every nonce that has arrived so far. */
-    private void startRound(Term term, ReplicatedLog log) {
+    private void startRound(Term term, ReplicatedLog log, long nowNanos) {
         long round = term.startRound();
-        log.confirmLeadership(term.number).thenRun(() -> shards.forEach(shard -> shard.confirm(term, round)));
+        log.confirmLeadership(term.number).thenRun(() -> shards.forEach(shard -> shard.confirm(term, round, nowNanos)));
     }
 }

@@ -24,6 +24,9 @@ public final class IoShard {
     /** Of each round. Renewals and new transfers have the rest. */
     private static final long REPLAY_NANOS = Controller.ROUND_NANOS / 2;
 
+    /** A quorum that takes this long to answer shows that the leader's network is full. */
+    private static final long SLOW_ROUND_NANOS = 2 * Controller.ROUND_NANOS;
+
     /** A message from another thread, still to be stamped. */
     record Outgoing(Session session, FromController.Builder message) {}
 
@@ -71,7 +74,7 @@ public final class IoShard {
     }
 
     /** Answers the nonces that had arrived when the round began. */
-    void confirm(Term confirmed, long round) {
+    void confirm(Term confirmed, long round, long beganNanos) {
         long queuedNanos = clockNanos.getAsLong();
         run(() -> {
             // They add up to enough for one piece of news to everyone.
@@ -82,8 +85,8 @@ public final class IoShard {
             }
             long nowNanos = clockNanos.getAsLong();
             boolean behind = nowNanos - queuedNanos > Controller.ROUND_NANOS;
-            if (behind) {
-                confirmed.shardBehindNanos = nowNanos;
+            if (behind || !replays.isEmpty() || nowNanos - beganNanos > SLOW_ROUND_NANOS) {
+                confirmed.strainedNanos = nowNanos;
             }
             replayNanosLeft = behind ? 0 : REPLAY_NANOS;
             runReplays();

@@ -59,7 +59,7 @@ final class PlannerFeed {
         this.ranNanos = nowNanos;
         this.advancedNanos = nowNanos;
         this.releasedNanos = nowNanos;
-        term.shardBehindNanos = nowNanos - ADVICE_DELAY_MAX_NANOS;
+        term.strainedNanos = nowNanos - ADVICE_DELAY_MAX_NANOS;
         this.burstBackoff = new BurstBackoff(nowNanos);
         this.planHold = new PlanHold(nowNanos);
     }
@@ -177,9 +177,9 @@ final class PlannerFeed {
             term.planner.advance(nowNanos, guidedSessions);
             advancedNanos = nowNanos;
         }
-        // More advice would keep a shard that is behind from catching up, and its leases would lapse.
-        boolean behind = nowNanos - term.shardBehindNanos < 2 * Controller.ROUND_NANOS;
-        if (!behind || nowNanos - releasedNanos >= ADVICE_DELAY_MAX_NANOS) {
+        // After a failover there are hundreds of megabytes of it, which at full pace would cost every lease again.
+        boolean strained = nowNanos - term.strainedNanos < 2 * Controller.ROUND_NANOS;
+        if (!strained || nowNanos - releasedNanos >= ADVICE_DELAY_MAX_NANOS) {
             releasedNanos = nowNanos;
             guidedSessions.releaseAdvice(nowNanos, !planHold.holds(nowNanos));
         }

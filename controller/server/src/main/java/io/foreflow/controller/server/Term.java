@@ -19,8 +19,8 @@ final class Term {
     /** The planning thread owns it, and replaces it if it fails. Shards call only {@link Planner#choose}. */
     volatile Planner planner;
 
-    /** When a shard last took more than a round to get to its renewals. */
-    volatile long shardBehindNanos;
+    /** When renewals were last slow, or a shard last had live transfers waiting to be assigned again. */
+    volatile long strainedNanos;
 
     private final AtomicLong sequence;
     private final AtomicLong rounds = new AtomicLong();
