@@ -7,6 +7,7 @@ import io.foreflow.wire.replica.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * What a disk held at a start.
@@ -37,11 +38,17 @@ public record StoredState(Optional<Ballot> ballot, Position snapshot, List<Entry
                 case KIND_NOT_SET -> throw new IllegalArgumentException("a record is of an unknown kind");
             }
         }
-        boolean showsPeers = records.stream()
-                .filter(LogRecord::hasBallot)
-                .map(LogRecord::getBallot)
-                .anyMatch(StoredState::showsPeers);
+        boolean showsPeers = IntStream.range(0, records.size())
+                .filter(at -> records.get(at).hasBallot() && !isFollowedByItsVote(records, at))
+                .anyMatch(at -> showsPeers(records.get(at).getBallot()));
         return new StoredState(ballot, snapshot, after(snapshot, log), showsPeers);
+    }
+
+    /** A candidate stores its new term, and then its vote. */
+    private static boolean isFollowedByItsVote(List<LogRecord> records, int at) {
+        Ballot ballot = records.get(at).getBallot();
+        Ballot next = at + 1 < records.size() ? records.get(at + 1).getBallot() : Ballot.getDefaultInstance();
+        return !ballot.hasVotedFor() && next.hasVotedFor() && next.getTerm() == ballot.getTerm();
     }
 
     /** A replica that is alone is number 0, and votes for itself in every term. */

@@ -36,7 +36,11 @@ class MembershipTest {
     @Test
     void ballotsThatNameNoMembersStillShowThatThereWerePeers() {
         Ballot.Builder forItself = Ballot.newBuilder().setTerm(2).setVotedFor(0);
-        assertThat(start(0, 1, forItself).member().getReplicaCount()).isOne();
+        assertThat(start(0, 1, Ballot.newBuilder().setTerm(2), forItself)
+                        .member()
+                        .getReplicaCount())
+                .as("a lone replica stores each term before its vote")
+                .isOne();
         assertThatThrownBy(() -> start(0, 1, Ballot.newBuilder().setTerm(1).setVotedFor(2), forItself))
                 .hasMessageContaining("several");
         assertThatThrownBy(() -> start(0, 1, Ballot.newBuilder().setTerm(1), forItself))
