@@ -21,7 +21,8 @@ final class LocalReducers implements ReadPolicy {
     /** Long blocks are read while less than this part of the memory is held. */
     private static final double MEMORY_SHARE = 0.6;
 
-    private record Task(LocalShuffle shuffle, int first, int end) {
+    /** @param isHere whether it reads the files itself, and does not fetch them over an encrypted connection */
+    private record Task(LocalShuffle shuffle, int first, int end, boolean isHere) {
         List<LocalOutput> outputs() {
             return shuffle.outputs.stream()
                     .filter(output -> end <= output.file.partitions())
@@ -33,19 +34,24 @@ final class LocalReducers implements ReadPolicy {
 
     private final BlockCache cache;
     private final GangReads gangs;
+    private final long seekBytes;
     /** When each last waited for a load. */
     private final Map<Task, Long> waitedNanos = new LinkedHashMap<>();
 
     private final PerDisk<Deque<LongBlock>> longBlocks = new PerDisk<>(disk -> new ArrayDeque<>());
 
-    LocalReducers(BlockCache cache, GangReads gangs) {
+    LocalReducers(BlockCache cache, GangReads gangs, long seekBytes) {
+        this.seekBytes = seekBytes;
         this.cache = cache;
         this.gangs = gangs;
     }
 
-    void started(LocalShuffle shuffle, int first, int end, long nowNanos) {
-        Task task = new Task(shuffle, first, end);
-        if (waitedNanos.putIfAbsent(task, nowNanos) != null || !cache.queuesLoads()) {
+    void started(LocalShuffle shuffle, int first, int end, boolean isHere, long nowNanos) {
+        Task task = new Task(shuffle, first, end, isHere);
+        if (waitedNanos.putIfAbsent(task, nowNanos) != null) {
+            return;
+        } else if (!cache.queuesLoads()) {
+            skip(task, true);
             return;
         }
         for (LocalOutput output : task.outputs()) {
@@ -57,15 +63,17 @@ final class LocalReducers implements ReadPolicy {
     }
 
     /** The task asks for its blocks after all. */
-    void fetches(LocalShuffle shuffle, Block block) {
-        if (!waitedNanos.isEmpty()) {
-            waitedNanos.remove(new Task(shuffle, block.firstPartition(), block.endPartition()));
+    void fetches(LocalShuffle shuffle, Block block, long nowNanos) {
+        Task task = new Task(shuffle, block.firstPartition(), block.endPartition(), true);
+        if (!waitedNanos.isEmpty() && waitedNanos.remove(task) != null && !cache.queuesLoads()) {
+            skip(task, false);
+            gangs.want(task.outputs(), shuffle, task.first, task.end, nowNanos);
         }
     }
 
     /** Any task on this host may have read some blocks itself, even if it has fetched others. */
     void ended(LocalShuffle shuffle, int first, int end) {
-        Task task = new Task(shuffle, first, end);
+        Task task = new Task(shuffle, first, end, true);
         waitedNanos.remove(task);
         task.outputs().forEach(output -> cache.served(output, first, end));
     }
@@ -95,15 +103,28 @@ final class LocalReducers implements ReadPolicy {
         waitedNanos.entrySet().removeIf(entry -> age(entry, nowNanos));
     }
 
+    /** Only the server reads through an emulated disk's cache. Skipping a short block would save less than its seek. */
+    private void skip(Task task, boolean skipped) {
+        for (LocalOutput output : task.outputs()) {
+            if (task.isHere && output.file.sizeBytes(task.first, task.end) > 2 * seekBytes) {
+                cache.setDone(output, task.first, task.end, skipped);
+            }
+        }
+    }
+
     /** Returns whether the task is taken to have read all of its blocks. */
     private boolean age(Map.Entry<Task, Long> entry, long nowNanos) {
         Task task = entry.getKey();
         List<LocalOutput> outputs = task.outputs();
+        boolean endsUnheard = outputs.stream().anyMatch(output -> output.file.isFetchedUnseen());
+        if (!task.isHere && !endsUnheard) {
+            // A job that logs in looks encrypted until its first request has been read.
+            return true;
+        }
         boolean isLong = !outputs.isEmpty() && !gangs.isInGang(task.shuffle, task.first);
         if (outputs.stream().anyMatch(output -> cache.isLoadingAny(output, task.first, task.end))) {
             entry.setValue(nowNanos);
         }
-        boolean endsUnheard = outputs.stream().anyMatch(output -> output.file.isFetchedUnseen());
         boolean isOver =
                 nowNanos - entry.getValue() > (endsUnheard || !cache.queuesLoads() ? SHORT_LINGER_NANOS : LINGER_NANOS);
         for (LocalOutput output : outputs) {

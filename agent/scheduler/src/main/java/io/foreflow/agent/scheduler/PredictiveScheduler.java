@@ -226,7 +226,7 @@ public final class PredictiveScheduler implements HostScheduler {
         Read read = new Read(fetch, output, settings.largeFetch().bytes(), nowNanos);
         fetch.read = read;
         if (fetch.destination() == host) {
-            readAhead.localReducers.fetches(output.shuffle, fetch.block());
+            readAhead.localReducers.fetches(output.shuffle, fetch.block(), nowNanos);
         }
         if (predictor.requested(read, nowNanos)) {
             observations.askedFor(fetch.block(), fetch.destination());
@@ -346,9 +346,7 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     private void expect(LocalShuffle shuffle, int firstPartition, int endPartition, int destination, long nowNanos) {
-        // No request will show when such a reducer has had its blocks.
-        boolean readsFilesItself = (destination == host && !predictor.servesOwnHost())
-                || shuffle.outputs.first().file.isFetchedUnseen();
+        boolean readsFilesItself = destination == host && !predictor.servesOwnHost();
         readAhead.reducerSeen(shuffle, firstPartition, endPartition, readsFilesItself, nowNanos);
         if (shuffle.live) {
             probe.check(shuffle.outputs.first(), nowNanos);

@@ -54,7 +54,7 @@ final class ReadAhead {
         critical = new CriticalReducers(cache, guide);
         gangs = new GangReads(cache, inventory, runs, spareRuns, evictions, guide);
         workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
-        localReducers = new LocalReducers(cache, gangs);
+        localReducers = new LocalReducers(cache, gangs, runs.seekBytes);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
         queued = new QueuedFetches(cache, neighbours, this::isLong);
         policies = List.of(localReducers, gangs, critical, neighbours, queued, workAhead);
@@ -128,8 +128,9 @@ final class ReadAhead {
                 followed.contains(shuffle) || shuffle.outputs.first().file.isFetchedThroughAgent();
         if (enabled && ours && !hasTooManyBlocks(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
             see(shuffle, first, end, nowNanos);
-            if (readsFilesItself) {
-                localReducers.started(shuffle, first, end, nowNanos);
+            // No request will show when such a reducer has had its blocks.
+            if (readsFilesItself || shuffle.outputs.first().file.isFetchedUnseen()) {
+                localReducers.started(shuffle, first, end, readsFilesItself, nowNanos);
             }
         }
     }

@@ -10,6 +10,7 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Reducer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,34 @@ class ReadAheadTest {
         host.idle(3);
 
         assertThat(host.scheduler.cachedBytes()).isEqualTo(21 * MB);
+    }
+
+    @Test
+    void anEmulatedDiskDoesNotReadLongBlocksForAReducerThatReadsTheFilesItself() {
+        MapOutput output = host.find(0, 3, 4, 5 * MB).get(0);
+        host.scheduler.reducerSeen(output.shuffle(), 0, 1, host.nowNanos);
+        host.launch(output, 1, 4);
+        host.finishLoads();
+
+        assertThat(host.loaded).hasSize(3).allMatch(run -> run.firstPartition() == 1);
+    }
+
+    @Test
+    void aJobThatOnlyLookedEncryptedKeepsTheBlocksOfItsFirstReducers() {
+        AtomicBoolean unseen = new AtomicBoolean(true);
+        MapOutput output = host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 8, partition -> MB) {
+            @Override
+            public boolean isFetchedUnseen() {
+                return unseen.get();
+            }
+        });
+        host.launch(output, 0, 8);
+        unseen.set(false);
+        host.finishLoads();
+
+        host.idle(3);
+
+        assertThat(host.scheduler.cachedBytes()).isEqualTo(8 * MB);
     }
 
     @Test
