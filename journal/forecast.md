@@ -42,6 +42,10 @@ setting reached 94% within 10% with a worse mean error, and we took that for luc
 The draws alone held the real end only 60% of the time, where they should nine times in ten, since they know nothing of new jobs.
 A factor on the whole remainder, with a deviation of 12%, brought that to 91%.
 
+**Harrow then showed a flaw**: 13% late at half way. Each job drew its contention separately, and the night took the worst of 380 draws. In truth
+a job that slips becomes urgent and catches up. One draw for all jobs of a playing gave 9%
+there and changed nothing on the warehouse nights (90% within 10%, under [the new order](slots.md)).
+
 ## Real Spark
 
 An [outside check](a-third-audit.md) found forecasts 3 to 12 s early on nights of 50 s, and a bystander learnt as the only predecessor.
@@ -58,4 +62,5 @@ An [outside check](a-third-audit.md) found forecasts 3 to 12 s early on nights o
 
 The old test called a run faithful unless it overtook a predecessor that had started, and trusted history while half were. A rewired night
 with half its names kept sits just on that line, and one such night ended 7% later. Comparing the first shuffle's size separates them well:
-on three nights, 86 to 98% of runs were faithful after the first seconds, and 5 to 25% once rewired. The line is now at 60%.
+on three nights, 86 to 98% of runs were faithful after the first seconds, and 5 to 25% once rewired. The line is now at 60%. As many unknown runs as an earlier
+night had are not counted, or a cluster with many ad hoc queries would never trust its history.

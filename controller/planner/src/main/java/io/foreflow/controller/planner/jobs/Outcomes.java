@@ -34,6 +34,8 @@ final class Outcomes {
     private final Pressure pressure;
     /** By draw, the factor for that. */
     private final double[] nightFactors = new double[DRAWS];
+    /** By draw, for every job alike. The worst of hundreds of separate draws would be late, for one that slips is hurried. */
+    private final double[] contentionFactors = new double[DRAWS];
     /** By job and draw. For a job that does not run, it is when the jobs after it may start. */
     private final double[][] ends;
 
@@ -44,6 +46,7 @@ final class Outcomes {
         this.pressure = pressure;
         SplittableRandom random = new SplittableRandom(-1);
         Arrays.setAll(nightFactors, draw -> Math.exp(NIGHT_VARIATION * random.nextGaussian()));
+        Arrays.setAll(contentionFactors, draw -> random.nextExponential());
         Arrays.fill(nightEnds, pressure.leastSeconds() > 0 ? pressure.leastSeconds() : tonight.lastEndSeconds);
         ends = new double[tonight.parts.size()][DRAWS];
         tonight.parts.forEach(this::play);
@@ -85,7 +88,7 @@ final class Outcomes {
                 pressure.busyShare() * (CONTENTION + USUAL_DELAY * Math.min(USUAL_DELAY_MAX, part.job.usualDelay()));
         SplittableRandom random = new SplittableRandom(part.job.index);
         for (int draw = 0; draw < DRAWS; draw++) {
-            double stretch = IDLE_STRETCH + contention * random.nextExponential();
+            double stretch = IDLE_STRETCH + contention * contentionFactors[draw];
             double seconds = (part.left.computeSeconds() + stretch * part.left.aloneSeconds())
                     * Math.exp(variation * random.nextGaussian());
             if (random.nextDouble() < chance) {

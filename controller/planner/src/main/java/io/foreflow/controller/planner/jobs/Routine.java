@@ -35,6 +35,9 @@ final class Routine {
     /** How much a job's own work varies between nights: the deviation of the logarithm. Long jobs count for more. */
     final double variation;
 
+    /** How many jobs of a usual night run on no other, such as ad hoc queries. One night cannot tell, and gives 0. */
+    final long oneOffCount;
+
     private final Map<Identity, RecurringJob> byIdentity = new LinkedHashMap<>();
     private final long lastNight;
 
@@ -60,6 +63,9 @@ final class Routine {
                 night -> (NightReport.endOf(night) - night.get(0).getStartMillis()) / 1e3);
 
         List<RecurringJob> all = List.copyOf(byIdentity.values());
+        oneOffCount = nightCount < 2
+                ? 0
+                : all.stream().filter(job -> job.runs.size() == 1).count() / nightCount;
         variation = variationOf(all);
         Dependencies dependencies = new Dependencies(all, nights);
         lagSeconds = dependencies.lagSeconds();

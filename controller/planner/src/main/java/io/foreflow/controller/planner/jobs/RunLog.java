@@ -19,7 +19,7 @@ public final class RunLog {
 
     private static final int FORGETTINGS_MAX = 1000;
 
-    private static final Comparator<JobRun> BY_START =
+    static final Comparator<JobRun> BY_START =
             Comparator.comparingLong(JobRun::getStartMillis).thenComparing(JobRun::getId);
 
     private final NavigableMap<JobRun, JobRun> runs = new TreeMap<>(BY_START);

@@ -2,12 +2,13 @@ package io.foreflow.controller.planner.jobs;
 
 import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -117,13 +118,12 @@ final class Tonight {
                 .map(job -> new Part(job, Optional.ofNullable(runs.get(job.identity))))
                 .toList();
         shuffles.forEach(shuffle -> newestByJobId.put(shuffle.jobId(), shuffle));
-        List<JobRun> unknown = new ArrayList<>();
+        NavigableSet<JobRun> unknown = new TreeSet<>(RunLog.BY_START);
         runs.forEach((identity, run) -> {
             if (routine.find(identity).isEmpty()) {
                 unknown.add(run);
             }
         });
-        int unknownCount = unknown.size();
         lastEndSeconds = runs.values().stream()
                 .mapToDouble(run -> run.getEndMillis() == 0 ? 0 : secondsTo(run.getEndMillis()))
                 .max()
@@ -140,12 +140,7 @@ final class Tonight {
         for (int i = parts.size() - 1; i >= 0; i--) {
             addUpChain(parts.get(i));
         }
-        List<Part> judged = parts.stream()
-                .filter(part ->
-                        !part.isReplaced && part.run.filter(this::isUnderWay).isPresent())
-                .toList();
-        long faithful = judged.stream().filter(this::isAsUsual).count();
-        resemblesRoutine = !parts.isEmpty() && faithful >= FAITHFUL_MIN * (judged.size() + unknownCount);
+        resemblesRoutine = !parts.isEmpty() && isFaithful(Math.max(0, unknown.size() - routine.oneOffCount));
     }
 
     /** False with no history, and while many of tonight's jobs are unknown, out of their order or far from their size. */
@@ -181,7 +176,7 @@ final class Tonight {
     }
 
     /** Finds when it was ready, and lets an unknown run that started then stand in for it, as after a change of name. */
-    private void match(Part part, List<JobRun> unknown) {
+    private void match(Part part, NavigableSet<JobRun> unknown) {
         part.readySeconds = predecessors(part)
                 .mapToDouble(before -> before.run.isPresent() ? before.endSeconds : before.readySeconds)
                 .reduce(releaseSeconds(part), Math::max);
@@ -192,7 +187,10 @@ final class Tonight {
         }
         if (part.run.isEmpty() && part.readySeconds <= 0 && routine.expects(part.job)) {
             ToDoubleFunction<JobRun> off = run -> Math.abs(secondsTo(run.getStartMillis()) - part.readySeconds);
-            part.run = unknown.stream()
+            JobRun probe = JobRun.newBuilder()
+                    .setStartMillis(millisAt(part.readySeconds))
+                    .build();
+            part.run = Stream.concat(Stream.ofNullable(unknown.lower(probe)), Stream.ofNullable(unknown.ceiling(probe)))
                     .filter(run -> off.applyAsDouble(run) <= routine.lagSeconds)
                     .min(Comparator.comparingDouble(off));
             part.isReplaced = part.run.map(unknown::remove).orElse(false);
@@ -296,6 +294,14 @@ final class Tonight {
         return successors(part).filter(next -> next.run.isEmpty());
     }
 
+    private boolean isFaithful(long strangerCount) {
+        List<Part> judged = parts.stream()
+                .filter(part ->
+                        part.isReplaced || part.run.filter(this::isUnderWay).isPresent())
+                .toList();
+        return judged.stream().filter(this::isAsUsual).count() >= FAITHFUL_MIN * (judged.size() + strangerCount);
+    }
+
     /** Whether enough of the run has been seen to judge it. */
     private boolean isUnderWay(JobRun run) {
         return run.getEndMillis() != 0 || times.lastFetchMillis(run) > run.getStartMillis();
@@ -309,7 +315,7 @@ final class Tonight {
                 .findFirst()
                 .flatMap(usual -> times.firstBytes(run).map(bytes -> (bytes + 1.0) / (usual.getBytes() + 1.0)))
                 .orElse(1.0);
-        return !overtakes && factor < SIZE_FACTOR_MAX && factor > 1 / SIZE_FACTOR_MAX;
+        return !part.isReplaced && !overtakes && factor < SIZE_FACTOR_MAX && factor > 1 / SIZE_FACTOR_MAX;
     }
 
     private double secondsTo(long millis) {

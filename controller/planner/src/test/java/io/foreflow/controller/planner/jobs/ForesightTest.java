@@ -269,6 +269,19 @@ class ForesightTest {
     }
 
     @Test
+    void asManyOneOffJobsAsUsualDoNotDiscreditHistory() {
+        for (int night = 1; night <= 4; night++) {
+            nightMillis = night * DAY_MILLIS;
+            end("extract", 0, 100);
+            for (int query = 0; query < 5; query++) {
+                end("query " + (char) ('a' + 5 * night + query), 200 + query, 300 + query);
+            }
+        }
+
+        assertThat(foresight.outlook(List.of()).isInformed()).isTrue();
+    }
+
+    @Test
     void theMorningReportNeedsOnlyTheLog() {
         usualNights(0);
         RunLog restored = new RunLog();
