@@ -16,7 +16,12 @@ import org.slf4j.LoggerFactory;
  */
 final class HeartbeatWatch {
     static final long POLL_MILLIS = 50;
-    static final long HUNG_MILLIS = 1000;
+    /** Beyond the time that a beat is overdue, with which it makes a second. */
+    static final long STUCK_MILLIS = 850;
+
+    /** A little longer, since a full collection of the heap looks the same. */
+    static final long SPINNING_MILLIS = 1000;
+
     static final long STARVED_MILLIS = 5000;
 
     /** A replacement would have to start from the same busy disks, which has taken 12 s. */
@@ -74,8 +79,14 @@ final class HeartbeatWatch {
 
     /** Takes how long it has been silent, how much processor time it has used meanwhile, and whether it has waited for a disk. */
     static Verdict judge(long silentMillis, long usedMillis, boolean onDisk) {
-        boolean starved = usedMillis > STUCK_SHARE * silentMillis && usedMillis < SPINNING_SHARE * silentMillis;
-        long limitMillis = onDisk ? ON_DISK_MILLIS : starved ? STARVED_MILLIS : HUNG_MILLIS;
+        long limitMillis = STARVED_MILLIS;
+        if (onDisk) {
+            limitMillis = ON_DISK_MILLIS;
+        } else if (usedMillis <= STUCK_SHARE * silentMillis) {
+            limitMillis = STUCK_MILLIS;
+        } else if (usedMillis >= SPINNING_SHARE * silentMillis) {
+            limitMillis = SPINNING_MILLIS;
+        }
         if (silentMillis >= limitMillis) {
             return Verdict.HUNG;
         }

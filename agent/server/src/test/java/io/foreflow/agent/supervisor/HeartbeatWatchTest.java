@@ -29,7 +29,8 @@ class HeartbeatWatchTest {
     @CsvSource({
         "between two beats, 100, 0, WAIT",
         "stopped a moment ago, 500, 0, SUSPECT",
-        "stopped or deadlocked, 1000, 10, HUNG",
+        "stopped or deadlocked, 850, 10, HUNG",
+        "perhaps collecting garbage, 850, 850, SUSPECT",
         "spinning, 1000, 990, HUNG",
         "starved, 2000, 200, WAIT",
         "starved for too long, 5000, 500, HUNG"
