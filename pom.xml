@@ -133,6 +133,7 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <excludedGroups>${excluded}</excludedGroups>
+          <argLine>${test.compiler}</argLine>
           <systemPropertyVariables>
             <foreflow.home>${maven.multiModuleProjectDirectory}</foreflow.home>
           </systemPropertyVariables>

@@ -54,6 +54,9 @@
           <systemPropertyVariables>
             <release>foreflow-${project.version}</release>
           </systemPropertyVariables>
+          <environmentVariables>
+            <_JAVA_OPTIONS>${test.compiler}</_JAVA_OPTIONS>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>
