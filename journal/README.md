@@ -86,10 +86,12 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 |---|---|---|
 | [Baseline](baseline.md) | Measure against commit 763686c | A fixed point of comparison |
 | [Simulator](simulator.md) | Solve disks exactly and links lazily | Errors of about 3 ms a flow, at a speed that allows 45 million fetches |
+| [Simulator's speed](simulator-speed.md) | Let the compiler inline less, and touch less memory | Ordinary nights take 40% of the processor time. The largest gained about a tenth |
 | [Simulating the framework](simulating-the-framework.md) | Share connections and charge timeouts, and play random nights | No policy can hold a fetch for minutes at no cost |
 | [Emulated fabric](emulated-fabric.md) | Let a late link catch up, and an idle one earn nothing | Links and disks keep their rates on a busy machine |
 | [Tunnel](tunnel.md) | Prove a loss with a probe on the same route | A flow that waits 45 s sends no byte twice |
 | [Replay](replay.md) | Use Spark's own server and client | Found that rate caps were fragile: 181.5 s became 95.1 s on a crowded machine |
+| [Replay against simulation](replay-against-simulation.md) | Leave no block's last bytes in a low class | A link-bound night on real processes: from 75.8 s to 68.2 s, where the simulator gives 69.3 s |
 | [Leaving nothing behind](leaving-nothing-behind.md) | A janitor finds a run's processes by their environment | Nothing survives even `kill -9` of the launcher |
 | [Injecting faults](injecting-faults.md) | Cut links silently, without root | Found a late fallback, and a file that a power loss emptied |
 | [Checking histories](checking-histories.md) | Judge runs by records, sharing no logic with the nodes | A history without evidence fails |
