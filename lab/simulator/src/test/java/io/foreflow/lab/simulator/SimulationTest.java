@@ -91,15 +91,23 @@ class SimulationTest {
 
     /** Eight reducers on one host each fetch 150 MB from one disk, which collapses under more than four streams. */
     @ParameterizedTest
-    @CsvSource({"spark, 1, 8.064", "spark, 8, 29.745", "adaptive-spark, 1, 8.064", "hadoop, 1, 29.745"})
-    void onlySparksReducersOfOneJobShareAConnection(String fetcher, int jobs, double seconds) {
+    @CsvSource(delimiter = '|', textBlock = """
+            STOCK | spark          | 1 | 8.064
+            STOCK | spark          | 8 | 29.745
+            STOCK | adaptive-spark | 1 | 8.064
+            STOCK | hadoop         | 1 | 29.745
+            LOCAL | spark          | 8 | 8.064
+            LOCAL | hadoop         | 1 | 8.064
+            """)
+    void onlyAGateOrAConnectionThatSparksReducersShareSparesTheDisk(
+            Policy policy, String fetcher, int jobs, double seconds) {
         RunReport report = run("""
                 cluster: {racks: 2, hosts_per_rack: 1, spines: 1, disks_per_host: 1, oversubscription: 5}
                 framework: {launch_delay: 0ms, fetcher: %s}
                 jobs:
                   - {name: a, count: %d, maps: 1, reducers: %d, shuffle: %dMB, map_time: 0s, reduce_time: 0s,
                      map_racks: [0], reduce_racks: [1]}
-                """.formatted(fetcher, jobs, 8 / jobs, 1200 / jobs), Policy.STOCK);
+                """.formatted(fetcher, jobs, 8 / jobs, 1200 / jobs), policy);
 
         assertThat(report.makespanS()).isCloseTo(seconds, within(0.002));
     }
