@@ -22,7 +22,7 @@ full rig's.
 - The cap counts requests before they are merged, and has no queue that could fill and hold the kernel's flusher back.
 
 Without `discard` the maps took 200 s instead of 264, so that is not the main cause. On the [spindle](../lab/spindle/README.md) the same maps
-take 11 to 31 s with no agent. Its queue does fill, so the flusher is still busy with the outputs when the scratch files are deleted.
+take 11 to 40 s with no early writes. Its queue does fill, so the flusher is still busy with the outputs when the scratch files are deleted.
 **The catastrophe therefore belongs to disks that are limited in operations in this way**, and a spinning disk has much less to gain.
 
 **The floor.** A worker writes 48 outputs of 1.6 GB in all, which takes 13 s. If each of its 9,600 scratch files is written and discarded once,
@@ -55,15 +55,20 @@ In Java:
 | Start at 95% of the threshold and not 85%, which overshoots often | 166 to 176 | 46 |
 | Rank the files once in 60 ms, and start at 80% | 141 | 18 |
 
-Maps of other sizes gain too. 64 maps of 15 MB took 49 to 58 against 104 to 118, and 12 maps of 100 MB took 100 against 302. On the spindle
-nothing changed that the runs could show: 27 and 32 with the prototype, against 31 and 40 without.
+Maps of other sizes gain too. 64 maps of 15 MB took 49 to 58 against 104 to 118, and 12 maps of 100 MB took 100 against 302. Writing outputs
+only at 85% of the threshold, and not at a third, took 164. Later runs at 85% overshot up to six times and took up to 173, so 80% was kept.
+
+**On the spindle it did harm**, which the first runs hid. The kernel's limit on dirty memory falls only slowly once the benchmark has taken the
+memory away, so a short job is hardly held back. In alternating runs, maps took 47 and 99 with early writes, against 35, 43 and 81 without.
+There the kernel's flusher merges the small writes, and dirty memory can rise to twice the threshold. So the agent stands aside when
+ten of its last 16 calls took over 3 ms. Then they took 42, 42, 87 and 97, against 41, 44, 81 and 96.
 
 Two things still wake the flusher, at a cost of about 1,000 operations each time.
 
 - Reclaim does, up to three times in a run, when old dirty pages reach the end of its list. Dropping finished outputs would keep reclaim away.
   It was not built, because on a host whose cache is full of other files it would drop outputs that were going to be hits.
 - The agent's call can block for seconds, on a page that a task has locked while it waits for that page's write. So the calls run on a few
-  threads, and a slow one is left behind.
+  threads, and a slow one is left behind. Three mixed jobs then took 86 to 95 in all, against 97 before and 128 for direct Spark.
 
 ## Spills
 
@@ -83,3 +88,24 @@ Four maps of 720 MB write 2.9 GB of spills, read them, and write 2.9 GB of outpu
 | 50% | 67 | 68 |
 
 Those runs followed only half of the spills. The others were the first files of new directories, made before the watch on them began.
+With all of them followed, the usual firmware took 67 against 66.
+
+## Long blocks
+
+Reducers of 30 MB blocks took 42 s on spindles, against direct Spark's 34.5 and a floor of 19.3. The agent released up to twelve fetches at
+once, and advised the kernel of each one's next 5 to 32 MB. That advice waited its turn behind the others', and meanwhile the server read
+128 kB at a time. These are reduce stages on six workers.
+
+| Design | Runs | Direct, at 2 MB, at about that time |
+|---|---|---|
+| Twelve at once | 34.8 | 40.4 |
+| One block after another, each released after its first run, and longer blocks first | 30.8, 50.6 | 43.8 |
+| Also load the blocks of running reducers that nobody has asked for yet, when the disk is idle | 31.9 | |
+| Ten times the head start for longer blocks | 46.4, 32.1 | |
+| Also begin the blocks that wait for their connection | 36.7, 44.2 | 43.8 |
+| The same, and release the most urgent of those first. This was kept | 36.0, 30.6, 30.4 | 37.2, 32.9, 35.1 |
+
+The runs differ more than the designs, because **the rig's network sets the pace, and not its disks**. Blocks that were sent from memory took
+up to 2.5 s for 62 MB. With no Spark and no agent, one TCP connection between two workers carried 41 to 103 MB/s. The largest reducer fetches
+1.25 GB one block at a time, so at 50 MB/s it needs 25 s, after 4 s for its own host's blocks. A disk that had work gave 125 to 140 MB/s
+of its 150. Loading unasked blocks gained nothing for that reason, and was dropped.
