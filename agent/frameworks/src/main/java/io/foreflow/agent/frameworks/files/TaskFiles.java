@@ -8,6 +8,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -23,18 +24,22 @@ public final class TaskFiles {
 
     private static final int FINISHED_MAX = 256;
 
-    private final Set<Path> scratch = ConcurrentHashMap.newKeySet();
+    private final Map<Path, Long> begunNanosByScratch = new ConcurrentHashMap<>();
     private final Set<Path> outputs = ConcurrentHashMap.newKeySet();
     private final BlockingQueue<Path> finished = new ArrayBlockingQueue<>(FINISHED_MAX);
 
     /** A file that its task will read back and delete. */
-    public void scratchBegun(Path path) {
-        add(scratch, path);
+    public void scratchBegun(Path path, long nowNanos) {
+        if (begunNanosByScratch.size() < FILES_MAX) {
+            begunNanosByScratch.putIfAbsent(path, nowNanos);
+        }
     }
 
     /** A map's output, under a temporary name. */
     public void outputBegun(Path path) {
-        add(outputs, path);
+        if (outputs.size() < FILES_MAX) {
+            outputs.add(path);
+        }
     }
 
     /** A map's output, under the name that it keeps. */
@@ -45,7 +50,7 @@ public final class TaskFiles {
     }
 
     public void gone(Path path) {
-        if (!scratch.remove(path)) {
+        if (begunNanosByScratch.remove(path) == null) {
             outputs.remove(path);
         }
     }
@@ -63,7 +68,12 @@ public final class TaskFiles {
 
     /** A view, which changes as it is read. */
     public Set<Path> scratch() {
-        return Collections.unmodifiableSet(scratch);
+        return Collections.unmodifiableSet(begunNanosByScratch.keySet());
+    }
+
+    /** How long ago a scratch file was begun, or 0 if it has gone. */
+    public long ageNanos(Path path, long nowNanos) {
+        return Math.max(0, nowNanos - begunNanosByScratch.getOrDefault(path, nowNanos));
     }
 
     /** A view of those that are unfinished, which changes as it is read. */
@@ -76,11 +86,5 @@ public final class TaskFiles {
         List<Path> taken = new ArrayList<>();
         finished.drainTo(taken);
         return taken;
-    }
-
-    private static void add(Set<Path> paths, Path path) {
-        if (paths.size() < FILES_MAX) {
-            paths.add(path);
-        }
     }
 }

@@ -24,7 +24,7 @@ final class TaskFileNames {
         if (!exists) {
             files.gone(path);
         } else if (isScratch) {
-            files.scratchBegun(path);
+            files.scratchBegun(path, System.nanoTime());
         } else if (name.endsWith(".data")) {
             files.outputFinished(path);
         } else {

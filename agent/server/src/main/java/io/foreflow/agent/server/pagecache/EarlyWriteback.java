@@ -35,8 +35,11 @@ final class EarlyWriteback implements Chore.Round {
     /** Less than this is not worth an operation of the disk. */
     private static final long SCRATCH_LEAST_BYTES = 16 << 10;
 
-    /** A file that has been written once is dearer to delete whatever follows, so it goes before a fresh one. */
-    private static final long WRITTEN_WEIGHT = 4;
+    /** A file's first write costs a second operation when the file is deleted, and later writes do not. */
+    private static final int WRITTEN_WEIGHT = 2;
+
+    /** Files that are younger than this count as about equally old. */
+    private static final long YOUNG_NANOS = 100_000_000;
 
     /** Ranking looks at every scratch file, which takes milliseconds. */
     private static final long RANKING_LIFE_NANOS = 60_000_000;
@@ -67,7 +70,7 @@ final class EarlyWriteback implements Chore.Round {
         boolean start(Path path, long end);
     }
 
-    private record Candidate(Path path, long worth) {}
+    private record Candidate(Path path, double worth) {}
 
     private final TaskFiles files;
     private final int disks;
@@ -79,7 +82,7 @@ final class EarlyWriteback implements Chore.Round {
 
     /** The scratch files that are worth writing, the best first. */
     private final Queue<Candidate> ranked =
-            new PriorityQueue<>(Comparator.comparingLong(Candidate::worth).reversed());
+            new PriorityQueue<>(Comparator.comparingDouble(Candidate::worth).reversed());
 
     /** A bit for each of the last 16 writes. */
     private short slowWrites;
@@ -144,7 +147,7 @@ final class EarlyWriteback implements Chore.Round {
 
     private void writeScratch(long bytes, long nowNanos) {
         if (Math.abs(nowNanos - rankedNanos) > (ranked.isEmpty() ? RANKING_LIFE_NANOS / 4 : RANKING_LIFE_NANOS)) {
-            rank();
+            rank(nowNanos);
             rankedNanos = nowNanos;
         }
         for (long leftBytes = bytes; leftBytes > 0 && !ranked.isEmpty() && !isQueueFull(); ) {
@@ -157,13 +160,17 @@ final class EarlyWriteback implements Chore.Round {
         }
     }
 
-    /** The largest go first, since each costs one operation. */
-    private void rank() {
+    /**
+     * The largest go first, since each costs one operation. So do the oldest: a map that lingers is waiting for the disk
+     * already, and its memory may let a new one finish without touching the disk at all.
+     */
+    private void rank(long nowNanos) {
         ranked.clear();
         for (Path path : files.scratch()) {
             long bytes = unwrittenBytes(path);
             if (bytes >= SCRATCH_LEAST_BYTES) {
-                ranked.add(new Candidate(path, writtenBytes.containsKey(path) ? WRITTEN_WEIGHT * bytes : bytes));
+                double worth = (double) bytes * (files.ageNanos(path, nowNanos) + YOUNG_NANOS);
+                ranked.add(new Candidate(path, writtenBytes.containsKey(path) ? WRITTEN_WEIGHT * worth : worth));
             }
         }
     }

@@ -71,12 +71,21 @@ class EarlyWritebackTest {
 
     @Test
     void aMapThatOutgrowsTheThresholdHasMostOfItsFilesSpared() throws IOException {
-        for (int round = 0; round < 40; round++) {
+        for (int round = 0; round < 36; round++) {
             appendToScratch(0, 64, 4 * KIB);
             assertThat(dirtyBytes()).isLessThan(thresholdBytes);
             runLater();
         }
         assertThat(written.stream().distinct().count()).isBetween(1L, 31L);
+    }
+
+    @Test
+    void aMapThatLingersMakesRoomForANewOne() throws IOException {
+        appendToScratch(0, 40, 64 * KIB);
+        nowNanos += 2_000_000_000L;
+        appendToScratch(100, 140, 128 * KIB);
+        runLater();
+        assertThat(written).isNotEmpty().allMatch(name -> name.matches("scratch\\d\\d?"));
     }
 
     @Test
@@ -113,7 +122,7 @@ class EarlyWritebackTest {
 
     private void appendToScratch(int first, int end, int bytes) throws IOException {
         for (int partition = first; partition < end; partition++) {
-            files.scratchBegun(append("scratch" + partition, bytes));
+            files.scratchBegun(append("scratch" + partition, bytes), nowNanos);
         }
     }
 

@@ -27,7 +27,7 @@ class SpillReadAheadTest {
     @BeforeEach
     void spill(@TempDir Path directory) throws IOException {
         spill = Files.write(directory.resolve("spill"), new byte[SPILL_BYTES]);
-        files.scratchBegun(spill);
+        files.scratchBegun(spill, 0);
         DiskFiles.evict(spill);
         readAhead.run(SURVEY_NANOS);
     }
