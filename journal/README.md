@@ -86,7 +86,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 |---|---|---|
 | [Baseline](baseline.md) | Measure against commit 763686c | A fixed point of comparison |
 | [Simulator](simulator.md) | Solve disks exactly and links lazily | Errors of about 3 ms a flow, at a speed that allows 45 million fetches |
-| [Simulator's speed](simulator-speed.md) | Let the compiler inline less, and touch less memory | Ordinary nights take 40% of the processor time. The largest gained about a tenth |
+| [Simulator's speed](simulator-speed.md) | Let the compiler inline less, and touch less memory | A night takes 17 to 60% less processor time, but about as long where cores are spare |
 | [Simulating the framework](simulating-the-framework.md) | Share connections and charge timeouts, and play random nights | No policy can hold a fetch for minutes at no cost |
 | [Emulated fabric](emulated-fabric.md) | Let a late link catch up, and an idle one earn nothing | Links and disks keep their rates on a busy machine |
 | [Tunnel](tunnel.md) | Prove a loss with a probe on the same route | A flow that waits 45 s sends no byte twice |
@@ -98,5 +98,6 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Protocol simulation](protocol-simulation.md) | Run the production protocols on one seeded clock | Found five faults, among them a term with two leaders |
 | [Auditing the promises](auditing-the-promises.md) | List the promises afresh, and write a second checker | Found holds with no limit |
 | [A third audit](a-third-audit.md) | Check the shipped set-up in front of real Spark, from outside | Found that a supervisor's restart could fail a job |
+| [The tests' time](test-suite-time.md) | Build two modules at a time | From 15:43 to 13:23 on two cores, with more tests |
 | [Closing the round](closing-the-round.md) | Time a new night against both fixed commits, and run the failing inputs again | 51.0 s at 763686c, 38.5 s at 32c34be and 38.6 s now. Found a command that gave up on a busy leader |
 | [Earlier figures](earlier-figures/README.md) | | The manual's measurements up to commit 32c34be |

@@ -23,23 +23,23 @@ every decision of a disk, and fetches now take turns on shared connections.
 
 ## Options for the JVM
 
-Each cell is seconds of wall time / of processor time under `foreflow`, from one run on a shared machine. The figures of one column
-are from the same minutes.
+Each cell is seconds of wall time / of processor time under `foreflow`, from one run. The runs of a column were side by side on a machine
+with cores to spare. Where every core has a simulation, as in a sweep, the second figure is the one that counts.
 
-| Options | `small-blocks-mixed` | `sim-240` | `waves-a` | `waves-a` again, in the same JVM |
-|---|---|---|---|---|
-| The defaults | 10.2 / 40 | 27.7 / 63 | 68 / 110 | 57 |
-| `FreqInlineSize=100`, `InlineSmallCode=1000` (kept) | 6.5 / 15 | 15.1 / 26 | 71 / 80 | 61 |
-| `FreqInlineSize=150`, `InlineSmallCode=1000` | 4.7 / 16 | 21.7 / 39 | | |
-| `FreqInlineSize=100` | 3.6 / 12 | 19.8 / 32 | | |
-| `FreqInlineSize=50` | | | 88 / 94 | 94 |
-| `InlineSmallCode=500` | | | 73 / 94 | 65 |
-| `MaxInlineLevel=4` | | | 67 / 98 | 63 |
+| `FreqInlineSize`, `InlineSmallCode` | A warehouse night | `sim-240` | `sim-240-small-blocks` |
+|---|---|---|---|
+| 325, 2500: the defaults | 16.9 / 69 | 16.2 / 51 | 89 / 130 |
+| 200, 1200 | 17.1 / 44 | 19.2 / 40 | 86 / 110 |
+| 150, 2500 | 11.6 / 32 | 20.7 / 40 | 105 / 127 |
+| 150, 1000 (kept) | 11.7 / 27 | 21.9 / 35 | 94 / 108 |
+| 100, 1000 | 11.0 / 23 | 19.9 / 31 | 106 / 118 |
 
-The kept pair costs about 5% once everything is compiled, and saves 25 to 60% of a whole run's processor time.
+The kept pair saves 17 to 60% of the processor time. With cores to spare, it wins on one of these nights and loses on two.
+I first chose the last row, from runs that followed one another, in which `sim-240` seemed to go from 27.7 to 15.1 s. Side by side
+that gain in wall time was gone, and the longest night was 14 to 19% slower.
 
-These gained nothing: a young generation of 8 or 16 MB, meant to stay in the cache (63 s against 41, and 77 against 71);
-`UseCondCardMark` on Harrow's night; turning off loop optimisations or speculative traps; and the quick compiler alone (85 s against 41).
+These gained nothing on `waves-a`: `MaxInlineLevel=4`; a young generation of 8 or 16 MB, meant to stay in the cache (63 s against 41, and 77 against 71);
+turning off loop optimisations or speculative traps; and the quick compiler alone (85 s against 41). Nor did `UseCondCardMark` on Harrow's night.
 
 ## Fewer cache misses
 
@@ -57,7 +57,7 @@ on four nights, among them one with Hadoop and one with faults.
 
 ## What is left
 
-Several times faster was not reached for the large nights. After those changes the largest item is 5% of the simulating thread, and
+Several times faster was not reached. After those changes the largest item is 5% of the simulating thread, and
 each is a miss on an object that the event does need. Halving the time would mean laying the scheduler's state out in arrays, which
 would cost its readability.
 
