@@ -18,11 +18,12 @@ One night that the final figures do not use, after the same three nights of hist
 | No history | 3,912 | 657 | 56 |
 | History, as before | 3,897 | 659 | 59 |
 | One reducer hurried, and unbraked, where an urgent shuffle may wait | 3,699 | 617 | 60 |
-| The warehouse rules below, and up to three hurried by lag | | | |
+| The warehouse rules below, and up to three hurried by lag | 3,476 | 602 | 55 |
 | Both, unbraked | 3,447 | 592 | **111** |
 | **Both, with three hurried for an urgent shuffle, and brakes kept** | 3,417 | 593 | 54 |
 | Both, unbraked, and a critical shuffle is braked only for its own queues, and others 30 s sooner | 3,454 | 642 | 109 |
 | Both, unbraked, and others yield the disks that a critical shuffle needs | 3,395 | 567 | 93 |
+| The same, with other thresholds | 3,445 | 569 | 77 |
 | By lag alone, up to four, and others yield those disks | 3,432 | 596 | 58 |
 
 The prototype lifted the brake from these reducers. That earns nothing here, and takes waits to the edge of Spark's timeout: three of each
@@ -35,6 +36,9 @@ We have not measured that.
 **The small night misled us.** `experiments/foresight/small-harrow.py` keeps each host's load and the hottest reducers, and runs in two minutes.
 On 24 of them these rules gained 1 to 3%, where Harrow gains 12%. Its blocks are three times larger, so that fetches wait 100 s under any rule.
 We did not find out why it gains less. Six full nights side by side told us more than 200 small ones.
+
+Its largest blocks are several GB, and take most of Spark's timeout to read. On eight such nights, three had timeouts with no history (63 in all) and three
+with the final rules (323). That is not mended.
 
 ## Warehouse nights
 
