@@ -56,6 +56,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Awkward clients](awkward-clients.md) | Bound memory in every mode, and refuse nothing on a guess | Crowds no longer kill an agent. Encrypted fetches had taken 20.2 s against 2.0 s direct |
 | [Supervising](supervising.md) | Load a replacement while a silent agent is still being judged | A hung agent is back in 1.2-1.5 s instead of 1.8-2.1 s |
 | [Holding the ports](holding-the-ports.md) | The supervisor owns the listening sockets | Maps rerun in ten restarts under real Spark: from 16 to none |
+| [Outliving the supervisor](outliving-the-supervisor.md) | The agent, its standby and systemd hold the ports too | Clients refused in 55 restarts under Spark at its defaults: from about 400 to none |
+| [Back within two seconds](back-within-two-seconds.md) | Keep the next agent loaded where memory is plentiful | A killed agent with TLS is back in 0.2 s instead of 2.5 s |
 | [Hadoop's proxy](hadoop-proxy.md) | Let nothing fail through the proxy that succeeds without it | A dead NodeManager no longer fails the job |
 | [Short queries](tpch.md) | Rotate policies, and time fetch wait instead of queries | Found a failed fetch, and traced most of the loss to newly started agents |
 

@@ -43,7 +43,7 @@ ps -o user,pid,comm -C java
 foreflow mode active --all --config /etc/foreflow/agent.yaml --certs certs
 
 # From here on a new client comes every 20 ms, and none may be refused.
-probe() { while sleep 0.02; do : 2>/dev/null </dev/tcp/127.0.0.1/7339 || date +%T.%N >> refused; done; }
+probe() { while sleep 0.02; do : 2>>refused </dev/tcp/127.0.0.1/7339 || date +%T.%N >> refused; done; }
 : > refused
 (trap - ERR; probe) &
 prober=$!
@@ -83,7 +83,8 @@ systemctl restart foreflow-controller
 soon guided
 
 kill $prober
-step "$(wc -l < refused) clients were refused"
+step "no client was refused"
+cat refused
 [ ! -s refused ]
 
 step "the agent moves to another address on the same port"
