@@ -63,6 +63,8 @@ processor time: 341 s from the first run and 56 s from the second, against at mo
 
 The median fell from 75.8 to 68.2 s. The mean job is still about 7% longer than simulated.
 
+A night of many waves agrees too. At c3784a5b `lab-waves` took 47.8 and 47.4 s on real processes, and 48.8 s simulated.
+
 ## A crowded machine adds to it
 
 The lab needs about a core for each host: 24 hosts used 20 cores. The night of nine hosts took 41.6 s when its switches waited for a core 16% of the time, 42.0 s at 25%,
