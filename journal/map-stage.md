@@ -63,6 +63,20 @@ memory away, so a short job is hardly held back. In alternating runs, maps took 
 There the kernel's flusher merges the small writes, and dirty memory can rise to twice the threshold. So the agent stands aside when
 ten of its last 16 calls took over 3 ms. Then they took 42, 42, 87 and 97, against 41, 44, 81 and 96.
 
+The real runs were too noisy to choose an order by, so [a small model](../experiments/early-writeback/README.md) of four maps and the cap did.
+It gives 170 s for the fourfold preference, where real runs took 125 to 173. Each figure is the mean of eight seeds.
+
+| Order, for 22 MB that may be dirty | Maps of 8 MB | 17 MB | 33 MB | 100 MB | 33 MB, with 35 MB that may be dirty |
+|---|---|---|---|---|---|
+| Largest first | 11 | 167 | 169 | 178 | 138 |
+| Written files count twice | 12 | 151 | 160 | 171 | 112 |
+| Four times | 10 | 164 | 170 | 183 | 117 |
+| Twice, and times the file's age. This was kept | 11 | 58 | 144 | 159 | 72 |
+| Twice, and the map that has been hit most goes first | 11 | 55 | 144 | 149 | 63 |
+
+Size alone spreads the writes over all maps, so that each waits for the disk and none escapes. The last order needs to know whose a file is,
+which only the time of its making could hint at.
+
 Two things still wake the flusher, at a cost of about 1,000 operations each time.
 
 - Reclaim does, up to three times in a run, when old dirty pages reach the end of its list. Dropping finished outputs would keep reclaim away.
