@@ -17,7 +17,7 @@ final class Gangs {
      */
     private static final double MIDDLING_SEEKS = 2;
 
-    private static final int SCARCE_MEMORIES = 4;
+    private static final int SCARCE_MEMORIES = 16;
 
     /** A gang is meant to take this part of the memory, so that the next can be read while it is sent. */
     private static final double USUAL_SHARE = 0.2;
