@@ -108,7 +108,7 @@ public final class PageCache implements Cache {
 
     private void readSpareMemory() {
         try {
-            spareBytes = memory.readShareBytes();
+            spareBytes = memory.readShareBytes(lostBytes.get());
         } catch (IOException | RuntimeException e) {
             if (!warned) {
                 warned = true;

@@ -25,6 +25,8 @@ public final class SpareMemory {
     private static final double FALL = 0.3;
     private static final double FADING = 0.999;
 
+    private static final double LOSS_FADING = 0.98;
+
     /** A group reclaims only at its limit, and the agent's own memory grows meanwhile. */
     private static final double GROUP_SHARE = 0.9;
 
@@ -50,10 +52,25 @@ public final class SpareMemory {
     private final Path root;
     private long reclaimedPages = Long.MAX_VALUE;
     private double keptFreeKibibytes;
+    private long knownLostBytes;
+    private double latelyLostBytes;
 
     /** {@code /proc} and {@code /sys} are looked for under {@code root}. */
     public SpareMemory(Path root) {
         this.root = root;
+    }
+
+    /**
+     * The share, less what the kernel has lately taken of the pages that were read ahead. It takes the oldest, which are
+     * needed first, and reading those again pushes out the next. Only holding less ends that.
+     *
+     * @param lostBytes how much it has ever taken
+     */
+    long readShareBytes(long lostBytes) throws IOException {
+        long shareBytes = readShareBytes();
+        latelyLostBytes = Math.min(shareBytes / 2.0, LOSS_FADING * latelyLostBytes + (lostBytes - knownLostBytes));
+        knownLostBytes = lostBytes;
+        return shareBytes - (long) latelyLostBytes;
     }
 
     /** The agent's share, now. Call it a few times a second, from one thread. */

@@ -50,6 +50,19 @@ class SpareMemoryTest {
     }
 
     @Test
+    void lostPagesLowerTheShareForAWhileAndByHalfAtMost() throws IOException {
+        SpareMemory memory = new SpareMemory(root);
+        host(150, 400, 0);
+        assertThat(memory.readShareBytes(50 * MIB) / MIB).isEqualTo(350);
+        assertThat(memory.readShareBytes(900 * MIB) / MIB).isEqualTo(200);
+
+        for (int reading = 0; reading < 300; reading++) {
+            memory.readShareBytes(900 * MIB);
+        }
+        assertThat(memory.readShareBytes(900 * MIB) / MIB).isEqualTo(399);
+    }
+
+    @Test
     void aHostUnderPressureGivesNothing() throws IOException {
         host(60, 100, 90);
         assertThat(shareMebibytes()).isZero();
