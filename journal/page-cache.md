@@ -44,6 +44,7 @@ has arrived by reading a byte of it, and whether advice caused any reading from 
 | Never wait for advice that only runs ahead of a long block | The waiting thread read again the pages that had just been sent and dropped. 30 MB blocks on a spindle | 44.6 to 45.3 | 35.1 |
 | Run further ahead of longer blocks | No gain was shown, and the final runs were no better | 35.1 | 33.4 to 43.3 |
 
+(Passes have since been [replaced](one-policy.md).)
 Passes are a second policy beside gangs, used only for Spark over the page cache. That is a cost: the simulator and the lab do not
 run them. They were tuned with Spark's default of reading same-host blocks from the files. The final table has
 `spark.shuffle.readHostLocalDisk=false`, which had meanwhile become part of Foreflow's set-up. Gangs were not tried again with
