@@ -71,6 +71,7 @@ tuning it gave passes 13.2, 13.4 and 24.8 where the rig gave 13.3, 14 to 17 and 
 | Forget the last reducers of one read once the next is under way | Read twice | 25.5 | 22.8 |
 | Give strays runs when they are close together | 11 kB blocks, 5% | 35.6 | 22.1 |
 | Keep skipped blocks once three reducers have come late, and shorten runs | A quarter | 21.7 | 15.6 |
+| Begin each file with runs of 8 MB, and double them | 8 GB of memory, and reducers that compute | 46.5 | 35.1 |
 | Let go of a split partition's unasked blocks after 2 s | Skewed join | 19.0 | 17.7 |
 
 Giving up skipped blocks from the highest partition down gained nothing over the last read first. Using spare runs until running reducers

@@ -52,6 +52,9 @@ public class KernelModel {
             new Work("3-disks", 290, 3, true, rdd(480, 200, 9600, "ramp")),
             new Work("roomy", 1200, 1, true, rdd(720, 400, 20000, "ramp")),
             new Work("roomy-dis", 1200, 1, true, rdd(720, 400, 20000, "half")),
+            new Work("vast", 8000, 1, true, rdd(720, 400, 20000, "ramp")),
+            new Work("vast-sql", 8000, 1, true, new Job(600, 1, true, "even", 50, new Side(720, 20000))),
+            new Work("vast-few", 8000, 1, true, new Job(600, 1, true, "even", 50, new Side(240, 20000))),
             new Work("tight", 120, 1, false, rdd(480, 200, 9600, "ramp")),
             new Work("10mb", 290, 1, true, rdd(24, 48, 12000, "ramp")));
 

@@ -66,7 +66,11 @@ final class ReadAhead {
         for (int i = 0; pays && i < policies.size(); i++) {
             Block range = policies.get(i).propose(disk, waiter, nowNanos);
             if (range != null) {
-                return range;
+                // Hadoop's server reads whole blocks, so on flash nothing is saved for it.
+                return range.output().isFetchedByOwnHost()
+                                && !gates.of(disk).profile.seeks()
+                        ? null
+                        : range;
             }
         }
         return null;

@@ -15,6 +15,9 @@ final class SpareRuns {
     /** Runs shrink to this part while reducers are launched at two places, which must share the memory. */
     private static final double OUT_OF_ORDER_SHARE = 0.55;
 
+    /** No reducer ends before every file has had a run, so runs begin this short and then double. */
+    private static final int FIRST_SEEKS = 8;
+
     private static final long BUSY_NANOS = 5_000_000_000L;
 
     private final BlockCache cache;
@@ -53,7 +56,8 @@ final class SpareRuns {
     Block lengthened(LocalOutput output, int first) {
         Block running = running(output, first);
         Launches launches = output.shuffle.launches;
-        double seeks = seeksOf(output.shuffle);
+        double seeks =
+                Math.min(seeksOf(output.shuffle), Math.max(FIRST_SEEKS, output.file.offsetOf(first) / runs.seekBytes));
         if (output.shuffle.seen.get(first) && !launches.haveReached(first)) {
             seeks = Math.min(1, seeks);
             if (!launches.areDense(first, partitionsIn(output.shuffle, seeks))) {
