@@ -56,8 +56,8 @@ final class SpareRuns {
     Block lengthened(LocalOutput output, int first) {
         Block running = running(output, first);
         Launches launches = output.shuffle.launches;
-        double seeks =
-                Math.min(seeksOf(output.shuffle), Math.max(FIRST_SEEKS, output.file.offsetOf(first) / runs.seekBytes));
+        double readSeeks = (double) output.file.offsetOf(first) / runs.seekBytes;
+        double seeks = Math.min(seeksOf(output.shuffle), Math.max(FIRST_SEEKS, readSeeks));
         if (output.shuffle.seen.get(first) && !launches.haveReached(first)) {
             seeks = Math.min(1, seeks);
             if (!launches.areDense(first, partitionsIn(output.shuffle, seeks))) {
