@@ -14,6 +14,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Disk gate](disk-gate.md) | Learn each disk's limit, using sockets to tell a slow disk from a slow network | Level with a gate that is told the limit: 95.4 s against 95.8 s on real processes |
 | [Read-ahead](read-ahead.md) | Have all hosts favour the same reducers. This was the first design | Small blocks with 256 MB of memory: 23 s, against 95 s for a fixed read-ahead |
 | [Block cache](block-cache.md) | Keep one cache, and have all disks read the same gangs of partitions | Cured a hang, and took 16% off the makespan with 1 GB of memory and 31% with 16 GB |
+| [Doing no harm](doing-no-harm.md) | Sweep many shapes against every baseline, and mend the worst losses by cause | The worst of 150 single jobs went from 56% behind the best baseline to 5% |
 | [Agent memory](agent-memory.md) | Count bytes in transit against the agent's memory | Stalled reducers can no longer double it |
 | [Map stage](map-stage.md) | Choose what is written before the kernel writes everything, and follow merges by the pages that come back | One worker's maps under Spark's default writer: about 130 s, against 264 s |
 | [Page cache](page-cache.md) | Hold blocks in the page cache, and queue long runs before tasks come to them | A reduce stage of 100 kB blocks on real machines: 15 s, against 70 s for well-tuned Spark |

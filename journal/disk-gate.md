@@ -105,7 +105,7 @@ Nights on the usual disk moved by less than their noise.
 We did not build the simplest answer, which is one stream at a time and no learning. Streams that the network holds back need
 company, arrays need several streams for their rate, and a real fetch leaves a gap before the next that a second stream hides.
 
-Two mistakes were made on the way.
+Three mistakes were made on the way.
 
 - **A sample may end early once it shows flash.** A load that was nearly over when a sample began then gave 19 MB in a few
   milliseconds, and a spinning disk's limit doubled to 128. A few such disks took `waves-b` from 283 to 381 s. Only a sample that
@@ -113,6 +113,9 @@ Two mistakes were made on the way.
 - **A fifth stream was tried after a second of waiting, whatever the block size.** With 200 MB blocks behind 1 Gbit/s the disk stayed
   collapsed for the whole job, and unseen, since the sockets still looked full: 30.4 s against 23.8. A disk that is known to spin
   now waits for its open reads to turn over first, which gave 24.2 s.
+- **The first sample of a cold process was taken for the full rate.** Two streams then looked harmless for a whole night on real
+  processes: 55.6 s against `local`'s 40.0. The simulator has no cold start, and never showed it. The rate is now measured twice at
+  first and again now and then, and three runs took 39.8 to 39.9 s.
 
 These earned nothing, over 150 single jobs, 500 random nights and 35 larger ones: three or four small reads at once in place of two,
 more than two flowing streams for short blocks, and withdrawing a trial that brought no more bytes.

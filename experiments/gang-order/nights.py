@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes five random nights with large blocks and few slots into a directory: nights.py DIR [AGENT_MEMORY]."""
+"""Writes ten random nights with large blocks and few slots into a directory: nights.py DIR [AGENT_MEMORY]."""
 import math
 import random
 import sys
@@ -12,6 +12,12 @@ NIGHTS = [
     (104, "racks: 3, hosts_per_rack: 20, disks_per_host: 4, reduce_slots: 4, nic: 2Gbit/s", 35, 2, (4, 60), (400, 4000)),
     (105, "racks: 4, hosts_per_rack: 12, disks_per_host: 4, reduce_slots: 3, "
           "disk: {knee: 1, collapsed: 80MB/s, seek: 3.5ms}", 35, 2.5, (2, 50), (400, 3000)),
+    (201, "racks: 5, hosts_per_rack: 16, disks_per_host: 4, reduce_slots: 2", 40, 4, (4, 70), (500, 5000)),
+    (202, "racks: 4, hosts_per_rack: 12, disks_per_host: 6, reduce_slots: 3", 35, 3, (1, 25), (300, 3000)),
+    (203, "racks: 6, hosts_per_rack: 10, disks_per_host: 2, reduce_slots: 4, "
+          "disk: {knee: 1, collapsed: 95MB/s, seek: 3.5ms}", 35, 2, (.5, 30), (200, 2500)),
+    (204, "racks: 4, hosts_per_rack: 20, disks_per_host: 3", 35, 2.5, (.2, 15), (200, 2000)),
+    (205, "racks: 3, hosts_per_rack: 20, disks_per_host: 8, reduce_slots: 6", 35, 3, (.3, 10), (200, 2000)),
 ]
 
 
