@@ -1,4 +1,4 @@
-# An agent is back within two seconds
+# Bringing an agent back within two seconds
 
 ## The problem
 
@@ -39,7 +39,17 @@ A hang is now mostly its detection. Silence was counted in polls, and each poll 
 now timed by the clock, with at most two periods for one poll, which still excuses a pause of the whole machine. The worst of ten hangs under load was then 1.92 s, so an agent that uses no processor
 now gets the documented second from its last beat, and not 1.15 s. One that spins keeps the longer time, since a full collection looks the same.
 
-One run still missed, at 2.3 s after a hang. By my mistake a second rig of some thirty JVMs was starting on the same eight cores just then.
+## What still misses
+
+A hang on saturated cores. One early run took 2.3 s, while by my mistake a second rig was starting on the same eight cores. But a clean run of `faults` at 1cbf79cf
+also took 2.02, 2.06 and 2.48 s, so the audit's check failed there. The same seed had passed on the same machine at 18fd18f4, and this time the
+machine did a tenth less work. Detection took 1.1 s each time. The rest was the standby's start, about 0.25 s of processor time stretched four or five times.
+
+| Tried or considered | Outcome |
+|---|---|
+| Loading and verifying all of the agent's own classes in the standby | 546 classes after the start instead of 680, and 0.16-0.22 s instead of 0.19-0.25 s. Most of the rest are lambdas and libraries. Dropped |
+| Killing a stuck agent after 0.6 s | Would gain 0.4 s, and risks killing healthy agents on the same busy hosts. Not tried |
+| Rehearsing a whole start in the standby, against a throwaway server and controller | The likely cure. It needs an agent that can be closed, which today ends only with its process |
 
 ## Marks from a stalled agent
 

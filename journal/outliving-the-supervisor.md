@@ -56,6 +56,7 @@ Each run is four minutes of `experiments/fault-audit/rig.py OUT restarts SEED`, 
 | The first build | 2 | 56 | 11 | 0 | 0 | 3.3 |
 | 18fd18f4 | 2 | 54 | 0 | 0 | 0 | 1.4 |
 | 18fd18f4 | 3 | 50 | 0 | 0 | 0 | 1.5 |
+| 1cbf79cf | 4 | 53 | 0 | 0 | 0 | 1.1 |
 
 No application was aborted in any of them, even before, so they show the cause of the audit's aborts and not the aborts themselves.
 
