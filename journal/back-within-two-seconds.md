@@ -44,6 +44,8 @@ now gets the documented second from its last beat, and not 1.15 s. One that spin
 A hang on saturated cores. One early run took 2.3 s, while by my mistake a second rig was starting on the same eight cores. But a clean run of `faults` at 1cbf79cf
 also took 2.02, 2.06 and 2.48 s, so the audit's check failed there. The same seed had passed on the same machine at 18fd18f4, and this time the
 machine did a tenth less work. Detection took 1.1 s each time. The rest was the standby's start, about 0.25 s of processor time stretched four or five times.
+An independent run at 00a909dc, at a load of 50 to 110 on 32 cores, missed eight times, after kills and drains too, and by up to 1 s. The seven that I looked into had the same
+shape: the old agent was gone on time, and the next took 0.7 to 2.6 s from there to its first heartbeat.
 
 | Tried or considered | Outcome |
 |---|---|
