@@ -9,6 +9,10 @@ With history it was first in the order, to no effect. Its reducers were waiting 
 A reducer that waits leaves no trace on its host. But when a reducer starts there, every shuffle that was launched before its own has been
 served on that host. That gives each host a **lag**, the age of its queue, and gives each urgent shuffle the hosts on which it may still wait.
 
+**Full is not queued.** The first version took hosts that run equally many reducers to be full. On a night with slots to spare it then gave other jobs'
+reducers the critical job's rank, and history lost most of its gain: 89 s, against 98 s with none, where `LearnedNightsTest` wants under 79. The rule now acts only
+within three minutes of seeing a reducer start late.
+
 ## Harrow
 
 One night that the final figures do not use, after the same three nights of history. Each row is one run, and runs differ by 1 to 2% by chance.

@@ -36,6 +36,9 @@ final class ShuffleState {
     /** The round in which one of its reducers first ran. */
     OptionalLong launchedNanos = OptionalLong.empty();
 
+    /** How many hints there were in the last round. */
+    int hintsSeen;
+
     final List<Reducer> unrelayed = new ArrayList<>();
     final GangWidth gangWidth = new GangWidth();
     /** What {@link RunOrder} has decided for the reducers that start next. */

@@ -28,6 +28,10 @@ final class SlotQueues {
     private static final int SLOTS_MIN = 2;
     /** A reducer keeps its slot for a while after its last fetch. */
     private static final long FULL_NANOS = 10_000_000_000L;
+    /** A reducer that starts this long after its shuffle's first has waited for a slot. */
+    private static final long QUEUED_NANOS = 5_000_000_000L;
+
+    private static final long QUEUED_MEMORY_NANOS = 180_000_000_000L;
     /** A few hosts may seem to run more reducers than they have slots, since one that was killed lingers. */
     private static final int HOSTS_PER_OUTLIER = 20;
     /** Of a reducer's bytes. Less than this, beyond the running reducers', does not show that another is waiting. */
@@ -42,6 +46,9 @@ final class SlotQueues {
     /** The most that hosts have run since the cluster was last idle. */
     private int slots = SLOTS_MIN;
 
+    /** When a reducer last started late. Without that sign, hosts that run equally many may all have slots to spare. */
+    private OptionalLong queuedNanos = OptionalLong.empty();
+
     private boolean started;
 
     SlotQueues(int hosts) {
@@ -54,7 +61,9 @@ final class SlotQueues {
     /** Once a round, after the reducers' own slack is set. */
     void hurry(List<ShuffleState> shuffles, Backlog backlog, long nowNanos) {
         int fullest = observe(shuffles, nowNanos);
-        boolean isInformed = shuffles.stream().anyMatch(ShuffleState::isInformed);
+        boolean followsQueues = shuffles.stream().anyMatch(ShuffleState::isInformed)
+                && queuedNanos.isPresent()
+                && nowNanos - queuedNanos.getAsLong() < QUEUED_MEMORY_NANOS;
         long[] urgentLaunches = shuffles.stream()
                 .filter(shuffle -> shuffle.isUrgent && hasWaitingReducers(shuffle))
                 .flatMapToLong(shuffle -> shuffle.launchedNanos.stream())
@@ -64,7 +73,7 @@ final class SlotQueues {
             if (here.size() == fullest) {
                 hurryShortest(here, 1, 0, backlog);
             }
-            if (isInformed && fullUntilNanos[host] - nowNanos > 0) {
+            if (followsQueues && fullUntilNanos[host] - nowNanos > 0) {
                 long served = servedNanos[host];
                 double lag = (nowNanos - served) / 1e9 / LAG_STEP_SECONDS;
                 if (Arrays.stream(urgentLaunches).anyMatch(launched -> launched - served >= 0)) {
@@ -82,6 +91,11 @@ final class SlotQueues {
     private int observe(List<ShuffleState> shuffles, long nowNanos) {
         running.forEach(List::clear);
         for (ShuffleState shuffle : shuffles) {
+            if (shuffle.hints.size() > shuffle.hintsSeen
+                    && nowNanos - shuffle.launchedNanos.orElse(nowNanos) > QUEUED_NANOS) {
+                queuedNanos = OptionalLong.of(nowNanos);
+            }
+            shuffle.hintsSeen = shuffle.hints.size();
             for (ReducerState reducer : shuffle.reducers.values()) {
                 if (shuffle.launchedNanos.isEmpty()) {
                     shuffle.launchedNanos = OptionalLong.of(nowNanos);

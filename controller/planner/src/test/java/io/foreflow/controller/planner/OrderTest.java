@@ -190,7 +190,17 @@ class OrderTest {
 
         cluster.place(0, 1, 0, 4, 1, 100 * MB);
         cluster.run(3);
+        assertThat(rank(2, 1)).as("no reducer has been seen to wait").isEqualTo(rank(2, 2));
+
         // Hosts 2 and 3 fill up. A later shuffle starts on host 3, so job 1 is not waiting there.
+        cluster.observe(
+                2,
+                Observation.newBuilder()
+                        .addReducers(REDUCER.toBuilder()
+                                .setShuffle(2)
+                                .setFirstPartition(6)
+                                .setEndPartition(7)
+                                .setHost(2)));
         cluster.place(1, 2, 6, 2, 1, 9000 * MB);
         cluster.place(1, 3, 0, 3, 1, 9000 * MB);
         cluster.run(3);
