@@ -99,6 +99,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Leaving nothing behind](leaving-nothing-behind.md) | A janitor finds a run's processes by their environment | Nothing survives even `kill -9` of the launcher |
 | [Injecting faults](injecting-faults.md) | Cut links silently, without root | Found a late fallback, and a file that a power loss emptied |
 | [Checking histories](checking-histories.md) | Judge runs by records, sharing no logic with the nodes | A history without evidence fails |
+| [Quicker storms and failovers](quicker-storms-and-failovers.md) | Keep four reports in flight, keep busy shards reading, and keep the heap from growing | A typical storm's p99 across machines went from 58 to 40 ms, and 10,000 hosts on one from seconds to tens of ms. BoringSSL gained nothing |
 | [Protocol simulation](protocol-simulation.md) | Run the production protocols on one seeded clock | Found five faults, among them a term with two leaders |
 | [Auditing the promises](auditing-the-promises.md) | List the promises afresh, and write a second checker | Found holds with no limit |
 | [A third audit](a-third-audit.md) | Check the shipped set-up in front of real Spark, from outside | Found that a supervisor's restart could fail a job |

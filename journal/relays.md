@@ -90,7 +90,9 @@ exact sizes are nearly random, and are half of it. The skeleton's 2 bytes assume
 reducer's, which real outputs need not obey. The price of packing is a second format of entries. The leader allows it only when
 every replica has said that it reads it, so a rolling upgrade works, and going back afterwards does not.
 
-## What is left
+## What was left
+
+[A later entry](quicker-storms-and-failovers.md) takes up this section and the two after it.
 
 A storm over 1 s has a p99 of about twice its median, because an agent has one report in flight, and a quarter of its
 announcements wait for the answer to the last. Two in flight should bring a quiet storm under 50 ms. It was not built: a
