@@ -25,7 +25,10 @@ Passes were given two loads at a time there. With their deep queue the simulated
 | 100 kB blocks | 14.1 | 42.1 | 17.5 | 13.5 |
 | Three jobs at once | 17.5 (earlier median) | 58.2 | 19.4 | 14.9 |
 | Reducers out of order | 27.2 | Cut off at 100 | 53.2, and cut off at 70 | 28.8, 29.3 |
-| Skewed join, whole | 40.6, 43.4, 41.5 | 82.3 | 61.5, 50.7 | 40.3, 39.7, 52.0 |
+| Skewed join, whole | 40.6, 43.4, 41.5 | 82.3 | 61.5, 50.7 | 40.3, 39.7, 52.0, 53.9 |
+
+When all was done, the two took turns on the skewed join, on two sets of machines. Passes took 55.8, 41.1, 87.7 and 53.1, and gangs 43.2,
+40.2, 59.8 and 41.7. Gangs also had the memory rules below by then.
 
 The first two columns had `spark.shuffle.readHostLocalDisk=false`. It did not rescue gangs, since a task still reads its own executor's blocks.
 
@@ -84,6 +87,12 @@ On one worker `MemFree` never fell below 270 MB, where three times `vm.min_free_
 160 MB of cache, the agent counted on 280, and the kernel took the oldest pages, which were the next to be sent. We think that boosted
 watermarks were the cause. The agent now follows the least that is free while the kernel reclaims. The same machines then took 13.5 and 28.2.
 
+**Blocks of 11 kB are still far from the floor of 11.** Passes took 36.2 and 83.2. Gangs took 80.7, 74.3, 64.5 and 41.3, and then 45.7, 52.6
+and 70.0 once lost pages lowered the agent's memory, so that rule has shown no clear gain. For the first ten seconds the workers' processors
+are over 90% busy, and the disks give half of their rate. Then one worker or another begins to lose 20 MB of pages a second, its shuffle
+service misses block by block, and all wait for it. It goes on losing them with 320 MB free and 120 MB held, so holding less is no cure.
+Making held pages active, by touching them twice, is the next thing to try. So is `vm.watermark_boost_factor=0`, to confirm the cause.
+
 **Spark's delay scheduling.** On six hosts an even share is 17%, and a reducer prefers any host that has 20% of its input. In a join that
 took 86 and not 54, one worker had the most map output and then wrote three times as much as the others, whose disks idled for seconds at a time. The next stages
 then had most of their input on that worker. The agent cannot mend that. Direct Spark meets the same lottery.
@@ -97,3 +106,37 @@ Spark then waits 3 s or more before it lets other hosts have those reducers.
 The limit of 4 million blocks a host was there because work on each block stalled the loop. Hearing of a reducer now costs a step for each
 file and not for each block, and the cache holds a million blocks at most. So the limit is 64 million, which the heap sets. With that many
 in four shapes, the longest step of the loop was 180 to 580 ms on a busy machine. Without the second bound it was up to 1.7 s.
+
+## Jobs that it had not seen
+
+These were written after the main tuning, and the times are their first runs. Direct Spark had a kernel read-ahead of 1 MB, which was not
+tuned for them, and ran later on the same machines. The SQL jobs had all of Spark's defaults.
+
+| Work | Timed | Direct | Foreflow | Floor |
+|---|---|---|---|---|
+| `star`, three shuffles for each task | Whole | 82.8 | 38.3 | 10.2 |
+| `wide-join`, skewed, in 1,500 partitions | Whole | 81.8 | 38.6 | 9.8 |
+| `self-join` | Whole | Not run | 43.0 | 17.0 |
+| `speculation` | Reduce stage | 47.4 | 13.2 | 11.0 |
+| `two-executors` on each host | Reduce stage | 33.0 | 12.3 | 12.4 |
+| `tiny-shuffles`, a thousand beside a large one | Whole | 155.7 | Cut off at 100, and then 142.7 | 11.0 |
+
+The thousand run one after another, so Spark's own scheduling sets their time. `self-join` read its disks in pieces of only 340 kB, and took
+52.1 in a later run; we did not find out why. Of the earlier unseen jobs, `two-joins` took 46.2 on sound machines. On the set with the
+fragmented worker it took 60.8, and `read-twice` 81.9, which both policies had failed to end in 100 there before the memory rule.
+
+## The table before this change
+
+These were the medians of three at 461718b7, with passes and `spark.shuffle.readHostLocalDisk=false`.
+
+| Work | Direct | Foreflow |
+|---|---|---|
+| 100 kB blocks, reduce stage | 70.5 | 13.3 |
+| 2.8 MB blocks, reduce stage | 23.7 | 14.2 |
+| Three jobs at once, reduce stage | 100.1 | 17.5 |
+| Three staggered jobs | 94.4 | 27.0 |
+| Join, aggregate and sort | 196.4 | 54.4 |
+| Skewed join | 73.5 | 43.5 |
+| Reducers out of order, reduce stage | 179.8 | 27.8 |
+| Spindle, reduce stage | 46.8 | 15.5 |
+| Three spindles, reduce stage | 28.9 | 12.8 |
