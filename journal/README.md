@@ -16,7 +16,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Block cache](block-cache.md) | Keep one cache, and have all disks read the same gangs of partitions | Cured a hang, and took 16% off the makespan with 1 GB of memory and 31% with 16 GB |
 | [Doing no harm](doing-no-harm.md) | Sweep many shapes against every baseline, and mend the worst losses by cause | The worst of 150 single jobs went from 56% behind the best baseline to 5% |
 | [Agent memory](agent-memory.md) | Count bytes in transit against the agent's memory | Stalled reducers can no longer double it |
-| [Map stage](map-stage.md) | Choose what is written before the kernel writes everything, and follow merges by the pages that come back | One worker's maps under Spark's default writer: about 130 s, against 264 s |
+| [Map stage](map-stage.md) | Choose what is written before the kernel writes everything, and follow merges by the pages that come back | SQL with all of Spark's defaults on real machines: 302 and 201 s, against about 560 and 425 s |
 | [Page cache](page-cache.md) | Hold blocks in the page cache, and queue long runs before tasks come to them | A reduce stage of 100 kB blocks on real machines: 15 s, against 70 s for well-tuned Spark |
 | [One policy](one-policy.md) | Order reads by gangs everywhere, and let runs slide while memory has room | Level with the two policies that it replaced, and a job on a fragmented host in 28 s instead of 72 |
 | [Real cluster](real-cluster.md) | Recognise a shuffle of small blocks before it has made progress | Mean of three jobs on real machines: from 27-42 s to 22-25 s |

@@ -77,6 +77,10 @@ It gives 170 s for the fourfold preference, where real runs took 125 to 173. Eac
 Size alone spreads the writes over all maps, so that each waits for the disk and none escapes. The last order needs to know whose a file is,
 which only the time of its making could hint at.
 
+On the full rig the skewed join's maps then took 149 s, after 155 and 172, but the join's took 236 and 221, after 236. That is far above the
+model's 144, and the cause was not found. The join's keys are uniform, so a map may flush all 200 of its buffers within milliseconds when it
+closes them. That would be a burst about as large as the margin. No gain from the order by age has been shown on a real kernel.
+
 Two things still wake the flusher, at a cost of about 1,000 operations each time.
 
 - Reclaim does, up to three times in a run, when old dirty pages reach the end of its list. Dropping finished outputs would keep reclaim away.
