@@ -52,6 +52,10 @@ Three quarters of the loop's time is now in `recv` and `send`. A second thread i
 closes a descriptor on its own loop whenever a read fails, so a helper that only writes could write to a descriptor that has been reused.
 Giving the clients' sockets a loop of their own is safe, but it adds two wake-ups to every read, and wake-ups are what a real job pays for.
 
+On 32 idle cores, three runs in turn gave 45,400 to 50,100 fetches a second at b54f342a, and 74,500 to 89,200 at a2c435a5, which lacks the last two rows. Under BBR they gave
+37,500 to 48,200, and 71,200 to 85,700. On a slower machine of 8 cores, b07fd215 gave 59,100 to 67,700 against 27,700 and 29,600, and the same 3.2 GB/s for large blocks.
+The goal of 100,000 is missed.
+
 ## What a real job pays for
 
 The short path made the benchmark three times cheaper, and a real job only a tenth. That was my wrong guess. In the real-kernel benchmark's `cached`
@@ -105,3 +109,31 @@ fetch took 1.1 and 2.1 ms at the median with it, and 0.6 and 0.7 ms without.
 A probe loads one random block that has not been sent, and never the block that is asked for, which the server may reach first. The first design
 probed only when a stream opened. A wave's streams all open within one interval, so a half-evicted shuffle could have passed unscheduled for a whole
 wave. Probes now also go on while blocks pass.
+
+## The whole job still misses
+
+With Spark's default locality wait, runs of the `cached` job on six workers took 12 to 31 s with or without Foreflow. On uneven machines one host ends up with a
+fifth of the output, reducers prefer it, and the other slots idle for 3 s at a time. That also hid the agent's cost, so the cached works now set the wait to 0
+for both sides. The workers are then about 85% busy, and the job's time follows their processor time. These are means of four or five runs in turn, at e654ecc8.
+
+| | Job, s | A worker's busy seconds | Of which the agent's |
+|---|---|---|---|
+| Direct | 12.9 | 43.0 | |
+| Agents in `pass-through`, which parse nothing and splice everything | 14.6 | 47.7 | 2.5 |
+| Agents with no controller | 14.7 | 48.2 | 3.1 |
+| Foreflow | 15.2 | 49.1 | 3.6 |
+
+So even a perfect data path would leave two thirds of the cost: a second trip through TCP, a cold JVM, the watchers and the lease. To come within 3% on saturated
+cores, the bytes would have to avoid the agent, and nothing lets it hand a client's socket to an unmodified server.
+
+## Short TPC-H queries
+
+Three rounds of `demo scenarios/spark-tpch-short.yaml --repeat 2` for each commit, in turn, on 32 idle cores. These are means in seconds.
+
+| | Whole run, `stock` / `foreflow` | First query | Worst other query |
+|---|---|---|---|
+| b54f342a | 34.1 / 32.5 | 2.45 / 3.02 | 19, by 6% |
+| 5c2cc6ba | 32.7 / 29.8 | 2.45 / 2.61 | 20, by 1% |
+
+The lab's disks are emulated, so the short path plays no part here. The earlier compiling and the mended stall are the likely causes, but the read-ahead changed
+between those commits too, and they were not timed apart. On 8 cores, which the lab saturates, `foreflow` was 13 to 16% slower in three rounds before the earlier compiling.
