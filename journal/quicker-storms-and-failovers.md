@@ -84,7 +84,8 @@ four times. The lab's four hosts ran on two cores beside four spinning processes
 | b54f342a | 4 | 446 | 1,180 |
 | After | 0 | 418 | 707 |
 
-With eight spinning processes agents could hardly hold a lease at all, and we did not try that again.
+With eight spinning processes agents could hardly hold a lease at all, and we did not try that again. The longer wait has a price when a
+vote does split: the protocol simulation's worst failover went from 675 ms in 3,000 seeds to 755 in 1,500, and that is the likely reason.
 
 **With Harrow's 11.6 million live transfers** a failover is still slow. Each agent then holds about 260 shuffles, and on joining it is sent the reducers
 of each: some 600,000 messages in all, beside plans of about 100 kB. In the trace the leader's round trip to its followers rose from 2 ms to
@@ -112,7 +113,9 @@ storms of 39 to 44.
 The first night's switches ran out of packets. A disk hands over a slice every 4 ms and each slice is a packet, so a higher scale saves
 nothing until slices reach their least size of 1 kB. At a scale of 4,096, with blocks five times as large, the night needs about a seventh
 of the packets. On ten hosts it then matched its simulation to 1%. On 200 machines it took 1.75 times as long, down from 2.7 to 3, with two
-leaves' machines and some one-core hosts still full. Tuning on the real machines was beyond the budget. Next time every host should have two cores.
+leaves' machines and some one-core hosts still full. Tuning on the real machines was beyond the budget. Next time every host should have two cores, and
+`scatter` should give controllers their shipped JVM options: we noticed only afterwards that they ran with the lab's serial collector, whose pauses
+are the likeliest cause of the 23 moments when most leases lapsed.
 
 The warm-up job is 320,000 blocks at 200 hosts, nearly three times the night, and takes a minute. With the driver's checks of one node after
 another, the night began two minutes later than we expected, and our first faults struck before it. That moved one rack to its standby relay, so the
