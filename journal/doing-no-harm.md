@@ -23,7 +23,9 @@ loss gave seven causes, of which only the first had been known.
 | One slot on each host | A fetch waited for its unasked neighbours at a nearly idle disk | 16.9 | 14.9 |
 
 Of the 150 single jobs, 18 had been over 3% behind the best baseline, ten of them by over 10%, and the worst by 56%. Afterwards nine were, and
-the worst by 5%. Of 200 that had never been run, ten were, and the worst by 12%.
+the worst by 5%. Of 200 that had never been run, ten were, and the worst by 11%.
+
+On busy cores the gentle disks' night then took 47.0, 48.0 and 48.5 s, against `local`'s 51.6, 51.9 and 54.1.
 
 The third cause took two guesses. We first blamed the same-host blocks alone, since the waste was about their size. Skipping them changed
 nothing. A log of the loads then showed that every host took every early reducer for its own.
@@ -60,7 +62,7 @@ Each was turned off by itself, on four waves nights and about 45 others. Differe
 | Memory kept for asked blocks, and giving up blocks that were passed over | Nothing | Kept for Spark on a real kernel, where we did not measure them |
 | Yielding | Nothing | Kept, since it is the pacing that the controller assigns |
 
-Two changes gained a little. Gangs of a fifth of the memory in place of 30% took 1.3% off the waves. No gangs for blocks of 2 to 8 MB took
+Two changes gained a little. Gangs of a fifth of the memory in place of 30% took about 1% off the waves. No gangs for blocks of 2 to 8 MB took
 3.5% off `waves-a`. That rule needs its two conditions. Beside jobs of small blocks it cost `waves-e` 14%, and where shuffles were only
 a few times the memory it cost `lab-waves` 6%.
 
@@ -81,6 +83,9 @@ hold memory on the other hosts while they crawl, but did not show it.
 
 The two nights that used to hang are still 4 and 8% slower than under the old scheduler, and 18 and 25% faster than `local`. The old scheduler was
 simulated with all of a connection's requests at the gates at once, which a real agent cannot do, so part of that gap may be the model's.
+
+With 16 GB the waves ended 2% later than before these changes and those of the same day to the runs' lengths. We did not find which is to blame.
+`fresh-night` is 3% behind the old scheduler over six seeds, and single seeds of it move by 10% on any small change.
 
 Runs of 12 MB in place of 32 cure some single jobs behind 1 Gbit/s links, where a reducer waits for a whole run. Runs of 20 MB were no better
 on the waves, and the length also sets what a real kernel reads, so we left it.
