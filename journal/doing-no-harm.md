@@ -85,6 +85,8 @@ The two nights that used to hang are still 4 and 8% slower than under the old sc
 simulated with all of a connection's requests at the gates at once, which a real agent cannot do, so part of that gap may be the model's.
 
 With 16 GB the waves ended 2% later than before these changes and those of the same day to the runs' lengths. We did not find which is to blame.
+Harrow's night took 3,802 s against 3,690 before, and 3,724 to 3,924 in four runs of nearly the same code with parts turned off that earn nothing there, or none.
+That may be a real loss of a few percent. With 16 GB it took 3,583 s against 3,523, and 24 fetches timed out, where none had in a run a few commits earlier.
 `fresh-night` is 3% behind the old scheduler over six seeds, and single seeds of it move by 10% on any small change.
 
 Runs of 12 MB in place of 32 cure some single jobs behind 1 Gbit/s links, where a reducer waits for a whole run. Runs of 20 MB were no better
