@@ -119,3 +119,16 @@ Three mistakes were made on the way.
 
 These earned nothing, over 150 single jobs, 500 random nights and 35 larger ones: three or four small reads at once in place of two,
 more than two flowing streams for short blocks, and withdrawing a trial that brought no more bytes.
+
+## One slow reader at a limit of one
+
+On the night of 200 machines, at 7f5ca118, one disk stood idle for 5.6 s while up to seven fetches waited, and so failed the check that no job is blocked.
+Our first guess was that several slow readers had filled its places. The agent's history showed otherwise: only one fetch was open. The disk had
+read its whole block in 0.8 s, and the reader took 6.5 s more. The history does not record limits, so we infer that this disk had learnt a limit of one, which a
+busy machine's samples can teach. The reader was a little too fast to count as crawling, and a limit that has collapsed is tried again only after 16 s.
+
+A test with a true knee of one and a reader of 5 MB/s shows the same: the disk gave 5 MB/s for as long as that reader stayed. Now, when held-back streams
+together take under a quarter of the disk's rate, one more may flow beside them, up to four in all. Even a collapsed disk gives a quarter, so that
+cannot lose much. Going past any held-back stream was not tried, since a reader at two thirds of the rate is better left alone.
+
+The test's disk now gives over 40 MB/s. Of 21 small nights none moved by 1%, and of 500 random ones two did, by +2% and -1%. The night on 200 machines was not repeated.

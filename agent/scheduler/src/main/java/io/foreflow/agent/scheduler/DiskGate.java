@@ -30,6 +30,9 @@ final class DiskGate {
     /** A stream crawls if it sends less than this many of the smallest large fetches, or 4 MB by default. */
     private static final int CRAWL_FETCHES_PER_SECOND = 4;
 
+    /** Even a disk with too many streams gives this part of its rate. */
+    private static final double COLLAPSED_SHARE = 0.25;
+
     final DiskQueue queue;
     /** Most urgent first, as of the last decision. */
     private final List<DiskStream> running = new ArrayList<>();
@@ -46,6 +49,9 @@ final class DiskGate {
 
     /** The kernel takes loads one after the other, so together they are one stream. */
     private final boolean queuesLoads;
+
+    /** Enough for one stream beside the slow readers, so that they cannot idle a disk that has learnt a low limit. */
+    private int placesPastSlowReaders;
 
     private long activeNanos;
     /** Something has happened since the last decision. */
@@ -112,6 +118,8 @@ final class DiskGate {
     void tick(double linkShareBytesPerSecond, long nowNanos) {
         queue.linkBytesPerSecond = linkShareBytesPerSecond;
         loadFailed = false;
+        int slow = Stalls.heldBackBelow(COLLAPSED_SHARE * profile.bytesPerSecond(), running, nowNanos);
+        placesPastSlowReaders = mayOverfill ? Math.min(slow + 1, DiskProfile.FIRST_LIMIT) : 0;
         stalls.takeFrom(running, queue.reads, profile.limit(), nowNanos);
     }
 
@@ -206,7 +214,9 @@ final class DiskGate {
     }
 
     private int places(boolean forLargeRead) {
-        return isBusy() ? profile.busyLimit(forLargeRead || any(stream -> stream.large)) : profile.limit();
+        return isBusy()
+                ? profile.busyLimit(forLargeRead || any(stream -> stream.large))
+                : Math.max(profile.limit(), placesPastSlowReaders);
     }
 
     private boolean admits(Read next) {

@@ -14,7 +14,7 @@ final class DiskProfile {
     private static final int LIMIT_MAX = 8192;
 
     /** A first guess that suits most spinning disks. Measurement moves it either way. */
-    private static final int FIRST_LIMIT = 4;
+    static final int FIRST_LIMIT = 4;
 
     /** No spinning disk takes more streams than this unharmed. */
     private static final int ROOMY_STREAMS = 16;

@@ -69,6 +69,19 @@ final class Stalls {
         stalled.remove(read);
     }
 
+    /** How many streams the network holds back, if together they have lately taken less than this rate, and otherwise 0. */
+    static int heldBackBelow(double totalBytesPerSecond, List<DiskStream> running, long nowNanos) {
+        int streams = 0;
+        double rate = 0;
+        for (DiskStream stream : running) {
+            if (stream instanceof Read read && read.heldBack) {
+                streams++;
+                rate += bytesPerSecond(read, nowNanos);
+            }
+        }
+        return rate < totalBytesPerSecond ? streams : 0;
+    }
+
     /** Call it about once a second. */
     void takeFrom(List<DiskStream> running, List<Read> waiting, int limit, long nowNanos) {
         if (nowNanos - strickenNanos > CROWD_NANOS && running.size() <= limit) {

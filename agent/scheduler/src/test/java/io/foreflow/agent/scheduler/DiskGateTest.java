@@ -71,6 +71,22 @@ class DiskGateTest {
     }
 
     @Test
+    void oneSlowReaderDoesNotIdleADiskThatHasLearntALimitOfOne() {
+        host.diskRate = TestHost.disk(1, 95);
+        MapOutput output = host.write(0, 100 * MB);
+        backlog(host, output, 100);
+        host.run(3);
+        assertThat(host.disk().limit()).isOne();
+
+        host.running.forEach(pull -> pull.networkRate = 5 * MB);
+        host.run(2);
+        long before = host.deliveredBytes;
+        host.run(2);
+
+        assertThat(host.deliveredBytes - before).isGreaterThan(2 * 40 * MB);
+    }
+
+    @Test
     void bytesThatAreToldLateDoNotMakeASpinningDiskLookLikeFlash() {
         Pull pull = backlog(host, host.write(0, 4000 * MB), 8).get(0);
         for (int step = 0; step < 100; step++) {
