@@ -12,6 +12,8 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,15 +32,12 @@ class ReplicaTest {
     @ValueSource(ints = {1, 3, 5})
     void commitsInOrderAndKeepsItAllThroughARestartOfEveryReplica(int size) {
         try (LocalCluster cluster = cluster(size)) {
-            Member leader = cluster.leader();
-            long term = leader.notebook().ledTerm();
             List<Integer> numbers = IntStream.range(0, 500).boxed().toList();
-            numbers.stream()
-                    .map(number -> leader.replica().append(term, Notebook.entry(number, 1000)))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            assertThat(leader.notebook().numbers()).isEqualTo(numbers);
-            leader.replica().confirmLeadership(term).join();
+            AtomicInteger acknowledged = new AtomicInteger();
+            // On starved cores a leader may lose its majority, and its successor then takes the rest.
+            long term = LocalCluster.soon()
+                    .ignoreException(CompletionException.class)
+                    .until(() -> appendTheRest(cluster.leader(), numbers, acknowledged), ledTerm -> true);
 
             cluster.close();
             Member next = cluster.startAll().leader();
@@ -46,6 +45,24 @@ class ReplicaTest {
             assertThat(next.notebook().numbers()).isEqualTo(numbers);
             assertThat(next.notebook().ledTerm()).isGreaterThan(term);
         }
+    }
+
+    /** Appends at once all that the leader lacks, and returns its term. */
+    private static long appendTheRest(Member leader, List<Integer> numbers, AtomicInteger acknowledged) {
+        long term = leader.notebook().ledTerm();
+        leader.replica().confirmLeadership(term).join();
+        List<Integer> known = List.copyOf(leader.notebook().numbers());
+        assertThat(known).hasSizeGreaterThanOrEqualTo(acknowledged.get()).isEqualTo(numbers.subList(0, known.size()));
+        CompletableFuture.allOf(numbers.stream()
+                        .skip(known.size())
+                        .map(number -> leader.replica()
+                                .append(term, Notebook.entry(number, 1000))
+                                .thenRun(() -> acknowledged.accumulateAndGet(number + 1, Math::max)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+        assertThat(leader.notebook().numbers()).isEqualTo(numbers);
+        leader.replica().confirmLeadership(term).join();
+        return term;
     }
 
     @Test
