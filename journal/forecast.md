@@ -64,3 +64,9 @@ The old test called a run faithful unless it overtook a predecessor that had sta
 with half its names kept sits just on that line, and one such night ended 7% later. Comparing the first shuffle's size separates them well:
 on three nights, 86 to 98% of runs were faithful after the first seconds, and 5 to 25% once rewired. The line is now at 60%. As many unknown runs as an earlier
 night had are not counted, or a cluster with many ad hoc queries would never trust its history.
+
+## Nights that nothing was tuned on
+
+At b07fd215 it stayed within 10% on 26 of 30 warehouse nights, and on two of Harrow's three. It was within 5% on only 12 of the 30. Its range held 95% of
+the time, so it is a little wide. On real Spark its errors now fall on both sides. In each of two runs on a loaded machine, one night took far longer than
+those before it, and was forecast 14 or 15 s early, outside the range.

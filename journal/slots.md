@@ -88,3 +88,8 @@ Each was taken away in turn, with no history. The other nights are eight of `sce
 | Freeing one slot on full hosts (with history, in the fit above) | -0.3%, +2.5% | |
 
 The warehouse nights alone would have retired two of them. All stay, and with history the two are now judged against the whole night.
+
+## Nights that nothing was tuned on
+
+At b07fd215, 30 warehouse nights ended 9.3% sooner, and Harrow's three 9.9, 2.0 and 10.8% sooner. We did not find out why the second gains so little.
+The mean job on the warehouse nights is 17% longer than with no history, where we had hoped for no loss. The gentler weights and the earlier brake account for about five points of that.
