@@ -137,3 +137,11 @@ Three rounds of `demo scenarios/spark-tpch-short.yaml --repeat 2` for each commi
 
 The lab's disks are emulated, so the short path plays no part here. The earlier compiling and the mended stall are the likely causes, but the read-ahead changed
 between those commits too, and they were not timed apart. On 8 cores, which the lab saturates, `foreflow` was 13 to 16% slower in three rounds before the earlier compiling.
+
+## The last figures
+
+At b07fd215, eight runs of each gave a median of 14.3 s against 13.1 s, which is 9% slower, or 6% by the means. Eight of each at e654ecc8 had given 15%. Four sessions of short
+queries gave 34.4 s against 32.9, and six at e654ecc8 had given 37.9 against 34.1. The aim of 3% is missed.
+
+Of the 0.8 s between the last means, 0.5 s is in the map stage, where no byte passes through the agent. The agent uses 0.65 s of a worker's 17 there, which explains only a third
+of it, and the rest was not found. That is the place to look next. The watchers are not yet lazy then, because a fresh agent has made no load, and every file event wakes a thread on a busy core.
