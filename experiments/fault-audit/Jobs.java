@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.apache.spark.HashPartitioner;
@@ -27,7 +28,7 @@ public class Jobs {
             join (select id k, id %% 11 g from range(0, 50000, 1, 4)) using (k)
             group by g order by g""";
 
-    /** Takes the records' directory, and then the jobs to run: small, middle, large or sql. */
+    /** Takes the records' directory, and then the jobs to run: small, middle, large, slow or sql. */
     public static void main(String[] args) throws Exception {
         String records = args[0];
         try (SparkSession session = SparkSession.builder().getOrCreate()) {
@@ -49,7 +50,7 @@ public class Jobs {
                 switch (args[i]) {
                     case "small" -> shuffle(spark, records, job, 32, 160, 30_000);
                     case "middle" -> shuffle(spark, records, job, 16, 32, 600_000);
-                    case "large" -> shuffle(spark, records, job, 8, 8, 8_000_000);
+                    case "large", "slow" -> shuffle(spark, records, job, 8, 8, 8_000_000);
                     default -> record(records, "answer", "'job':'%s','salt':%d,'rows':%s", job, i % 2,
                             session.sql(QUERY.formatted(i % 2)).collectAsList());
                 }
@@ -88,7 +89,9 @@ public class Jobs {
         }
         record(records, "map_output", "'shuffle':'%s','map':%d,'sizes':%s,'checksums':%s", job, map,
                 Arrays.toString(sizes), Arrays.toString(checksums));
-        return output.iterator();
+        // A slow job's spills stay long enough for an agent to find them.
+        long pauseNanos = job.endsWith("slow") ? 2_000_000 : 0;
+        return output.stream().peek(pair -> LockSupport.parkNanos(pauseNanos)).iterator();
     }
 
     /** A run of one map's records counts as a block, so a block that came twice or in pieces shows. */

@@ -212,6 +212,17 @@ class Audit:
             self.require(not task["failure"], f"jobs: a task of {task['id']} failed at {task['at_us']}: {task['failure'][:200]}")
         for event in events["waiting"]:
             self.worst("hold_ms", event["at_us"] - event["since_us"])
+        idle = grouped(events["disk_idle"], "node")
+        for event in filter(lambda event: event["at_us"] - event["since_us"] > 1000 * MS, events["waiting"]):
+            spells = idle[event["node"].replace("agent", "disks")]
+            wasted = min(max((min(spell["at_us"], event["at_us"]) - max(spell["since_us"], event["since_us"])
+                              for spell in spells if spell["disk"] == disk), default=0) for disk in event["disks"])
+            self.worst("hold_at_idle_disk_ms", wasted)
+            self.require(wasted <= 5000 * MS or self.struck(event["node"], event["at_us"] - wasted, event["at_us"]),
+                         f"jobs: {event['node']} held a fetch for {wasted // MS} ms at an idle disk, until {event['at_us']}")
+        for event in events["counters"]:
+            for name, value in event["values"].items():
+                self.figures[name] = max(self.figures[name], value)
         self.require(self.figures["hold_ms"] < 60_000, "jobs: a fetch was held for a minute")
         self.require(not self.figures["maps_rerun"], "jobs: maps ran again")
 
@@ -231,7 +242,7 @@ class Audit:
                 self.require(gap <= 1000 * MS, f"recovery: placement resumed {gap // MS} ms after fault {fault['fault']}")
 
     def ports(self):
-        """A new client is refused only while a supervisor restarts. It waits 2 s at most for an agent, and never out Spark's 15 s of retries."""
+        """A new client is refused only under a supervisor of the previous release. Otherwise it waits 2 s at most for an agent."""
         idle = min((event["at_us"] for event in self.events["idle"]), default=FOREVER)
         for probe in self.events["direct_probe"]:
             self.worst("service_silent_ms", probe["at_us"] - probe["from_us"])
@@ -242,7 +253,7 @@ class Audit:
                 since = waiting_since or probe["from_us"]
                 waiting_since = None if probe["outcome"] == "answered" else since
                 kinds = {fault["kind"] for fault in self.struck(node, since - 200 * MS, probe["at_us"])}
-                closed = kinds & {"kill_supervisor", "drain_under_old_supervisor"}
+                closed = kinds & {"restart_old_supervisor", "drain_under_old_supervisor"}
                 self.worst(("idle_" if since > idle else "") + ("port_closed_ms" if closed else "port_silent_ms"), probe["at_us"] - since)
                 self.require(closed or probe["outcome"] == "answered" or kinds and probe["outcome"] != "ConnectionRefusedError",
                              f"ports: {host} gave {probe['outcome']} at {probe['at_us']}")

@@ -1,7 +1,9 @@
 """Four Spark hosts and three controllers, each in a network namespace, installed from an archive's own example files."""
+import contextlib
 import glob
 import json
 import os
+import re
 import socket
 import ssl
 import struct
@@ -16,6 +18,7 @@ CONTROLLERS = {f"ctl{n}.example.com": f"192.0.2.10{n}" for n in range(3)}
 STATUS = ",".join(name + ":7602" for name in CONTROLLERS)
 LIGHT = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:-UsePerfData"
 OPENS = " ".join(f"--add-opens=java.base/{p}=ALL-UNNAMED" for p in "java.lang java.lang.invoke java.nio java.util sun.nio.ch".split())
+COUNTERS = "early_writes_total|spill_read_ahead_bytes_total|read_ahead_bytes_total|read_ahead_lost_bytes_total"
 HERE = Path(__file__).resolve().parent
 
 
@@ -42,11 +45,17 @@ def background(task, *arguments):
     return thread
 
 
+def drop(file):
+    with contextlib.suppress(FileNotFoundError), open(file) as data:
+        os.fdatasync(data)
+        os.posix_fadvise(data.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 class Cluster:
     """Runs in the current directory, which is in memory. Only `disk` is on a disk."""
 
     def __init__(self, archive, disk, topology="", agent="", controller=""):
-        self.disk, self.running = disk, {}
+        self.disk, self.running, self.evicting = disk, {}, lambda: True
         sh("mkdir -p history records logs jars classes etc && touch RELEASE")
         self.record = open("records/rig.jsonl", "a", buffering=1)
         self.install(archive, "first")
@@ -169,6 +178,15 @@ class Cluster:
             background(self.probe, "probe", host, self.port)
             background(self.probe, "direct_probe", host, self.server_port)
         background(self.evict)
+        background(self.count)
+
+    def count(self):
+        """Records the counters that show which of an agent's paths a story has reached. A restart resets them."""
+        while True:
+            for host in HOSTS:
+                values = re.findall(rf"^foreflow_agent_({COUNTERS})\S* (\S+)$", self.get(host + ":7612/metrics") or "", re.MULTILINE)
+                self.note("counters", host=host, values={name: int(float(value)) for name, value in values})
+            time.sleep(3)
 
     def probe(self, event, host, port):
         """Asks the shuffle port for a stream that does not exist, as a new client, and records how long the answer takes."""
@@ -187,15 +205,22 @@ class Cluster:
         """Drops each map output from the page cache once, as on a host whose shuffles outgrow its memory."""
         seen = set()
         while True:
-            for file in set(glob.glob(f"{self.disk}/*/*/*/blockmgr*/*/shuffle*.data")) - seen:
+            for file in set(glob.glob(f"{self.disk}/*/*/*/blockmgr*/*/shuffle*.data")) - seen if self.evicting() else []:
                 seen.add(file)
-                try:
-                    with open(file) as data:
-                        os.fdatasync(data)
-                        os.posix_fadvise(data.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                except FileNotFoundError:
-                    pass
+                drop(file)
             time.sleep(0.05)
+
+    def evict_spills(self):
+        """Drops each spill from the page cache once, when it has stopped growing."""
+        sizes, seen = {}, set()
+        while True:
+            for file in set(glob.glob(f"{self.disk}/*/*/*/blockmgr*/*/temp_shuffle*")) - seen:
+                with contextlib.suppress(FileNotFoundError):
+                    before, sizes[file] = sizes.get(file), os.path.getsize(file)
+                    if before == sizes[file] > 4 << 20:
+                        seen.add(file)
+                        drop(file)
+            time.sleep(0.2)
 
     def sniff(self):
         """Records, for each host, a packet with a DSCP mark every 20 ms."""

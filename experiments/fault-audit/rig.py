@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""usage: rig.py OUT faults|marks|nights|restarts|upgrade SEED ARCHIVE [OLD_ARCHIVE], as root. Runs real Spark under faults, and keeps the record in OUT."""
+"""usage: rig.py OUT STORY SEED ARCHIVE [OLD_ARCHIVE], as root. Runs real Spark under faults, and keeps the record in OUT."""
+import functools
 import itertools
 import json
 import os
@@ -11,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import CONTROLLERS, HOSTS, STATUS, Cluster, background, now_us, sh, until
+from cluster import CONTROLLERS, HERE, HOSTS, STATUS, Cluster, background, now_us, sh, until
 
 NIGHT_S = 72
 fault_numbers = itertools.count()
@@ -59,15 +60,15 @@ def strike_controllers(cluster, kind, seconds):
     fault(cluster, kind, [f"controller{n}" for n in victims], each(strike), seconds, each(heal), removes_controller=True)
 
 
-def load(cluster, going):
+def load(cluster, going, first="middle", **second):
     """Two lines of applications. The second fetches to disk, and has two executors on each host."""
     def line(name, jobs, **settings):
         while going():
             cluster.application(name, jobs, **settings)
     cluster.watch()
     return [background(line, "memory", ["small", "large", "sql", "middle", "small", "sql", "large"]),
-            background(lambda: line("streams", ["middle", "large", "small", "sql"],
-                                    **{"executor.cores": 1, "network.maxRemoteBlockSizeFetchToMem": "200k"}))]
+            background(lambda: line("streams", [first, "large", "small", "sql"],
+                                    **{"executor.cores": 1, "network.maxRemoteBlockSizeFetchToMem": "200k", **second}))]
 
 
 def report(cluster):
@@ -76,13 +77,22 @@ def report(cluster):
         Path(f"logs/{host}.metrics").write_text(cluster.get(host + ":7612/metrics") or "")
 
 
-def faults(archive, disk, marks=False):
-    cluster = Cluster(archive, disk, *(["marks: paths-and-classes\n", "relay: {from_hosts: 2}\n"] if marks else []))
+def faults(archive, disk, variant):
+    settings = {"marks": ["marks: paths-and-classes\n", "relay: {from_hosts: 2}\n"], "bounded": ["", "scheduler: {memory: 24MB}\n"]}
+    cluster = Cluster(archive, disk, *settings.get(variant, []))
     end = time.time() + 240
     going = lambda: time.time() < end
-    lines = load(cluster, going)
-    if marks:
+    spills = {"shuffle.sort.bypassMergeThreshold": 0, "shuffle.spill.numElementsForceSpillThreshold": 800} if variant in ("scarce", "spills") else {}
+    if variant == "marks":
         background(cluster.sniff)
+    elif variant == "cached":
+        cluster.evicting = lambda: (end - time.time()) % 60 < 3
+    elif variant == "scarce":
+        cluster.evicting = lambda: False
+        cluster.start("squeeze", f"{sys.executable} {HERE}/squeeze.py 900 900 4500")
+    elif variant == "spills":
+        background(cluster.evict_spills)
+    lines = load(cluster, going, "slow" if variant == "spills" else "middle", **spills)
     time.sleep(20)
 
     def host(n, dice):
@@ -235,7 +245,7 @@ def upgrade(archive, disk, old):
         time.sleep(5)
     for n in range(4):
         process = cluster.running[f"supervisor{n}"]
-        fault(cluster, "kill_supervisor", [f"agent{n}"], lambda: (process.terminate(), process.wait()), 0, lambda: cluster.supervisor(n))
+        fault(cluster, "restart_old_supervisor", [f"agent{n}"], lambda: (process.terminate(), process.wait()), 0, lambda: cluster.supervisor(n))
         time.sleep(10)
     strike_controllers(cluster, "kill_all", 1)
     time.sleep(15)
@@ -255,6 +265,7 @@ if __name__ == "__main__":
     sh(f"mkdir -p {out} {disk}/memory && mount -t tmpfs none {disk}/memory")
     os.chdir(f"{disk}/memory")
     try:
-        {"faults": faults, "marks": lambda *given: faults(*given, marks=True), "nights": nights, "restarts": restarts, "upgrade": upgrade}[story](archives[0], disk, *archives[1:])
+        stories = {variant: functools.partial(faults, variant=variant) for variant in ("faults", "marks", "cached", "bounded", "scarce", "spills")}
+        {**stories, "nights": nights, "restarts": restarts, "upgrade": upgrade}[story](archives[0], disk, *archives[1:])
     finally:
         sh(f"cp -r history records logs {out}; cat spark?/work/*/*/stderr | grep -E 'WARN|ERROR|Retrying' >{out}/logs/executors.log || true")
