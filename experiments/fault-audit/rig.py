@@ -71,6 +71,15 @@ def load(cluster, going, first="middle", **second):
                                     **{"executor.cores": 1, "network.maxRemoteBlockSizeFetchToMem": "200k", **second}))]
 
 
+def short_load(cluster, going):
+    """Short applications, whose new executors each make the call that Spark never repeats."""
+    def line(name):
+        while going():
+            cluster.application(name, [name], **{"executor.cores": 1})
+    cluster.watch()
+    return [background(line, name) for name in ("small", "large")]
+
+
 def report(cluster):
     cluster.agents("status --all")
     for host in HOSTS:
@@ -127,15 +136,10 @@ def faults(archive, disk, variant):
 
 
 def restarts(archive, disk):
-    """Short applications, whose new executors each make the call that Spark never repeats, under every kind of planned restart
-    and the deaths of supervisors."""
+    """Short applications under every kind of planned restart, and the deaths of supervisors."""
     cluster = Cluster(archive, disk)
     end = time.time() + 240
     going = lambda: time.time() < end
-
-    def line(name):
-        while going():
-            cluster.application(name, [name], **{"executor.cores": 1})
 
     def host(n, dice):
         kinds = ["kill_supervisor", "stop_supervisor", "drain", "upgrade"]
@@ -150,8 +154,7 @@ def restarts(archive, disk):
             else:
                 strike_host(cluster, n, kind, 0)
 
-    cluster.watch()
-    lines = [background(line, name) for name in ("small", "large")] + [background(host, n, random.Random(random.random())) for n in range(4)]
+    lines = short_load(cluster, going) + [background(host, n, random.Random(random.random())) for n in range(4)]
     [line.join() for line in lines]
     report(cluster)
 
@@ -217,7 +220,7 @@ def photograph(cluster):
                                 "--virtual-time-budget=2500 --window-size=1300,1500 --screenshot=logs/page.png http://127.0.0.1:8000/")
 
 
-def upgrade(archive, disk, old):
+def upgrade(archive, disk, old, load=load):
     """Installs the old archive by its own examples, and follows its manual's upgrade under load."""
     cluster = Cluster(old, disk)
     done = []
@@ -266,6 +269,7 @@ if __name__ == "__main__":
     os.chdir(f"{disk}/memory")
     try:
         stories = {variant: functools.partial(faults, variant=variant) for variant in ("faults", "marks", "cached", "bounded", "scarce", "spills")}
-        {**stories, "nights": nights, "restarts": restarts, "upgrade": upgrade}[story](archives[0], disk, *archives[1:])
+        stories |= {"nights": nights, "restarts": restarts, "upgrade": upgrade, "upgrade-short": functools.partial(upgrade, load=short_load)}
+        stories[story](archives[0], disk, *archives[1:])
     finally:
         sh(f"cp -r history records logs {out}; cat spark?/work/*/*/stderr | grep -E 'WARN|ERROR|Retrying' >{out}/logs/executors.log || true")
