@@ -103,6 +103,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Protocol simulation](protocol-simulation.md) | Run the production protocols on one seeded clock | Found five faults, among them a term with two leaders |
 | [Auditing the promises](auditing-the-promises.md) | List the promises afresh, and write a second checker | Found holds with no limit |
 | [A third audit](a-third-audit.md) | Check the shipped set-up in front of real Spark, from outside | Found that a supervisor's restart could fail a job |
+| [A fourth audit](a-fourth-audit.md) | Check Spark's defaults, scarce memory and MapReduce from outside | Found no broken promise, and two claims about time that busy machines miss |
 | [The tests' time](test-suite-time.md) | Build two modules at a time | From 15:43 to 13:23 on two cores, with more tests |
 | [Closing the round](closing-the-round.md) | Time a new night against both fixed commits, and run the failing inputs again | 51.0 s at 763686c, 38.5 s at 32c34be and 38.6 s now. Found a command that gave up on a busy leader |
 | [Earlier figures](earlier-figures/README.md) | | The manual's measurements up to commit 32c34be |
