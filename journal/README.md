@@ -105,5 +105,5 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [A third audit](a-third-audit.md) | Check the shipped set-up in front of real Spark, from outside | Found that a supervisor's restart could fail a job |
 | [A fourth audit](a-fourth-audit.md) | Check Spark's defaults, scarce memory and MapReduce from outside | Found no broken promise, and two claims about time that busy machines miss |
 | [The tests' time](test-suite-time.md) | Build two modules at a time | From 15:43 to 13:23 on two cores, with more tests |
-| [Closing the round](closing-the-round.md) | Time a new night against both fixed commits, and run the failing inputs again | 51.0 s at 763686c, 38.5 s at 32c34be and 38.6 s now. Found a command that gave up on a busy leader |
+| [Closing the round](closing-the-round.md) | Time two new nights against both fixed commits, and run the failing inputs again | The first took 51.0 s at 763686c, 38.5 s at 32c34be and 38.6 s at 709e8d60. The second took 74.7 s, 42.6 s, and 37.3 to 42.9 s at f919ef27. The old commits' clients share no connections. Found a command that gave up on a busy leader |
 | [Earlier figures](earlier-figures/README.md) | | The manual's measurements up to commit 32c34be |

@@ -38,6 +38,52 @@ old commits' replay does not. We did not measure what that difference costs by i
 
 The lab needs its cores. With a load average near 100 on the same kind of machine, the new build took 66.7 s for this night.
 
+## A second new night, against the same commits
+
+After more changes had landed, we timed f919ef27 on another night that nothing was tuned to. Its blocks average from 310 kB to 20 MB,
+and its bound is 29.85 s. A fix to the disk gate, f58d72b8, came later and is not in these figures.
+
+    name: month-end
+    seed: 4411
+    scale: 64
+    cluster: {racks: 4, hosts_per_rack: 4, disks_per_host: 2}
+    jobs:
+      - {name: ledger, maps: 240, reducers: 160, shuffle: 34GB, map_time: 1s, reduce_time: 1s, partition_skew: 0.35, map_skew: 0.2}
+      - {name: fraud, maps: 130, reducers: 110, shuffle: 27GB, submit: 4s, map_time: 1s, reduce_time: 1s, partition_skew: 0.55}
+      - {name: bills, maps: 280, reducers: 140, shuffle: 12GB, after: [fraud], map_time: 1s, reduce_time: 1s, partition_skew: 0.25, map_skew: 0.4}
+      - {name: archive, maps: 40, reducers: 24, shuffle: 19GB, submit: 7s, map_time: 2s, reduce_time: 1s, partition_skew: 0.8, map_racks: [1, 2, 3]}
+      - {name: adhoc, maps: 14, reducers: 9, shuffle: 400MB, submit: 2s, count: 4, every: 7s, map_time: 1s, reduce_time: 1s, partition_skew: 1.0}
+
+Each commit was built with `./foreflow --version` and ran `./foreflow run night.yaml --policy foreflow --out DIR` three times, alternately with f919ef27
+and with no warm-up. Each of the two comparisons had a fresh virtual machine of 32 vCPUs (AMD EPYC) that ran nothing else, though its host had other tenants.
+The table has every run, in the order in which they ran. Its last column is how long the vCPUs waited for the host's processors, in all.
+
+| Commit | Makespan, s | Times the bound | Mean job, s | Processor seconds of the whole lab | Wait for the host, s |
+|---|---|---|---|---|---|
+| 32c34be | 42.6 | 1.43 | 15.4 | 805 | 33 |
+| f919ef27 | 42.9 | 1.44 | 15.7 | 844 | 37 |
+| 32c34be | 42.9 | 1.44 | 15.7 | 759 | 25 |
+| f919ef27 | 37.3 | 1.25 | 14.4 | 805 | 18 |
+| 32c34be | 42.6 | 1.43 | 15.5 | 731 | 3 |
+| f919ef27 | 38.5 | 1.29 | 15.0 | 822 | 7 |
+| 763686c | 74.7 | 2.50 | 30.8 | 1,282 | 37 |
+| f919ef27 | 37.7 | 1.26 | 14.8 | 799 | 2 |
+| 763686c | 74.7 | 2.50 | 30.6 | 1,206 | 1 |
+| f919ef27 | 39.0 | 1.31 | 15.6 | 782 | 1 |
+| 763686c | 74.8 | 2.51 | 30.8 | 1,277 | 3 |
+| f919ef27 | 39.8 | 1.33 | 16.1 | 816 | 1 |
+
+All twelve runs verified all 93.6 GB, failed no job, reported no violation, and had `emulation_valid` true.
+
+By the medians, f919ef27 is 1.11 times as fast as 32c34be (38.5 s against 42.6 s), and 1.92 times as fast as 763686c (39.0 s against 74.7 s).
+Its median processor time is 8% above that of 32c34be, and 37% below that of 763686c.
+
+**The gain on 32c34be is not steady.** The six runs of f919ef27 range from 37.3 to 42.9 s, while each old commit repeats within 0.3 s, and the worst of the six gains nothing.
+That run also waited longest for the host, but 32c34be waited almost as long just before it and lost no time. We did not find the cause of the spread.
+
+Here too the two sides' clients differ: the replay at f919ef27 shares connections among a host's tasks, and the old commits' replay does not.
+So these ratios compare whole commits, lab included, and do not say how much is due to Foreflow itself.
+
 ## The inputs on which 32c34be failed
 
 We ran them on dd908664, and some on 5d12975c, apart from those of `import` and four that call classes which no longer exist. None gave a wrong answer or left a job
