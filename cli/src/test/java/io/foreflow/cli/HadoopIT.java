@@ -7,6 +7,8 @@ import io.foreflow.common.Json;
 import io.foreflow.lab.harness.launch.Jvm;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +24,8 @@ class HadoopIT {
             cluster: {racks: 2, hosts_per_rack: 1, spines: 1, disks_per_host: 2, reduce_slots: 3}
             """;
     private static final String SHUFFLE_LOG = "syslog.shuffle";
+    private static final Pattern FETCH_FROM_HOST_1 =
+            Pattern.compile("(?m)^(\\S+ \\S+) .* h1:\\d+ freed by \\S+ in (\\d+)ms");
 
     private FrameworkLab lab;
 
@@ -130,9 +134,23 @@ class HadoopIT {
         assertThat(run.path("faults").asInt()).isEqualTo(7);
         assertThat(run.path("maps_rerun").asInt(-1)).isZero();
         assertThat(run.path("tasks_lost").asInt(-1)).isZero();
-        assertThat(lab.logs(SHUFFLE_LOG))
-                .as("the faults struck running fetches")
-                .containsAnyOf("Shuffle output from", "Failed to connect");
+        // The proxy hides a cut from its reducer, so only the times show that there was one.
+        long killedMillis = lab.history("foreflow", "fault_began").stream()
+                        .filter(fault -> fault.path("nodes").toString().contains("agent1"))
+                        .mapToLong(fault -> fault.path("at_us").asLong())
+                        .min()
+                        .orElseThrow()
+                / 1000;
+        assertThat(FETCH_FROM_HOST_1.matcher(lab.logs(SHUFFLE_LOG)).results())
+                .as("the agent's death struck a running fetch")
+                .anyMatch(fetch -> {
+                    long endMillis = LocalDateTime.parse(
+                                    fetch.group(1).replace(' ', 'T').replace(',', '.'))
+                            .atZone(ZoneId.systemDefault())
+                            .toInstant()
+                            .toEpochMilli();
+                    return endMillis - Long.parseLong(fetch.group(2)) < killedMillis && killedMillis < endMillis;
+                });
     }
 
     @Test
