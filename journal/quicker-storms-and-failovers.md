@@ -144,7 +144,8 @@ The first and fourth rows were a new machine's first run, which also waits for i
 **The final runs were far worse:** 1,724, 401 and 712 over 20 storms at 5ed4de7e, and already 117 to 302 by the third storm. The likeliest cause is our
 own lower aim for the heap, made for the 60 machines and not tried here first. With up to 1 GB live, an aim of 1.5 GB keeps the collector running all
 the time. The slower pace of advice and other work on the planner also came in between. So the aim went back to 2 GB, and the heap now starts at 3.
-There was no quiet machine left to measure that on.
+Taking turns over ten storms, the smaller heap then had a p99 of 185, 70 and 220, and the larger 151, 93 and 30. That is half in the median, but within the
+spread. The smaller heap was also far better than before, on another host and over half as many storms, so the heap is at most part of the cause.
 
 Lapses remained even in the good runs. In the trace they came with the load generator's collection between storms, which stops 2,500 agents for 40 to 60 ms.
 With renewals every 80 ms, held for 20 at the relay, a lease has about 40 to spare. Real agents share no heap.

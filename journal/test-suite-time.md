@@ -31,3 +31,7 @@ The suite needs about 1,200 s of processor time, so ten minutes would take both 
 tests of `cli` and `dist`, which come after every other module, and run one at a time on purpose. The smallest replay starts 17 JVMs, at about 3 s of
 processor time each, and an idle cluster of two hosts uses 0.9 of a core for its leases and hellos. Two of those at once on two cores could break
 the promises that they check. To get much further, some of them would have to become long tests.
+
+At bba3658c the whole took 12:56 on two cores of a busy machine. The run before it had failed, at a load of 65: the first of five cold replicas lost
+its majority in `ReplicaTest`, which assumed that it would not. Building two modules at a time makes that likelier. The test now lets a successor take the
+rest, once it has shown that it holds all that was acknowledged.
