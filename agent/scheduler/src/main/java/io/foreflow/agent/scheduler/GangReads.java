@@ -220,7 +220,12 @@ final class GangReads implements ReadPolicy {
 
     /** Whether memory holds all that running reducers need, so that no gang has to wait for another. */
     boolean haveRoom() {
-        return startedBytes + cache.heldBytes() - cache.earlyBytes() <= cache.capacityBytes();
+        return fitBesideHeld(startedBytes);
+    }
+
+    /** Blocks of reducers that have not started can be given up, and so do not count. */
+    private boolean fitBesideHeld(long bytes) {
+        return bytes + cache.heldBytes() - cache.earlyBytes() <= cache.capacityBytes();
     }
 
     private @Nullable Run choose(int disk, @Nullable Read waiter) {
@@ -235,7 +240,7 @@ final class GangReads implements ReadPolicy {
         }
         Run own = runOf(waiter);
         // Gangs take turns only because they do not all fit.
-        boolean allFit = queuedBytes + cache.heldBytes() - cache.earlyBytes() <= cache.capacityBytes();
+        boolean allFit = fitBesideHeld(queuedBytes);
         return own == null || cannotWait || allFit ? own : run;
     }
 

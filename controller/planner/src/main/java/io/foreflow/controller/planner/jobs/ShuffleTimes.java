@@ -5,6 +5,7 @@ import io.foreflow.wire.ShuffleStep;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Times the shuffles of each running job, round by round. It is soft state, which a new leader lacks. */
 final class ShuffleTimes {
@@ -68,13 +69,13 @@ final class ShuffleTimes {
 
     /** The part of its bytes that has yet to be fetched. */
     double shareLeft(ShuffleProgress shuffle) {
-        Timed timed = byJob.getOrDefault(shuffle.jobId(), Map.of()).get(shuffle.key());
+        Timed timed = timedOf(shuffle);
         return timed == null || timed.bytes == 0 ? 1 : (double) shuffle.remainingBytes() / (double) timed.bytes;
     }
 
     /** What it still needs alone, if it goes as that step usually does. Whether reading ahead will keep up is not known. */
     double aloneSeconds(ShuffleProgress shuffle, ShuffleStep usual) {
-        Timed timed = byJob.getOrDefault(shuffle.jobId(), Map.of()).get(shuffle.key());
+        Timed timed = timedOf(shuffle);
         if (timed == null || timed.aloneSeconds == 0 || usual.getBytes() == 0) {
             return shuffle.aloneSeconds();
         }
@@ -118,5 +119,9 @@ final class ShuffleTimes {
             reachedMillis = lastMillis;
         }
         return completed.build();
+    }
+
+    private @Nullable Timed timedOf(ShuffleProgress shuffle) {
+        return byJob.getOrDefault(shuffle.jobId(), Map.of()).get(shuffle.key());
     }
 }
