@@ -8,6 +8,6 @@
 
 **Fix.** While the record is unread, the node writes the spare one at once, merged with what is there.
 
-**Cost.** A file in `/var/tmp`. The controller's unit has `PrivateTmp=true`, so its spare record does not outlast a restart. The documents now say so.
+**Cost.** A file in `/var/tmp`. The controller's unit erased it at each stop, until [a later fix](cleaned-spare-not-written-again.md).
 
 **Test.** `TlsTest.soDoesANodeThatCannotWriteOrCannotReadItsRecord`, and `CurrentCertificatesTest.aRecordThatCannotBeReadGivesWayOnlyToAChange`.

@@ -134,14 +134,15 @@ final class AcceptedTrust {
     /** Does nothing if the record is up to date. It may block, so it needs a thread of its own. */
     void save(Memory memory) {
         // Nothing else is at work in the node's own directory.
-        boolean watched = file.equals(besideKey) || !written.equals(file);
-        lackingSaves = watched && !unread && lacks(memory) ? lackingSaves + 1 : 0;
+        boolean watched = (file.equals(besideKey) && !unread) || !written.equals(file);
+        lackingSaves = watched && lacks(memory) ? lackingSaves + 1 : 0;
+        boolean lost = lackingSaves >= LACKING_SAVES_MAX;
         // What could not be read may refuse more than this node knows to, so only a later change replaces it.
-        if (saved.map(last -> !last.equals(memory)).orElse(!unread) || lackingSaves >= LACKING_SAVES_MAX) {
+        if (saved.map(last -> !last.equals(memory)).orElse(!unread) || (lost && !unread)) {
             write(memory);
         }
         saved = Optional.of(memory);
-        if (unread && written.equals(file)) {
+        if (unread && (lost || written.equals(file))) {
             writeSpare(memory, new IOException("it could not be read, and is left as it is"));
         }
     }

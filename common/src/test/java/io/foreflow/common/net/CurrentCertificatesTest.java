@@ -414,6 +414,34 @@ class CurrentCertificatesTest {
     }
 
     @Test
+    void aSpareRecordThatIsCleanedAwayReturnsThoughTheUsualOneCannotBeRead() throws IOException {
+        Path file = host.resolve("accepted-trust.json");
+        Files.createSymbolicLink(file, file);
+        authority.shutOut(LOST);
+        deliverAuthority();
+        assertThat(admits(lost)).isFalse();
+        AcceptedTrust accepted = record(Optional.of(host));
+        assertThat(accepted.load()).isEmpty();
+        accepted.save(current.memory());
+
+        FileTrees.delete(spareFolder());
+        for (int save = 0; save < AcceptedTrust.LACKING_SAVES_MAX; save++) {
+            accepted.save(current.memory());
+        }
+
+        assertThat(record(Optional.of(host)).load()).contains(current.memory());
+        assertThat(file).isSymbolicLink();
+    }
+
+    /** Otherwise systemd gives it a /var/tmp that is erased at each stop, or one that it cannot write. */
+    @Test
+    void theControllersUnitLetsASpareRecordOutlastAStop() throws IOException {
+        assertThat(Files.readAllLines(Path.of("../dist/src/main/systemd/foreflow-controller.service")))
+                .noneMatch(line -> line.startsWith("PrivateTmp="))
+                .anyMatch(line -> line.startsWith("ReadWritePaths=") && line.contains("/var/tmp"));
+    }
+
+    @Test
     void anOlderRecordInTheNodesDirectoryHidesNoneBesideItsKey(@TempDir Path state) throws IOException {
         record(Optional.of(state)).save(current.memory());
         authority.shutOut(LOST);
