@@ -29,6 +29,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.BadPaddingException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -180,6 +182,9 @@ final class Tls {
             return explain(refusal.getCause());
         } else if (refusal instanceof CertificateExpiredException) {
             return "its certificate has expired (" + refusal.getMessage() + ")";
+        } else if (refusal instanceof BadPaddingException && !(refusal instanceof AEADBadTagException)) {
+            // An alert that is sent in the clear is too short to be the ciphertext that Java expects.
+            return "it broke off the handshake: it does not trust this node's certificate, or gave up waiting";
         }
         return refusal instanceof NotSslRecordException
                 ? "it does not speak TLS"

@@ -8,6 +8,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
@@ -15,6 +16,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,7 +25,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
@@ -213,6 +217,33 @@ class TlsTest {
                 .contains("ctl0.example.com", "192.0.2.1");
     }
 
+    /** As curl does, it sends its alert in the clear, where the server already expects ciphertext. */
+    @Test
+    void aServerWhoseClientBreaksOffTheHandshakeSaysSo() throws IOException {
+        Authority authority = Authority.in(directory);
+        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        Address server =
+                listen(Network.of(Optional.of(authority.issue(SERVER))), () -> new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                        failure.complete(cause);
+                    }
+                });
+        SSLEngine client = Certificates.read(authority.issue(FIRST)).context().createSSLEngine();
+        client.setUseClientMode(true);
+        ByteBuffer hello = ByteBuffer.allocate(client.getSession().getPacketBufferSize());
+        client.wrap(ByteBuffer.allocate(0), hello);
+        byte[] unknownAuthority = {21, 3, 3, 0, 2, 2, 48};
+
+        try (Socket socket = new Socket(server.host(), server.port())) {
+            socket.getOutputStream().write(hello.array(), 0, hello.position());
+            assertThat(socket.getInputStream().read()).isNotNegative();
+            socket.getOutputStream().write(unknownAuthority);
+
+            assertThat(failure).succeedsWithin(PATIENCE).asString().contains("it broke off the handshake");
+        }
+    }
+
     @Test
     void namesWhatIsWrongWithItsOwnFiles() throws IOException {
         Authority authority = Authority.in(directory);
@@ -256,15 +287,17 @@ class TlsTest {
     }
 
     private Address echo(Network network) {
-        Channel listening = network.listen(loop, Address.loopback(0), channel -> channel.pipeline()
-                .addLast(
-                        new ChannelInboundHandlerAdapter() {
-                            @Override
-                            public void channelRead(ChannelHandlerContext context, Object message) {
-                                context.writeAndFlush(message);
-                            }
-                        },
-                        CloseOnError.INSTANCE));
+        return listen(network, () -> new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                context.writeAndFlush(message);
+            }
+        });
+    }
+
+    private Address listen(Network network, Supplier<ChannelHandler> handler) {
+        Channel listening = network.listen(
+                loop, Address.loopback(0), channel -> channel.pipeline().addLast(handler.get(), CloseOnError.INSTANCE));
         return Address.loopback(((InetSocketAddress) listening.localAddress()).getPort());
     }
 
