@@ -8,7 +8,8 @@
 
 **Fix.** The bound leaves out starts that are far from the median. An early run still counts if it starts at about the time of the job's last one.
 
-**Cost.** Two early runs in a row at the same hour, with no usual run between, are taken for a move. Times alone cannot tell that from two runs by hand.
+**Cost.** Two early runs in a row at the same hour, with no usual run between, are taken for a move. Times alone cannot tell that from two runs by hand:
+until the usual time comes, both leave the same stored runs, and a run's record does not say who started it. Asking for a third night would only make every real move wrong for a night longer.
 A job that starts hours early on a few nights, such as once a week, has an extra run on those nights, and is still expected.
 
 **Test.** `TimesOfNightTest.norIsItAfterNightsWhenTheJobRanAtAnOddHour`. `aJobThatHasMovedIsKnownAtItsNewTime` guards the other side.

@@ -25,6 +25,9 @@ looks left out, so it forecast early.
 
 The other two are open, and no fix is seen while only times are known. A bystander is dropped once it ends after the job's start on one night, or once its gaps are less steady than the real predecessor's.
 
+No rule can pass either test and be right in general, since each has a twin with the same stored runs and another answer. In the bystander's test, `ledger` and `backup` differ only in name, so the
+runs are the same whichever of them `report` waits for. The new job's test stores nothing of its length, so the runs are the same whether it ends at 04:00 or at 08:00, and no forecast is within a tenth of both.
+
 **Cost.** Three fewer of those nights stay within 5% throughout. No makespan changed.
 
 **Test.** `ForesightTest.theForecastFollowsTheChainAndSlipsWithIt` and `afterNightsThatWereAllAlikeTheForecastIsTheSumOfTheChain`. Expected to fail: `TimesOfNightTest.aJobThatOnlyEndsBesideAPredecessorIsNotLearntAsOne` and `aNightThatANewJobEndsIsForecastWithinATenth`.

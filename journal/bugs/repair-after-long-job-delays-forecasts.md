@@ -8,6 +8,9 @@
 
 **Fix.** That time is what is compared with the waiting job's usual start.
 
+`Routine.isOtherRun` and the filter in `Tonight.predecessors` look like one rule, but must stay two. The first drops the edge from a further run of a job for good, even if that run comes every night or is running.
+The second keeps the edge from a rare job, and leaves it out only until that job runs. `aRuleDoesNotHoldAJobForARunThatComesHoursAfterIt` needs the first, and `butItDoesForARareJobThatIsRunning` the second.
+
 **Cost.** None.
 
 **Test.** `TimesOfNightTest.norOneThatWaitedForALongJob`, seen failing.
