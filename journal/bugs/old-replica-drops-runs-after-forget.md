@@ -8,6 +8,6 @@
 
 **Fix.** 761a2d4b is undone, so up to 100 such runs again go by their ids. An order that reaches nowhere for 9b87c53a was considered, but that replica would have kept the forgotten runs.
 
-**Cost.** The bug that it fixed is open again. Over 100 such runs still share an order that reaches ahead, which 9b87c53a applies to real runs too, as it does its own after a wrong clock.
+**Cost.** The bug that it fixed was open again, until [over 100 such runs got an order that reaches nowhere](restore-revives-many-runs-dated-ahead.md) for 9b87c53a.
 
 **Test.** The tester's case, which needs both releases. `StoredRunsTest` is as before that commit.

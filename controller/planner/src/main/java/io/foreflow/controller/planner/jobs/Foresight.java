@@ -178,12 +178,18 @@ public final class Foresight {
     }
 
     public long countRuns(String pattern) {
-        return log.runs().stream().filter(run -> JobNames.matches(pattern, run)).count();
+        return log.matching(toStored(pattern)).size();
     }
 
     /** The change that drops every run so far of the jobs that match. */
     public RunLogChange forgetting(String pattern) {
-        return log.forgetting(pattern, wallMillis.getAsLong());
+        return log.forgetting(toStored(pattern), wallMillis.getAsLong());
+    }
+
+    /** Names mean what they do in {@link #learnt}. */
+    private String toStored(String pattern) {
+        learner.learn(wallMillis.getAsLong());
+        return learner.routine().names.toStored(pattern, log.runs());
     }
 
     private synchronized Tonight tonight(long nowMillis) {

@@ -38,6 +38,8 @@ final class JobNames {
     /** No name or id has a control character. */
     private static final String NARROW = "\t";
 
+    private static final String NUMBERS_COUNT = NARROW + NARROW;
+
     /** @param occurrence counts the runs of a job that runs several times a night from 0, and its {@link ExtraRuns} from -1 down */
     record Identity(String name, String user, String queue, int occurrence) {
         Identity numbered(int other) {
@@ -102,10 +104,14 @@ final class JobNames {
     }
 
     /**
-     * A replica of commit 9b87c53a takes the start of any id for a match. Where that would cover more of these runs, the
-     * pattern is stored in a form that covers none there.
+     * The pattern of an order to forget. "load #" leaves out "load 1" and "load 2" if those are jobs of their own. A replica
+     * of commit 9b87c53a does not, and also takes the start of any id for a match. Where it would so cover more, the pattern
+     * is stored in a form that covers nothing there.
      */
-    static String toStored(String pattern, List<JobRun> runs) {
+    String toStored(String pattern, List<JobRun> runs) {
+        if (ambiguous.contains(pattern) && !pattern.endsWith("*")) {
+            return NUMBERS_COUNT + pattern;
+        }
         String start = pattern.substring(0, Math.max(0, pattern.length() - 1));
         boolean isReadWidely = pattern.endsWith("*")
                 && runs.stream()
@@ -114,8 +120,12 @@ final class JobNames {
         return isReadWidely ? NARROW + pattern : pattern;
     }
 
-    static String fromStored(String pattern) {
-        return pattern.startsWith(NARROW) ? pattern.substring(NARROW.length()) : pattern;
+    static boolean matchesStored(String stored, JobRun run) {
+        if (stored.startsWith(NUMBERS_COUNT)) {
+            String pattern = stored.substring(NUMBERS_COUNT.length());
+            return matches(pattern, run) && pattern.equals(undated(run.getName()));
+        }
+        return matches(stored.startsWith(NARROW) ? stored.substring(NARROW.length()) : stored, run);
     }
 
     private static boolean isSharedByAllIds(String start, String id) {

@@ -25,6 +25,9 @@ final class Listings {
     /** Twice as many as YARN lets run at once by default. */
     private static final int RUNNING_MAX = 20_000;
 
+    /** A source's clock may be this far ahead of the leader's, and its runs still be real ones. */
+    private static final Duration CLOCKS_APART_MAX = Duration.ofDays(1);
+
     private final RunLog log;
     private final Nights nights;
     private final UnaryOperator<JobRun> withShuffles;
@@ -69,7 +72,7 @@ final class Listings {
     Optional<RunLogChange> newsInSaved(RunLogChange saved, long nowMillis) {
         List<JobRun> held = log.runs();
         List<Forgetting> orders = saved.getForgettingsList().stream()
-                .filter(order -> held.stream().anyMatch(run -> stillForgets(order, run, nowMillis)))
+                .flatMap(order -> renewed(order, held, nowMillis).stream())
                 .toList();
         if (!orders.isEmpty()) {
             return Optional.of(
@@ -83,12 +86,26 @@ final class Listings {
                 nowMillis);
     }
 
-    /** A saved order that reaches into the future would cover the runs to come, unless it is for this one run. */
+    /** The saved order in a form that covers no run to come, if it still has one of these to drop. */
+    private static Optional<Forgetting> renewed(Forgetting order, List<JobRun> held, long nowMillis) {
+        List<JobRun> covered =
+                held.stream().filter(run -> stillForgets(order, run, nowMillis)).toList();
+        return covered.stream()
+                .findFirst()
+                .map(first -> isExact(order, first, nowMillis) ? order : RunLog.order(order.getPattern(), 0, covered));
+    }
+
+    /** A run that is still dated far ahead cannot be one that the job has made since the order. */
     private static boolean stillForgets(Forgetting order, JobRun run, long nowMillis) {
+        return (isExact(order, run, nowMillis) || run.getStartMillis() - nowMillis > CLOCKS_APART_MAX.toMillis())
+                && RunLog.covers(order, run);
+    }
+
+    /** A saved order that reaches into the future would cover the runs to come, unless it is for this one run. */
+    private static boolean isExact(Forgetting order, JobRun run, long nowMillis) {
         return order.getUntilMillis() <= nowMillis
-                ? RunLog.covers(order, run)
-                : order.getUntilMillis() == run.getStartMillis()
-                        && order.getPattern().equals(run.getId());
+                || (order.getUntilMillis() == run.getStartMillis()
+                        && order.getPattern().equals(run.getId()));
     }
 
     private Optional<RunLogChange> changeFor(Stream<JobRun> runs, long nowMillis) {

@@ -39,8 +39,9 @@ final class Routine {
     private static final int ODD_DEVIATIONS = 5;
 
     private final Nights nights;
-    private final JobNames names;
     private final ExtraRuns extraRuns;
+
+    final JobNames names;
     /** Each after its predecessors. */
     final List<RecurringJob> jobs;
 

@@ -5,6 +5,7 @@ import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -95,25 +96,40 @@ public final class RunLog {
     }
 
     /**
-     * The change that drops every run so far of the jobs that match. One that is dated ahead goes by its id, since an order
-     * that reached so far would also cover the runs to come. If many are, it is this clock that is behind.
+     * The change that drops every run so far that a {@linkplain JobNames#toStored stored pattern} matches. An order that
+     * reached as far as one that is dated ahead would also cover the runs to come. So a few such runs go by their ids, which
+     * every release reads, and more by their starts.
      */
-    RunLogChange forgetting(String pattern, long nowMillis) {
-        List<JobRun> all = runs();
-        List<JobRun> matching =
-                all.stream().filter(run -> JobNames.matches(pattern, run)).toList();
-        int ahead = (int) matching.stream()
-                .filter(run -> run.getStartMillis() > nowMillis)
+    RunLogChange forgetting(String stored, long nowMillis) {
+        List<JobRun> matching = matching(stored);
+        int begun = (int) matching.stream()
+                .filter(run -> run.getStartMillis() <= nowMillis)
                 .count();
-        int byPattern = matching.size() - (ahead > FORGOTTEN_BY_ID_MAX ? 0 : ahead);
+        List<JobRun> ahead = matching.subList(begun, matching.size());
+        long untilMillis = begun == 0 ? 0 : matching.get(begun - 1).getStartMillis();
         RunLogChange.Builder change = RunLogChange.newBuilder();
-        change.addForgettingsBuilder()
-                .setPattern(JobNames.toStored(pattern, all))
-                .setUntilMillis(byPattern == 0 ? 0 : matching.get(byPattern - 1).getStartMillis());
-        matching.subList(byPattern, matching.size())
-                .forEach(run ->
-                        change.addForgettingsBuilder().setPattern(run.getId()).setUntilMillis(run.getStartMillis()));
+        if (ahead.size() > FORGOTTEN_BY_ID_MAX) {
+            return change.addForgettings(order(stored, untilMillis, ahead)).build();
+        }
+        change.addForgettings(order(stored, untilMillis, List.of()));
+        ahead.forEach(run -> change.addForgettings(order(run.getId(), run.getStartMillis(), List.of())));
         return change.build();
+    }
+
+    List<JobRun> matching(String stored) {
+        return runs().stream()
+                .filter(run -> JobNames.matchesStored(stored, run))
+                .toList();
+    }
+
+    /** Takes the later runs in the order of their starts. */
+    static Forgetting order(String stored, long untilMillis, List<JobRun> later) {
+        return Forgetting.newBuilder()
+                .setPattern(stored)
+                .setUntilMillis(untilMillis)
+                .addAllAlsoStartMillis(
+                        later.stream().map(JobRun::getStartMillis).toList())
+                .build();
     }
 
     /** The orders to forget that cover a run. */
@@ -124,7 +140,8 @@ public final class RunLog {
     }
 
     static boolean covers(Forgetting forgetting, JobRun run) {
-        return run.getStartMillis() <= forgetting.getUntilMillis()
-                && JobNames.matches(JobNames.fromStored(forgetting.getPattern()), run);
+        return (run.getStartMillis() <= forgetting.getUntilMillis()
+                        || Collections.binarySearch(forgetting.getAlsoStartMillisList(), run.getStartMillis()) >= 0)
+                && JobNames.matchesStored(forgetting.getPattern(), run);
     }
 }

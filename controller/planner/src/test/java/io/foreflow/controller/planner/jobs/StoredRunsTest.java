@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs go only by a whole night's age, or by the operator's exact wish. */
 class StoredRunsTest {
@@ -311,9 +310,6 @@ class StoredRunsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Over 100 such runs share one order that reaches into the future, which a restore skips",
-            withExceptions = AssertionError.class)
     void manyRunsDatedAheadThatASavedLogHadForgottenStayForgotten() {
         IntStream.rangeClosed(0, 100).forEach(i -> add("clicks", TONIGHT + 365 * DAY + i));
         poll();
@@ -323,6 +319,88 @@ class StoredRunsTest {
         poll();
 
         assertThat(log.runs()).isEmpty();
+    }
+
+    /** The restore comes before their dates or after them, and the job has really run in between. */
+    @ParameterizedTest
+    @CsvSource({"101, 3", "2500, 3", "101, 400"})
+    void andTheJobsLaterRunsStay(int ahead, int daysLater) {
+        add("clicks", TONIGHT - DAY);
+        IntStream.range(0, ahead).forEach(i -> add("clicks", TONIGHT + 365 * DAY + i));
+        poll();
+        log.apply(foresight.forgetting("clicks"));
+        RunLogChange saved = log.snapshot();
+        JobRun since = add("clicks", TONIGHT + DAY);
+        nowMillis += daysLater * DAY;
+
+        assertThat(restored(saved)).containsExactly(since);
+    }
+
+    /** Commit 9b87c53a wrote one order, which reached to the newest run. YARN's clock may be a little ahead. */
+    @Test
+    void aSavedOrderThatReachesIntoTheFutureCostsOnlyRunsThatAreFarAhead() {
+        JobRun ahead = add("clicks", TONIGHT + 365 * DAY);
+        JobRun since = add("clicks", TONIGHT - DAY);
+        JobRun newest = add("clicks", nowMillis + 60_000);
+        RunLogChange saved = RunLogChange.newBuilder()
+                .addForgettings(Forgetting.newBuilder().setPattern("clicks").setUntilMillis(ahead.getStartMillis()))
+                .build();
+
+        assertThat(restored(saved)).containsExactly(since, newest);
+        assertThat(log.snapshot().getForgettingsList()).allMatch(order -> order.getUntilMillis() <= nowMillis);
+    }
+
+    /** It knows only an order's pattern and how far that reaches. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 101})
+    void anEarlierReleaseReadsNoOrderAsOneForTheRunsToCome(int ahead) {
+        IntStream.range(0, ahead).forEach(i -> add("clicks", TONIGHT + 365 * DAY + i));
+        poll();
+
+        assertThat(foresight.forgetting("clicks").getForgettingsList())
+                .filteredOn(order -> order.getPattern().equals("clicks"))
+                .allMatch(order -> order.getUntilMillis() <= nowMillis);
+    }
+
+    @Test
+    void forgettingAJobByItsMaskedNameKeepsThoseThatItsNumbersTellApart() {
+        for (int back = 1; back <= 3; back++) {
+            add("load 1", TONIGHT - back * DAY);
+            add("load 2", TONIGHT - back * DAY + HOUR);
+            add("load 2027-01-0" + back, TONIGHT - back * DAY + 2 * HOUR);
+        }
+        poll();
+        assertThat(foresight.learnt()).extracting(LearntJob::name).containsOnly("load 1", "load 2", "load #");
+        assertThat(foresight.countRuns("load #")).isEqualTo(3);
+
+        log.apply(foresight.forgetting("load #"));
+        poll();
+
+        assertThat(foresight.learnt()).extracting(LearntJob::name).containsOnly("load 1", "load 2");
+        assertThat(foresight.countRuns("load #")).isZero();
+        assertThat(restored(log.snapshot())).hasSize(6);
+    }
+
+    @Test
+    void butAJobThatIsNumberedAfreshEachNightGoesWhole() {
+        IntStream.rangeClosed(0, 3).forEach(back -> add("load " + (1045 - back), TONIGHT - back * DAY));
+        poll();
+        assertThat(foresight.learnt()).extracting(LearntJob::name).containsOnly("load #");
+
+        log.apply(foresight.forgetting("load #"));
+        poll();
+
+        assertThat(log.runs()).isEmpty();
+    }
+
+    /** Into an empty log, which hears from the other source first. */
+    private List<JobRun> restored(RunLogChange saved) {
+        log.restore(RunLogChange.getDefaultInstance());
+        poll();
+        foresight.newsInSaved(saved).ifPresent(log::apply);
+        poll();
+        assertThat(foresight.newsInSaved(saved)).isEmpty();
+        return log.runs();
     }
 
     private Foresight leaderWith(Duration period) {
