@@ -62,7 +62,7 @@ public final class Foresight {
         this.rules = rules;
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(wallMillis.getAsLong());
-        listings = new Listings(log, nights, run -> times.completed(run));
+        listings = new Listings(log, nights, this::completed);
         learner = new Learner(log, nights, rules);
         routine = learner.routine();
     }
@@ -84,13 +84,17 @@ public final class Foresight {
      * Takes what a resource manager lists, and gives what the log should be told of it, if anything. A leader also calls it
      * with no runs, so that jobs are missed while no source answers.
      */
-    public synchronized Optional<RunLogChange> newsIn(List<JobRun> listed) {
+    public Optional<RunLogChange> newsIn(List<JobRun> listed) {
         return listings.newsIn(listed, wallMillis.getAsLong());
     }
 
     /** The same for a log that was saved at some time. */
-    public synchronized Optional<RunLogChange> newsInSaved(RunLogChange saved) {
+    public Optional<RunLogChange> newsInSaved(RunLogChange saved) {
         return listings.newsInSaved(saved, wallMillis.getAsLong());
+    }
+
+    private synchronized JobRun completed(JobRun run) {
+        return times.completed(run);
     }
 
     /** Whether any resource manager has listed a job, without which there is no use in timing shuffles. */
@@ -139,7 +143,7 @@ public final class Foresight {
         return Forecast.of(tonight(nowMillis), pressure, unmatched);
     }
 
-    private synchronized List<JobRun> recentOrRunning(long nowMillis) {
+    private List<JobRun> recentOrRunning(long nowMillis) {
         List<JobRun> stored = log.runs();
         return Stream.of(
                         Retention.recent(stored, nights, nights.numberAt(nowMillis)),

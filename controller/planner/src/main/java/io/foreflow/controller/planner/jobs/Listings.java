@@ -15,7 +15,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Works out what the {@link RunLog} should be told of what the sources list. {@link Foresight} guards it. */
+/**
+ * Works out what the {@link RunLog} should be told of what the sources list. Safe from any thread. The planner needs this
+ * lock, so it is never held while the whole log is gone through.
+ */
 final class Listings {
     private static final Duration UNLISTED_MAX = Foresight.LISTING_PERIOD.multipliedBy(5);
 
@@ -42,30 +45,36 @@ final class Listings {
     }
 
     /** What was listed in an earlier term says nothing of how long a job has been away. */
-    void beginTerm() {
+    synchronized void beginTerm() {
         listedMillisById.clear();
     }
 
-    Optional<JobRun> seenRunning(String id) {
+    synchronized Optional<JobRun> seenRunning(String id) {
         return Optional.ofNullable(seenRunning.get(id));
     }
 
-    List<JobRun> seenRunning() {
+    synchronized List<JobRun> seenRunning() {
         return List.copyOf(seenRunning.values());
     }
 
-    Optional<RunLogChange> newsIn(List<JobRun> listed, long nowMillis) {
+    private synchronized void noteRunning(List<JobRun> listed) {
         listed.stream()
                 .filter(run -> run.getEndMillis() == 0)
                 .forEach(run -> seenRunning.putAndMoveToLast(run.getId(), run));
         while (seenRunning.size() > RUNNING_MAX) {
             seenRunning.removeFirst();
         }
+    }
+
+    Optional<RunLogChange> newsIn(List<JobRun> listed, long nowMillis) {
+        noteRunning(listed);
+        List<JobRun> running =
+                log.runs().stream().filter(run -> run.getEndMillis() == 0).toList();
         Stream<JobRun> reported = listed.stream()
                 .map(run -> run.getFailed() && run.getEndMillis() != 0
                         ? run.toBuilder().setFailureReported(true).build()
                         : run);
-        return changeFor(Stream.concat(vanished(listed, nowMillis), reported), nowMillis);
+        return changeFor(Stream.concat(vanished(running, listed, nowMillis), reported), nowMillis);
     }
 
     /** A saved log says nothing of the present, so only its ends count, and one that it assumed overrules nothing. */
@@ -145,9 +154,7 @@ final class Listings {
     }
 
     /** A resource manager that restarts may forget what was running. Those runs have failed, unless they are listed again. */
-    private Stream<JobRun> vanished(List<JobRun> listed, long nowMillis) {
-        List<JobRun> running =
-                log.runs().stream().filter(run -> run.getEndMillis() == 0).toList();
+    private synchronized Stream<JobRun> vanished(List<JobRun> running, List<JobRun> listed, long nowMillis) {
         listedMillisById.keySet().retainAll(running.stream().map(JobRun::getId).collect(Collectors.toSet()));
         listed.forEach(run -> listedMillisById.put(run.getId(), nowMillis));
         List<JobRun> failed = new ArrayList<>();

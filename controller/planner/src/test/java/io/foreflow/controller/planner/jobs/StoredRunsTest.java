@@ -1,6 +1,7 @@
 package io.foreflow.controller.planner.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.wire.Forgetting;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -391,6 +393,25 @@ class StoredRunsTest {
         poll();
 
         assertThat(log.runs()).isEmpty();
+    }
+
+    /** With many runs that takes so long that a planner which waited for it would cost every lease. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePlannerDoesNotWaitWhileASourceIsComparedWithTheLog(boolean isSaved) {
+        RunLogChange saved =
+                RunLogChange.newBuilder().addRuns(add("clicks", TONIGHT)).build();
+        Thread follower = new Thread(
+                () -> (isSaved ? foresight.newsInSaved(saved) : foresight.newsIn(listed)).ifPresent(log::apply));
+
+        synchronized (log) {
+            follower.start();
+            await().until(() -> follower.getState() == Thread.State.BLOCKED);
+
+            assertThat(CompletableFuture.supplyAsync(() -> foresight.outlook(List.of())))
+                    .succeedsWithin(Duration.ofSeconds(30));
+        }
+        await().until(() -> log.runs().equals(listed));
     }
 
     /** Into an empty log, which hears from the other source first. */
