@@ -225,6 +225,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [An agent with a JMX or debugger port could not be drained](agent-with-jmx-cannot-be-drained.md)
 - [A client that had waited 67 s at the barrier missed the service's return](barrier-outlasts-outage-aborts-job.md)
 - [One block was loaded over and over](block-loaded-for-ever.md)
+- [A handshake that the client broke off was logged as a fault of the cipher](broken-off-handshake-blames-cipher.md)
 - [A connection's fetches from a busy disk kept its fetch from an idle one waiting](busy-disk-starves-idle-one.md)
 - [A busy ShuffleHandler failed a reply that was being resumed](busy-handler-fails-resumed-reply.md)
 - [An agent tried only once to follow its service](called-off-move-never-retried.md)
@@ -232,7 +233,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`check` passed a run that lacked one policy's history, and refused a link](check-misses-a-policy.md)
 - [`check` passed a run that was cut off, on an earlier run's history](check-passes-earlier-run.md)
 - [`check` passed a history whose end was zeros](check-passes-zeroed-history.md)
-- [A spare record that was removed is not written again while `state` is unreadable](cleaned-spare-not-written-again.md)
+- [A spare record that was removed was not written again while `state` was unreadable](cleaned-spare-not-written-again.md)
 - [A closed socket kept its mark](closed-socket-keeps-mark.md)
 - [After a cut of 35 s, a reducer waited for Spark's two minutes](cut-stalls-reducer.md)
 - [A damaged, unreadable or older record of shut-outs cost more than it had to](damaged-record-never-replaced.md)
@@ -268,6 +269,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`explain` does not say that it lacks what an agent of 9b87c53a served](explain-omits-older-release.md)
 - [After a drain, `explain` listed one disk twice and blamed another](explain-ranks-each-agent-run-apart.md)
 - [A leader's fast clock failed every job](fast-clock-fails-every-job.md)
+- [`--forget 'load #'` also dropped the runs of `load 1` and `load 2`](forget-masked-name-drops-others.md)
 - [Forgetting a run that was dated ahead kept later runs out](forget-run-dated-ahead.md)
 - [Going back a release widened an order to forget](forget-then-go-back-drops-all.md)
 - [No alert fired for a host that only forwards](forwarder-raises-no-alert.md)
@@ -300,6 +302,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A lost reset could leave a Hadoop fetch waiting](lost-reset-under-hadoop.md)
 - [A paused agent with many connections kept its marks for too long](many-connections-keep-paused-marks.md)
 - [A host served no more clients than one address has ports](many-connections-refused.md)
+- [Near 100,000 stored runs, the planner waited for each listing of jobs](many-runs-hold-up-planner.md)
 - [A node that missed a change of authority trusted the dropped one again](missed-change-trusts-dropped-authority.md)
 - [A node that missed the renewal went on trusting a dropped authority](missed-renewal-never-notes-drop.md)
 - [A restart with a stale `authority.pem` trusted an authority whose drop the node had missed](missed-second-change-trusts-dropped.md)
@@ -343,7 +346,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A new agent passed on a request for a shuffle that was deleted before it started](restart-forgets-deleted-shuffle.md)
 - [A restart with another `listen` refused clients](restart-with-other-listen-refuses-clients.md)
 - [A restore brought back a forgotten run that was dated ahead](restore-revives-forgotten-run-dated-ahead.md)
-- [A restore brings back over 100 forgotten runs that are dated ahead](restore-revives-many-runs-dated-ahead.md)
+- [A restore brought back over 100 forgotten runs that were dated ahead](restore-revives-many-runs-dated-ahead.md)
 - [Runs that were restored from a saved `runs.txt` lost their shuffles](restored-runs-lose-their-shuffles.md)
 - [A controller that goes back to a snapshot of its memory can lose acknowledged transfers](reverted-machine-keeps-its-floor.md)
 - [A shuffle that was written again was refused from a slow disk](rewritten-shuffle-refused-on-slow-disk.md)
