@@ -52,8 +52,23 @@ In all ten runs a client on that host was served once the service was back. A th
 **Cost.** TCP waits ever longer between its tries to connect, so an executor can take about 33 s more to notice that the service is back, and 120 s to learn that it is not. After about 67 s [it makes no further try](barrier-outlasts-outage-aborts-job.md). That holds for all clients
 from that address, with or without authentication, once one login has waited.
 
-**What is left.** The barrier ends with its agent, so each new agent costs a task one more attempt. Three restarts while one task waits would abort the job. A barrier that outlived its agent is what the first two designs failed by.
-`ServiceOutageTest.theTasksNextAttemptCannotConnectThoughTheAgentHasRestarted` is expected to fail.
+**Restarts.** At first the next agent knew nothing of the barrier, so each restart cost a waiting task one more attempt, and three aborted its job. Now each barred address is in the vault too,
+as a socket that is only bound to it. The next agent asks the service once, and raises the barrier if it is still down, or drops the addresses if not. An agent that runs again after a pause does the same.
+Such a socket does nothing by itself, and a release that does not know it closes it.
+
+A job with `spark.authenticate` and a `repartition` met an outage of 106 s, in which its agent was killed three times, 27 s apart. The outage was of a relay in front of Spark's service. Each row is of one run:
+
+| | The job | Failed attempts of its first task | The barrier's socket was back after |
+|---|---|---|---|
+| d2dc1875 | Aborted after 101 s | 4 | The next login |
+| With the addresses kept | Right | 2 | 0.37 to 0.42 s |
+
+**What is left.** The barrier is down between two agents. TCP tries to connect about 11 times in Spark's 120 s, and a try that falls in that gap still costs an attempt, as the first kill's did above.
+So a job is aborted only if three restarts each meet a try of the same task. A barrier that outlived its agent is what the first two designs failed by. With its socket in the vault it would
+stay in systemd's store, where 9b87c53a would not close it. `ServiceOutageTest.theTasksNextAttemptCannotConnectBetweenTwoAgents` is expected to fail.
+
+It replaces `theTasksNextAttemptCannotConnectThoughTheAgentHasRestarted`, which emptied the vault to be rid of the first login, as no supervisor does between two agents.
+`theBarrierOutlastsTheLoginThatRaisedItAndComesBackWithEachAgent` waits for that login to fail instead, and was seen to fail without the fix.
 
 **Pushes.** Spark stops pushing to a service only after a `ConnectException`, which another host never gets from a held port. It repeats each push instead. By Spark's source a failed push fails no task, so that costs only time. It was not run.
 

@@ -52,7 +52,8 @@ public final class DeafSocket {
     private static final int RETURN = 0x06;
     private static final int IPV4_SOURCE = -0x100000 + 12;
     private static final int IPV6_SOURCE = -0x100000 + 8;
-    private static final int SOURCES_MAX = 16;
+
+    static final int SOURCES_MAX = 16;
 
     /** If the thread takes longer to begin its call, the socket closes at once. */
     private static final long HANDOVER_MILLIS = 20;

@@ -34,6 +34,7 @@ final class KeptConnections {
 
     private final Boxes pool;
     private final MarkedCopies marked;
+    private final BarredAddresses barred;
     private final Sockets sockets;
     private final Servers servers;
     private final long boxesMax;
@@ -52,6 +53,7 @@ final class KeptConnections {
         Syscalls.getrlimit(RLIMIT_NOFILE, limits);
         this.boxesMax = Math.min(BOXES_MAX, limits[0] / DESCRIPTORS_PER_BOX);
         this.marked = new MarkedCopies(pool, boxesMax / 2);
+        this.barred = new BarredAddresses(pool);
     }
 
     /** Carries on what earlier processes have left. If it cannot, it ends those connections, and keeps none. */
@@ -71,6 +73,10 @@ final class KeptConnections {
 
     MarkableSocket.Copies markedCopies() {
         return marked;
+    }
+
+    BarredAddresses barredAddresses() {
+        return barred;
     }
 
     /** Takes a client that has just been accepted, or returns false if there is no room. */
@@ -98,6 +104,7 @@ final class KeptConnections {
         boxes.keySet().forEach(KeptConnection::leave);
         boxes.values().forEach(box -> ListeningSockets.close(box.descriptor()));
         marked.close();
+        barred.close();
         pool.close();
         spare.forEach(ListeningSockets::close);
     }
@@ -106,7 +113,12 @@ final class KeptConnections {
         try {
             List<Vault.Deposit> held = box.copies();
             if (!held.isEmpty()) {
-                start(box, held.get(0).label(), held.get(0).descriptors());
+                Vault.Deposit deposit = held.get(0);
+                if (BarredAddresses.is(deposit)) {
+                    barred.inherit(box, deposit);
+                } else {
+                    start(box, deposit.label(), deposit.descriptors());
+                }
                 return;
             }
         } catch (IOException e) {

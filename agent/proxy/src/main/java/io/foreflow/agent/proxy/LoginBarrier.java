@@ -21,64 +21,109 @@ final class LoginBarrier {
     private static final Duration LIMIT = Duration.ofMinutes(3);
 
     private static final long PROBE_MILLIS = 200;
+    /** A new deaf socket takes no client at first. */
+    private static final long NEW_SOCKET_MILLIS = 25;
+
     private static final Logger LOG = LoggerFactory.getLogger(LoginBarrier.class);
 
+    private final int port;
     private final FileDescriptor listener;
     private final InetSocketAddress server;
+    private final BarredAddresses barred;
     private final Sockets sockets;
     private @Nullable DeafSocket deaf;
+    private long untilNanos;
+    private boolean probing;
+    private boolean left;
     private long failures;
 
-    LoginBarrier(FileDescriptor listener, InetSocketAddress server, Sockets sockets) {
+    LoginBarrier(int port, FileDescriptor listener, InetSocketAddress server, BarredAddresses barred, Sockets sockets) {
+        this.port = port;
         this.listener = listener;
         this.server = server;
+        this.barred = barred;
         this.sockets = sockets;
+    }
+
+    /** Raises it again if an earlier process had it up, and the server is still down. */
+    void resume() {
+        if (!barred.at(port).isEmpty()) {
+            renew();
+        }
     }
 
     /** Is called again and again while a login from that address waits for the server. */
     void raiseFor(InetAddress client) {
-        try {
-            if (deaf == null || !deaf.isOpen()) {
-                deaf = DeafSocket.beside(listener, LIMIT, sockets.loop());
-                LOG.warn("Clients from this host cannot connect until {} is back", server);
-                probeSoon(deaf);
-            }
-            deaf.take(client);
-        } catch (IOException e) {
-            if (Long.bitCount(++failures) == 1) {
-                LOG.warn("Logins from this host will fail until {} is back: {}", server, e.toString());
-            }
+        barred.add(port, client);
+        renew();
+    }
+
+    /** Lowers it, and leaves its addresses to the next process. It must be the last call. */
+    void leave() {
+        left = true;
+        lower();
+    }
+
+    private void renew() {
+        untilNanos = System.nanoTime() + LIMIT.toNanos();
+        if (!probing) {
+            probing = true;
+            probe();
         }
     }
 
-    void lower() {
-        if (deaf != null) {
-            deaf.close();
-        }
-    }
-
-    private void probeSoon(DeafSocket raised) {
-        sockets.loop().schedule(() -> probe(raised), PROBE_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    /** Whatever leaves the server's state in doubt, such as a lack of descriptors, lowers it too. */
-    private void probe(DeafSocket raised) {
-        if (!raised.isOpen()) {
+    /** Whatever leaves the server's state in doubt, such as a lack of descriptors, ends the barrier too. */
+    private void probe() {
+        if (left) {
             return;
         }
         try {
             sockets.connectToServer(server, attempt -> {
-                if (attempt.cause() instanceof ConnectException) {
-                    probeSoon(raised);
+                if (!left && attempt.cause() instanceof ConnectException && System.nanoTime() - untilNanos < 0) {
+                    sockets.loop().schedule(this::probe, raise(), TimeUnit.MILLISECONDS);
                 } else {
-                    raised.close();
+                    end();
                     if (attempt.isSuccess()) {
                         attempt.channel().close();
                     }
                 }
             });
         } catch (RuntimeException e) {
-            raised.close();
+            end();
+        }
+    }
+
+    /** A pause of this process closes the socket too. Returns the milliseconds until the next probe. */
+    private long raise() {
+        try {
+            if (deaf == null || !deaf.isOpen()) {
+                deaf = DeafSocket.beside(listener, LIMIT, sockets.loop());
+                LOG.warn("Clients from this host cannot connect until {} is back", server);
+            }
+            for (InetAddress client : barred.at(port)) {
+                if (!deaf.take(client)) {
+                    return NEW_SOCKET_MILLIS;
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            if (Long.bitCount(++failures) == 1) {
+                LOG.warn("Logins from this host will fail until {} is back: {}", server, e.toString());
+            }
+        }
+        return PROBE_MILLIS;
+    }
+
+    private void end() {
+        probing = false;
+        lower();
+        if (!left) {
+            barred.clear(port);
+        }
+    }
+
+    private void lower() {
+        if (deaf != null) {
+            deaf.close();
         }
     }
 }

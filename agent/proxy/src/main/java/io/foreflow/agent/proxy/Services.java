@@ -51,7 +51,11 @@ final class Services {
     /** The socket must stay open until {@link #leave}. */
     void listensAt(int port, FileDescriptor listener) {
         Server target = Objects.requireNonNull(serversByPort.get(port));
-        barriersByPort.put(port, new LoginBarrier(listener, target.address(), sockets));
+        kept.ifPresent(connections -> {
+            var barrier = new LoginBarrier(port, listener, target.address(), connections.barredAddresses(), sockets);
+            barriersByPort.put(port, barrier);
+            barrier.resume();
+        });
     }
 
     /** Takes a client that has just been accepted, if it is on this host and can be made to outlive this process. */
@@ -107,7 +111,7 @@ final class Services {
 
     /** Leaves the kept connections to the next process. */
     void leave() {
-        barriersByPort.values().forEach(LoginBarrier::lower);
+        barriersByPort.values().forEach(LoginBarrier::leave);
         barriersByPort.clear();
         kept.ifPresent(KeptConnections::leave);
         kept = Optional.empty();

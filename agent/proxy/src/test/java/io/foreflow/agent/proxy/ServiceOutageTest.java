@@ -21,7 +21,6 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
-import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,13 +99,44 @@ class ServiceOutageTest implements ListeningSockets {
         }
     }
 
-    /** The gateway gives up on a login after 20 s. */
+    /** The gateway gives up on a login after 20 s. If the task's next attempt can connect, it fails too. */
     @Test
-    void theBarrierOutlastsTheLoginThatRaisedIt() throws IOException {
+    void theBarrierOutlastsTheLoginThatRaisedItAndComesBackWithEachAgent() throws IOException {
         Socket login = send("127.0.0.1", TLS);
         assertThatThrownBy(login.getInputStream()::read).isInstanceOf(SocketException.class);
 
         assertThat(DeafSocketTest.timesOut("127.0.0.1", address)).isTrue();
+
+        for (int restarts = 0; restarts < 3; restarts++) {
+            gateway.close();
+            awaitNoBarrier();
+            startGateway();
+
+            awaitBarrier();
+            assertThat(DeafSocketTest.timesOut("127.0.9.1", address)).isFalse();
+        }
+    }
+
+    /** Nothing may stay in the vault, or an agent that starts in a later outage would raise it with no login. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theBarrierIsForgottenOnceTheServiceIsBack(boolean betweenAgents) throws IOException {
+        Socket login = send("127.0.0.1", TLS);
+        awaitBarrier();
+        login.close();
+        if (betweenAgents) {
+            gateway.close();
+        }
+        try (ServerSocket server = new ServerSocket(serverPort, 50, InetAddress.getLoopbackAddress())) {
+            if (betweenAgents) {
+                startGateway();
+            }
+            server.setSoTimeout(PATIENCE_MILLIS);
+            server.accept().close();
+            await().atMost(Duration.ofSeconds(15))
+                    .until(() -> loop.submit(this::vaultHasOnlyEmptyBoxes).get());
+        }
+        awaitNoBarrier();
     }
 
     @Test
@@ -133,19 +163,18 @@ class ServiceOutageTest implements ListeningSockets {
         assertThat(send("127.0.0.1", TLS).isConnected()).isTrue();
     }
 
-    /** The login that waited has failed. If the next can connect, it fails too, and costs its task another attempt. */
+    /** An attempt that connects between two agents fails in its login, and counts against its task. */
     @Test
-    @ExpectedToFail(value = "The barrier ends with its agent", withExceptions = AssertionError.class)
-    void theTasksNextAttemptCannotConnectThoughTheAgentHasRestarted() throws IOException {
-        Socket login = send("127.0.0.1", TLS);
+    @ExpectedToFail(value = "The barrier is down while no agent runs", withExceptions = AssertionError.class)
+    void theTasksNextAttemptCannotConnectBetweenTwoAgents() throws IOException {
+        send("127.0.0.1", TLS);
         awaitBarrier();
-        login.close();
 
         gateway.close();
-        vault.clear();
-        startGateway();
 
-        assertThatThrownBy(() -> send("127.0.0.1", TLS)).isInstanceOf(SocketTimeoutException.class);
+        for (int tries = 0; tries < 3; tries++) {
+            assertThat(DeafSocketTest.timesOut("127.0.0.1", address)).isTrue();
+        }
     }
 
     /** Spark takes any failure of such a call for a failed fetch, so nothing would be gained for the wait. */
@@ -157,6 +186,27 @@ class ServiceOutageTest implements ListeningSockets {
 
     private void awaitBarrier() {
         await().atMost(Duration.ofSeconds(15)).until(() -> DeafSocketTest.timesOut("127.0.0.1", address));
+    }
+
+    private void awaitNoBarrier() {
+        await().atMost(Duration.ofSeconds(15)).until(() -> !DeafSocketTest.timesOut("127.0.0.1", address));
+    }
+
+    private boolean vaultHasOnlyEmptyBoxes() throws IOException {
+        List<FileDescriptor> boxes = copiesIn(vault);
+        List<FileDescriptor> contents = new ArrayList<>();
+        for (FileDescriptor box : boxes) {
+            contents.addAll(copiesIn(new Vault(box)));
+        }
+        boxes.forEach(ListeningSockets::close);
+        contents.forEach(ListeningSockets::close);
+        return contents.isEmpty();
+    }
+
+    private static List<FileDescriptor> copiesIn(Vault vault) throws IOException {
+        return vault.copies().stream()
+                .flatMap(deposit -> deposit.descriptors().stream())
+                .toList();
     }
 
     private static byte[] call(int kind) {
