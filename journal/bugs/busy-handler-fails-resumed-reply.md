@@ -20,4 +20,4 @@ A limit would only turn the wait into a failed fetch. An HTTP reply that comes u
 **What is left.** A reducer that has `-DproxyHost` in place of the jar hears nothing while the proxy waits, so its read times out if the ShuffleHandler refuses the repetition for three minutes.
 
 **Tests.** `aReplyThatIsCutWaitsForAServerAtItsLimitOfConnections`, in `ShuffleFetchesTest` and in `ProxyFrontTest`, and `HadoopConversationTest.aRefusalThatComesUnaskedIsNotTakenForEncryption`.
-Each was seen to fail without the fix.
+Each was seen to fail without the fix. `YarnAdapterTest` came later, and passed at once.

@@ -50,6 +50,12 @@ is acted on within one call. But the kernel cancels the second operation once a 
 That kernel also refuses to send a ring over a Unix socket, so a ring's own table could be neither in the vault nor in systemd's store. Between `accept` and any second step, only one table
 of descriptors has the connection. So the gap closes only if two processes share that table, and the JVM cannot start such a process without native code of our own.
 
+For an agent that is only paused, the supervisor could copy its newly accepted sockets before killing it. That was not built. It would have to tell them from sockets that are being read, and fill
+a box itself, and it would do nothing for a kill.
+
+A vault has one offset for peeking, which all processes share. By reading, the supervisor and an agent peek at once only if a drain's successor starts unasked, and the paused supervisor
+wakes into its sweep of marks during that successor's one pass over the vault. That was not shown, and nothing was changed.
+
 An agent keeps up to 1,024 connections, or one for each 32 descriptors that it
 may open, and logs when it cannot keep one. Nothing is kept without a supervisor of this release, or on the lab's `routes`.
 

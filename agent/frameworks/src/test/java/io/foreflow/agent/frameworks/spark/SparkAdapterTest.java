@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -470,6 +471,34 @@ class SparkAdapterTest implements Observer {
         assertThat(transcript.requests).isNotEmpty();
     }
 
+    /** The server sends a reply's head, finds no file for its body, and closes the connection. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 21})
+    void suspectsTheRetryOfAFileThatIsNowhereAndWasNeverSent(int headBytesThatArrived) throws Exception {
+        endFetchOfUnseen(0, Arrays.copyOf(Wire.chunk(50, 0, 100), headBytesThatArrived));
+
+        assertThat(doubtsAboutMap0()).containsExactly("perhaps gone");
+    }
+
+    /** Its executor's directories are on none of the disks, and connections are cut before and after the reply. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspectsNoShuffleThatIsNowhereOnceTheServerHasSentAnyOfIt(boolean toDisk) throws Exception {
+        endFetchOfUnseen(1, new byte[0]);
+        endFetchOfUnseen(1, toDisk ? Wire.streamed("50_0", 100) : Wire.chunk(50, 0, 100));
+        endFetchOfUnseen(2, new byte[0]);
+
+        assertThat(doubtsAboutMap0()).isEmpty();
+    }
+
+    @Test
+    void suspectsNoFileThatItFindsAfterACut() throws Exception {
+        endFetchOfUnseen(0, new byte[0]);
+        write(directories, 0, 1);
+
+        await().until(() -> doubtsAboutMap0().isEmpty());
+    }
+
     /** The files that it finds may be another application's, of the same names. Map 0's would be beside map 2's. */
     @Test
     void suspectsNoFileByWhereOthersOfItsNamesAre() throws Exception {
@@ -642,9 +671,18 @@ class SparkAdapterTest implements Observer {
     }
 
     /** Empty if a request for it would be neither failed nor set aside. */
-    private List<String> doubtsAboutMap0() throws Exception {
-        Transcript transcript = new Transcript();
-        byte[] call = Wire.call(1, Wire.fetch(EXECUTOR, 0, 0, false, 1));
+    private void endFetchOfUnseen(long map, byte[] reply) throws Exception {
+        Conversation conversation = askFor(map, new Transcript());
+        loop.submit(() -> {
+                    conversation.fromServer(Unpooled.wrappedBuffer(reply));
+                    conversation.close();
+                })
+                .get();
+    }
+
+    /** Returns once the request has been passed on. */
+    private Conversation askFor(long map, Transcript transcript) {
+        byte[] call = Wire.call(1, Wire.fetch(EXECUTOR, 0, map, false, 1));
         Conversation conversation = adapter.serve(transcript);
         loop.execute(() -> {
             conversation.fromClient(Unpooled.wrappedBuffer(call));
@@ -652,6 +690,12 @@ class SparkAdapterTest implements Observer {
             conversation.fromClient(Unpooled.wrappedBuffer(Wire.ask(50, 0)));
         });
         await().atMost(Duration.ofMinutes(1)).until(() -> transcript.toServer.size() > call.length);
+        return conversation;
+    }
+
+    private List<String> doubtsAboutMap0() throws Exception {
+        Transcript transcript = new Transcript();
+        askFor(0, transcript);
         return loop.submit(() -> transcript.requests.stream()
                         .filter(Request::mayCloseConnection)
                         .map(request -> request.isSurelyGone() ? "surely gone" : "perhaps gone")
