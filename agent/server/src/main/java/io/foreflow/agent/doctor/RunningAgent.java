@@ -57,6 +57,7 @@ final class RunningAgent {
                         findings.add(Level.FAIL, problem, "mend that and, if it remains, run 'foreflow drain'"));
         compare("addresses", config.describeAddresses(), Level.FAIL);
         compare("disks", AgentConfig.describeDisks(config.findFramework()), Level.WARN);
+        compare("controllers", config.describeControllers(), Level.FAIL);
         if (!mode.equals("forwarding") && !config.controllers().isEmpty()) {
             checkLease();
         }

@@ -70,6 +70,10 @@ public record AgentConfig(
                 .toList();
     }
 
+    public List<String> describeControllers() {
+        return controllers.stream().map(Address::toString).toList();
+    }
+
     public static List<String> describeDisks(FrameworkSettings framework) {
         return framework.disks().stream()
                 .map(disk -> disk.toAbsolutePath().normalize().toString())

@@ -48,6 +48,7 @@ final class StatusPort {
                         "Operators' commands are refused", new StateDirectory(directory)::ensureToken));
         server.json("/api/problems", Runnable::run, problems::list)
                 .json("/api/addresses", Runnable::run, config::describeAddresses)
+                .json("/api/controllers", Runnable::run, config::describeControllers)
                 .json("/api/ports", Runnable::run, () -> Map.of("held", ports.areHeldElsewhere()))
                 .json("/api/cut", service.loop(), service.drain()::cut)
                 .slowAction("/api/drain", query -> {

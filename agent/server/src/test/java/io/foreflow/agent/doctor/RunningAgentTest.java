@@ -18,6 +18,29 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RunningAgentTest {
     @ParameterizedTest
+    @CsvSource({"127.0.0.1:2, 0", "127.0.0.1:1, 1"})
+    void failsForOtherControllersThanTheFileNames(String inForce, int failures, @TempDir Path directory)
+            throws IOException {
+        Map<String, Object> leased = Map.of("session", Map.of("leased", true));
+        try (HostFiles host = new HostFiles(directory);
+                StatusServer agent = new StatusServer()) {
+            AgentConfig config = SettingsFile.read(host.agentConfig("controllers: [2]"), AgentConfig.class)
+                    .value();
+            agent.json("/api/status", Runnable::run, () -> Map.of("mode", "active", "host", 0, "control", leased))
+                    .json("/api/controllers", Runnable::run, () -> List.of(inForce))
+                    .listen(config.status(), Network.PLAIN, Optional.empty());
+            Findings findings = new Findings();
+
+            new RunningAgent(config, findings).check();
+
+            assertThat(findings.all())
+                    .filteredOn(finding -> finding.level() == Findings.Level.FAIL)
+                    .hasSize(failures)
+                    .allMatch(finding -> finding.text().contains("other controllers"));
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"disk, 0", "retired, 1"})
     void warnsOfOtherDisksThanTheFilesName(String inForce, int warnings, @TempDir Path directory) throws IOException {
         try (HostFiles host = new HostFiles(directory)) {

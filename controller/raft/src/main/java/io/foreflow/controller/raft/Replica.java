@@ -170,6 +170,7 @@ public final class Replica implements ReplicatedLog {
                     .setAppliedIndex(status.appliedIndex())
                     .addAllAwaited(status.awaited())
                     .addAllGenerations(logic.generations())
+                    .setCluster(logic.clusterName())
                     .build();
         }
     }

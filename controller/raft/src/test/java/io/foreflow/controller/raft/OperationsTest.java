@@ -12,6 +12,7 @@ import io.foreflow.controller.raft.LocalCluster.Member;
 import io.foreflow.controller.raft.ReplicaStatus.Role;
 import io.foreflow.controller.raft.command.ReplicaCommand;
 import io.foreflow.controller.raft.disk.DiskStorage;
+import io.foreflow.controller.raft.net.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
@@ -25,6 +26,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** What an operator does when disks and machines are lost. */
@@ -38,6 +41,7 @@ class OperationsTest {
         return new CommandLine(new ReplicaCommand())
                 .registerConverter(Address.class, Address::parse)
                 .setOut(new PrintWriter(printed, true))
+                .setErr(new PrintWriter(printed, true))
                 .execute(arguments);
     }
 
@@ -67,6 +71,31 @@ class OperationsTest {
             assertThat(printed.toString())
                     .contains("It has caught up", "leader, term")
                     .doesNotContain("no answer");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void replaceRefusesAListThatNamesAnotherClustersReplica(int mistyped) {
+        try (LocalCluster other = new LocalCluster(root.resolve("other"), 3, id -> Network.PLAIN).startAll();
+                LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            List.of(other, cluster).forEach(OperationsTest::awaitNames);
+            List<Address> mixed = new ArrayList<>(cluster.addresses());
+            mixed.set(mistyped, other.addresses().get(mistyped));
+
+            replica("replace", "2", "--wait=0", option(mixed));
+
+            assertThat(printed.toString())
+                    .contains("belong to different clusters")
+                    .doesNotContain("now reach");
+        }
+    }
+
+    private static void awaitNames(LocalCluster cluster) {
+        try (OperatorClient client = new OperatorClient(Network.PLAIN)) {
+            cluster.addresses().forEach(address -> soon().until(() -> client.ask(address)
+                    .filter(answer -> answer.getStanding().getCluster() != 0)
+                    .isPresent()));
         }
     }
 

@@ -1,10 +1,16 @@
 package io.foreflow.controller.raft.command;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.raft.net.OperatorClient;
 import io.foreflow.wire.replica.Hello;
 import java.io.PrintWriter;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -56,6 +62,7 @@ final class ReplaceCommand implements Callable<Integer> {
             List<Hello.Standing> standings = IntStream.range(0, peers.size())
                     .mapToObj(replica -> requireRunning(client, replica))
                     .toList();
+            requireOneCluster(standings);
             requireNotSuperseded(standings);
             // Of two newcomers, neither can join until the others reach both.
             List<Integer> places = IntStream.range(0, peers.size())
@@ -68,7 +75,7 @@ final class ReplaceCommand implements Callable<Integer> {
                 }
             }
             out.println("Put that in 'replica.peers' of every controller, and its client port in 'controllers' of"
-                    + " agents and switches.");
+                    + " agents and switches. Then drain those agents, and restart the switches' reporters.");
             long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
             boolean allCaughtUp = true;
             for (int place : places) {
@@ -94,6 +101,22 @@ final class ReplaceCommand implements Callable<Integer> {
         }
         out.println("The others now reach replica " + place + " at " + peers.get(place) + ".");
         return true;
+    }
+
+    /** Another cluster's replica would take the move, and pass it on to its own peers. */
+    private void requireOneCluster(List<Hello.Standing> standings) {
+        Collection<List<Address>> clusters = IntStream.range(0, standings.size())
+                .filter(place -> standings.get(place).getCluster() != 0)
+                .boxed()
+                .collect(
+                        groupingBy(place -> standings.get(place).getCluster(), mapping(cluster.peers()::get, toList())))
+                .values();
+        if (clusters.size() > 1) {
+            throw new BadInputException(
+                    clusters.stream().map(Object::toString).sorted().collect(joining(" and "))
+                            + " belong to different clusters, so nothing was changed. Check --peers, and that the newcomer"
+                            + " started with an empty directory");
+        }
     }
 
     /** A process that took part before its successor did lacks what that one has promised. */

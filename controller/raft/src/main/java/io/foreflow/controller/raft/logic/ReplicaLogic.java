@@ -196,6 +196,11 @@ public final class ReplicaLogic implements ReplicatedLog {
         return generations.latest();
     }
 
+    /** 0 until it has one. */
+    public long clusterName() {
+        return membership.name().value();
+    }
+
     /** A process's connection has closed. If it was the leader, there is no need to wait out the timeout. */
     public void disconnected(int replica, long incarnation) {
         loop.execute(() -> {
