@@ -11,4 +11,4 @@
 **A lead that was wrong.** Nothing was thought to warn of the operator's own certificate. With five days left, `forecast` and `replica list` both warned, and `forecast` named the expired file
 under a clock ten days on. The manual now says so.
 
-**Test.** `LeaderOptionsTest.saysWhyControllersWithTlsDoNotAnswer`.
+**Test.** `LeaderOptionsTest.saysWhyControllersWithTlsDoNotAnswer`, which was seen to fail without the fix.

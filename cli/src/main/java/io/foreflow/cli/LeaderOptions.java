@@ -1,5 +1,6 @@
 package io.foreflow.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Json;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,7 +62,13 @@ final class LeaderOptions {
     private LabDirectory lab;
 
     <T> T get(String uri, TypeReference<T> type) throws IOException, InterruptedException {
-        return Json.MAPPER.readValue(ask((client, address) -> client.get(address, uri)), type);
+        String answer = ask((client, address) -> client.get(address, uri));
+        try {
+            return Json.MAPPER.readValue(answer, type);
+        } catch (JsonProcessingException e) {
+            throw new BadInputException(
+                    "cannot read the leader's answer. If it runs another release, use that release's command", e);
+        }
     }
 
     String post(String uri, Optional<Path> adminToken) throws IOException, InterruptedException {
@@ -76,14 +84,18 @@ final class LeaderOptions {
         }
         try (StatusClient client = new StatusClient(Network.asOperator(Optional.ofNullable(certificates)), TIMEOUT)) {
             BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
-            Map<Address, Throwable> failures = new ConcurrentHashMap<>();
+            Map<Address, String> bodies = new ConcurrentHashMap<>();
+            Set<Address> unreachable = ConcurrentHashMap.newKeySet();
             for (Address address : addresses) {
                 request.apply(client, address)
                         .exceptionally(failure -> {
-                            failures.put(address, failure);
-                            return Reply.text(UNAVAILABLE, "unreachable");
+                            unreachable.add(address);
+                            return Reply.text(UNAVAILABLE, StatusClient.describe(failure));
                         })
-                        .thenAccept(replies::add);
+                        .thenAccept(reply -> {
+                            bodies.put(address, reply.body());
+                            replies.add(reply);
+                        });
             }
             Reply refusal = null;
             for (int i = 0; i < addresses.size(); i++) {
@@ -95,20 +107,19 @@ final class LeaderOptions {
                 }
             }
             throw refusal == null
-                    ? new NoLeaderException(addresses, causesAt(addresses, failures))
+                    ? new NoLeaderException(addresses, causesAt(addresses, bodies, unreachable))
                     : new BadInputException(refusal.body().strip());
         }
     }
 
-    private String causesAt(List<Address> addresses, Map<Address, Throwable> failures) {
+    private String causesAt(List<Address> addresses, Map<Address, String> bodies, Set<Address> unreachable) {
         StringBuilder causes = new StringBuilder();
         for (Address address : addresses) {
-            Throwable failure = failures.get(address);
             causes.append(
-                    "\n  " + address + ": " + (failure == null ? "does not lead" : StatusClient.describe(failure)));
+                    "\n  " + address + ": " + bodies.getOrDefault(address, "").strip());
         }
         // A controller with TLS hangs up on a plain request, and beyond loopback none is sent.
-        if (certificates == null && failures.keySet().containsAll(addresses)) {
+        if (certificates == null && unreachable.containsAll(addresses)) {
             causes.append("\nIf the cluster uses TLS, give --certs.");
         }
         return causes.toString();

@@ -6,17 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.sun.net.httpserver.HttpServer;
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.Ports;
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
+import io.foreflow.controller.watch.ShuffleStory;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -66,6 +72,32 @@ class LeaderOptionsTest {
                             .post("/", Optional.empty()))
                     .hasMessageContaining(address + ": ")
                     .hasMessageNotContaining("give --certs");
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void repeatsWhyAReplicaCouldNotAnswer() {
+        assertThatThrownBy(() -> askForStories(Reply.text(503, "it lost office meanwhile")))
+                .hasMessageContaining(": it lost office meanwhile");
+    }
+
+    @Test
+    @Timeout(120)
+    void saysThatAnAnswerItCannotReadMayBeOfAnotherRelease() {
+        assertThatThrownBy(() -> askForStories(Reply.json(List.of(Map.of("name", "app/0", "holdups", List.of())))))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("another release");
+    }
+
+    private static void askForStories(Reply reply) throws IOException, InterruptedException {
+        try (Ports ports = new Ports();
+                StatusServer controller = new StatusServer()) {
+            Address address = Address.loopback(ports.next());
+            controller
+                    .get("/", Runnable::run, query -> reply)
+                    .listen(Optional.of(address), Network.PLAIN, Optional.empty());
+            parse("--controllers=" + address).get("/", new TypeReference<List<ShuffleStory>>() {});
         }
     }
 

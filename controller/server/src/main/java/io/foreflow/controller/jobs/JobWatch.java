@@ -155,7 +155,14 @@ public final class JobWatch implements AutoCloseable {
         if (runs == 0) {
             return Reply.text(404, "no run matches '" + pattern + "'");
         }
-        leader.commit(foresight.forgetting(pattern));
+        try {
+            leader.commit(foresight.forgetting(pattern));
+        } catch (CompletionException deposed) {
+            LOG.debug("The next leader may hold this order to forget", deposed);
+            return Reply.text(
+                    503,
+                    "this replica lost office while it stored the order. The runs may yet be forgotten; ask again to be sure");
+        }
         return Reply.text(Reply.OK, "forgot " + runs + " run(s)");
     }
 

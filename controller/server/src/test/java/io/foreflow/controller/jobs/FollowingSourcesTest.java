@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.net.Ports;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.Reply;
+import io.foreflow.common.status.StatusClient;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.Nights;
 import io.foreflow.controller.planner.jobs.RunLog;
+import io.foreflow.controller.raft.NotLeaderException;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
@@ -19,6 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +123,42 @@ class FollowingSourcesTest {
         }
     }
 
+    @Test
+    void anOrderToForgetThatADeposedLeaderTookIsSaidToBeUncertain(@TempDir Path directory) throws IOException {
+        log.apply(RunLogChange.newBuilder()
+                .addRuns(JobRun.newBuilder().setId("app-1").setStartMillis(1).setEndMillis(2))
+                .build());
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
+        JobWatch.Leader deposed = new Leading() {
+            @Override
+            public void commit(RunLogChange change) {
+                throw new CompletionException(new NotLeaderException(1));
+            }
+        };
+        Optional<Path> token = Optional.of(directory.resolve("token"));
+
+        try (Ports ports = new Ports();
+                StatusServer status = new StatusServer();
+                StatusClient client = new StatusClient(Network.PLAIN, Duration.ofMinutes(1))) {
+            Address address = Address.loopback(ports.next());
+            JobWatch watch = new JobWatch(new JobSettings(List.of(), Nights.DAYS), foresight, deposed, status);
+            try {
+                status.listen(Optional.of(address), Network.PLAIN, token);
+                // A busy machine can make any route answer that the node does not.
+                Reply reply = await().atMost(Duration.ofMinutes(1))
+                        .until(
+                                () -> client.post(address, "/api/jobs/forget?name=app-1", token)
+                                        .join(),
+                                answer -> !answer.body().contains("does not answer"));
+
+                assertThat(reply.code()).isEqualTo(503);
+                assertThat(reply.body()).contains("may yet be forgotten");
+            } finally {
+                watch.close();
+            }
+        }
+    }
+
     /** The job runs while its end is 0. */
     private static HttpServer yarnWithOneJob(AtomicLong endMillis) throws IOException {
         HttpServer yarn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -137,7 +181,7 @@ class FollowingSourcesTest {
         return "http://localhost:" + yarn.getAddress().getPort() + "/ws/v1/cluster/apps";
     }
 
-    private final class Leading implements JobWatch.Leader {
+    private class Leading implements JobWatch.Leader {
         @Override
         public boolean leads() {
             return true;
