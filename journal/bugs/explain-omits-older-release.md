@@ -1,14 +1,24 @@
-# `explain` does not say that it lacks what an agent of 9b87c53a served
+# `explain` did not say that it lacked what an agent of 9b87c53a served
 
-**Found by** reading the fix for [figures lost at a failover](explain-shrinks-at-failover.md), model-run. It has not been run with both releases.
+**Found by** reading the fix for [figures lost at a failover](explain-shrinks-at-failover.md), and shown with both releases, model-run.
 
-**How it would show.** A host goes back to 9b87c53a, is upgraded again, and then the leader changes. `explain` lacks what the older agent served, and does not name the host.
-The same goes for an agent of that release that has restarted. A plain upgrade does name the host, because its new agent finds no saved accounts.
+**How it showed.** A host served a shuffle in three turns of 8 MB: upgraded, gone back to 9b87c53a, and upgraded again. After a failover `explain` said 16 MB, and named no host.
+An agent of that release that had restarted lost its first turn in the same silence.
 
-**Cause.** That release saves no accounts, and does not report how far back it knows. The next agent takes the accounts from before it for complete.
+**Cause.** Three things were believed without proof.
 
-**Not fixed.** The older agent leaves no trace in `state`, so its time looks like a time when the host was down. Taking every pause for a loss would have `explain` say of each rebooted host
-that its part is missing, and so would distrusting every agent of that release after a failover. No job and no stored run is affected.
+- That release does not report how far back it knows, and the leader took it to know all.
+- It saves no accounts, and leaves no other trace in `state`. The next agent took the accounts from before it for complete.
+- The leader compared an agent's knowledge with the shuffle's first known fetch. If the lost fetches were the first, that came after the restart. Any agent without `state` had this fault too.
 
-**Test.** `StoriesTest.aNewLeaderNamesAHostWhoseAgentOfAnEarlierReleaseHasRestarted` is expected to fail. It shows the restarted agent. A host that went back has no test of its own,
-since the new agent's input is the same as after a reboot.
+**Fix.** An agent that does not say is believed as far back as its oldest shuffle. An agent that starts more than 10 s after the last save still tells what it has inherited, but vouches
+only for its own time. A stopping agent always saves, so that idle time does not count as a pause. The leader names a host unless it knows from 10 s before the shuffle's first map output.
+
+**An earlier decision.** This was first left open, since a pause cannot be told from a reboot, and `explain` would have said of each rebooted host that its part "is missing".
+It now says "may be missing", which is true, and which it must say anyway of every host that is away.
+
+**Cost.** After a failover, `explain` also names hosts that lack nothing: one that has been down since the shuffle began, or whose agent was killed while idle. An idle agent now writes its accounts when it stops,
+and waits up to 200 ms for that, as a busy one did. A host that goes back and returns within 10 s is not noticed.
+
+**Test.** In `StoriesTest`, `aNewLeaderNamesAHostWhoseAgentOfAnEarlierReleaseHasRestarted` and `aNewLeaderNamesAHostWhoseAgentFoundTheShuffleThereAtItsStart`. In `AccountArchiveTest`,
+`accountsFromBeforeALongPauseAreToldButNotClaimedToBeComplete` and `theIdleTimeBeforeAStopIsNoPause`. Each was seen to fail without its part. `StoriesTest`'s ordinary reports now say how far back they reach, as an agent's do.

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class AccountArchive {
     private static final Logger LOG = LoggerFactory.getLogger(AccountArchive.class);
 
+    /** In a longer pause, an agent that saved nothing here may have served. */
+    private static final long RESTART_MAX_MILLIS = 10_000;
+
     private final Optional<Path> file;
     private final FetchMeter meter;
     private final long incarnation;
@@ -63,7 +66,7 @@ public final class AccountArchive {
                 }));
     }
 
-    /** How far back this host's accounts reach. */
+    /** How far back this host's accounts reach without a gap. */
     public long knownAgeMillis(long nowNanos) {
         return TimeUnit.NANOSECONDS.toMillis(nowNanos - knownSinceNanos);
     }
@@ -79,17 +82,17 @@ public final class AccountArchive {
         told = 0;
     }
 
-    /** Call it every few seconds. It does nothing while the disk is busy with the last. */
+    /** Call it every few seconds. It does nothing if nothing has changed, or the disk is busy with the last. */
     public void saveIfIdle(long nowNanos) {
-        if (saving.isDone()) {
+        if (loaded && saving.isDone() && meter.takeChanged()) {
             saving = save(nowNanos);
         }
     }
 
-    /** Completes once all that has been measured is in the file, or cannot be. */
+    /** Completes once all that has been measured is in the file, or cannot be. The next agent goes by its date. */
     public CompletableFuture<Void> save(long nowNanos) {
-        if (!loaded || !meter.takeChanged()) {
-            return saving.copy();
+        if (!loaded) {
+            return CompletableFuture.completedFuture(null);
         }
         Stream<ShuffleReport> own = meter.reports(nowNanos).map(report -> report.toBuilder()
                 .setIncarnation(incarnation)
@@ -109,8 +112,11 @@ public final class AccountArchive {
 
     private void inherit(SavedAccounts saved, long thenNanos, long thenMillis) {
         inherited = saved.getShufflesList();
-        inheritedNanos = thenNanos - TimeUnit.MILLISECONDS.toNanos(Math.max(0, thenMillis - saved.getSavedMillis()));
-        knownSinceNanos = inheritedNanos - TimeUnit.MILLISECONDS.toNanos(saved.getKnownAgeMillis());
+        long pauseMillis = Math.max(0, thenMillis - saved.getSavedMillis());
+        inheritedNanos = thenNanos - TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+        if (pauseMillis <= RESTART_MAX_MILLIS) {
+            knownSinceNanos = inheritedNanos - TimeUnit.MILLISECONDS.toNanos(saved.getKnownAgeMillis());
+        }
     }
 
     private Stream<ShuffleReport> aged(List<ShuffleReport> reports, long nowNanos) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.wire.SavedAccounts;
 import io.foreflow.wire.ShuffleReport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,11 +55,45 @@ class AccountArchiveTest {
                 .hasSize(1);
     }
 
-    private void serve(long incarnation, long bytes) {
+    /** An agent that saves no accounts may have served meanwhile, and leaves no trace. */
+    @Test
+    void accountsFromBeforeALongPauseAreToldButNotClaimedToBeComplete() throws IOException {
+        serve(1, 100);
+        backdateByAMinute();
+
+        AccountArchive next = start(2, new FetchMeter(() -> false, 0));
+
+        assertThat(next.takeUnreported(10, 0)).hasSize(1);
+        assertThat(next.knownAgeMillis(0)).isZero();
+    }
+
+    @Test
+    void theIdleTimeBeforeAStopIsNoPause() throws IOException {
+        AccountArchive idle = serve(1, 100);
+        backdateByAMinute();
+
+        idle.save(62 * S);
+
+        assertThat(start(2, new FetchMeter(() -> false, 0)).knownAgeMillis(0)).isGreaterThanOrEqualTo(62_000);
+    }
+
+    private void backdateByAMinute() throws IOException {
+        Path file = directory.resolve("shuffles");
+        SavedAccounts saved = SavedAccounts.parseFrom(Files.readAllBytes(file));
+        Files.write(
+                file,
+                saved.toBuilder()
+                        .setSavedMillis(saved.getSavedMillis() - 60_000)
+                        .build()
+                        .toByteArray());
+    }
+
+    private AccountArchive serve(long incarnation, long bytes) {
         FetchMeter meter = new FetchMeter(() -> false, 0);
         AccountArchive archive = start(incarnation, meter);
         meter.connected().arrived(BLOCK, true, 0).ended(bytes, false, S);
         archive.saveIfIdle(2 * S);
+        return archive;
     }
 
     private AccountArchive start(long incarnation, FetchMeter meter) {

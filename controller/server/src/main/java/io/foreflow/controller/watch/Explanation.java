@@ -20,7 +20,7 @@ import java.util.List;
  * @param encryptedBytes what its application fetched over encrypted connections since the shuffle was first seen
  * @param neighbours other shuffles that its slowest disk's host was serving at the same time
  * @param cutOffRacks its racks that have no working uplink now
- * @param unheardHosts those whose measurements of that time have not reached this leader
+ * @param unheardHosts those whose measurements of that time may not have reached this leader
  */
 record Explanation(
         Measured shuffle,
@@ -85,8 +85,9 @@ record Explanation(
     List<String> sentences() {
         List<String> sentences = new ArrayList<>(findings());
         if (!unheardHosts.isEmpty()) {
-            sentences.add("It began before this leader took office. Whatever " + some(unheardHosts)
-                    + " served is missing here, since the agent there is away, or has restarted without its state.");
+            sentences.add(
+                    "It began before this leader took office. Whatever " + some(unheardHosts)
+                            + " served may be missing here, since the agent there is away, has been away, or has restarted without its state.");
         }
         return sentences;
     }

@@ -25,6 +25,9 @@ final class Stories {
     /** About 150 MB. Beyond it the oldest shuffles keep only their sums. */
     private static final int PARTS_MAX = 500_000;
 
+    /** What an agent sees this soon after its start may have been there before. */
+    private static final long FIRST_SCAN_MILLIS = 10_000;
+
     private record Planned(String tenant, int place) {
         static final Planned NONE = new Planned("", 0);
     }
@@ -54,9 +57,11 @@ final class Stories {
     }
 
     void take(int host, AgentReport report, long nowMillis) {
-        // An earlier release does not say, and is believed to know all.
-        knownSinceMillis.merge(
-                host, report.hasKnownAgeMillis() ? nowMillis - report.getKnownAgeMillis() : 0, Math::min);
+        // An agent that does not say has run at least since it first saw any shuffle.
+        long knownAgeMillis = report.getShufflesList().stream()
+                .mapToLong(ShuffleReport::getFirstSeenAgeMillis)
+                .reduce(report.getKnownAgeMillis(), Math::max);
+        knownSinceMillis.merge(host, nowMillis - knownAgeMillis, Math::min);
         heardSinceMillis = Math.min(heardSinceMillis, nowMillis);
         for (ShuffleReport shuffle : report.getShufflesList()) {
             tallyOf(shuffle).take(host, report.getIncarnation(), shuffle, nowMillis);
@@ -131,13 +136,17 @@ final class Stories {
         return tally;
     }
 
-    /** Those whose part in a shuffle, if they had one, was told only to an earlier leader. */
+    /**
+     * Those whose part in a shuffle, if they had one, may have been told only to an earlier leader. It goes by the map
+     * output, since the fetches that are lost may be the first.
+     */
     private List<String> unheardHosts(Measured shuffle) {
-        long beganMillis = shuffle.firstFetchMillis() == 0 ? shuffle.firstSeenMillis() : shuffle.firstFetchMillis();
+        long beganMillis = shuffle.firstSeenMillis();
         return beganMillis >= heardSinceMillis
                 ? List.of()
                 : topology.serving()
-                        .filter(host -> knownSinceMillis.getOrDefault(host, Long.MAX_VALUE) > beganMillis)
+                        .filter(host ->
+                                knownSinceMillis.getOrDefault(host, Long.MAX_VALUE) > beganMillis - FIRST_SCAN_MILLIS)
                         .mapToObj(host -> topology.hosts().get(host).name())
                         .toList();
     }

@@ -12,7 +12,6 @@ import io.foreflow.wire.WaitTimes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoriesTest {
     private long nowMillis = 1_000_000;
@@ -141,10 +140,10 @@ class StoriesTest {
     @Test
     void aNewLeaderNamesTheHostsWhosePartItCannotKnow() {
         report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
-        assertThat(text()).contains("Whatever h1 served is missing");
+        assertThat(text()).contains("Whatever h1 served may be missing");
 
         stories.take(1, AgentReport.newBuilder().setKnownAgeMillis(1000).build(), nowMillis);
-        assertThat(text()).contains("Whatever h1 served is missing");
+        assertThat(text()).contains("Whatever h1 served may be missing");
 
         stories.take(1, AgentReport.newBuilder().setKnownAgeMillis(60_000).build(), nowMillis);
         assertThat(text()).doesNotContain("missing");
@@ -152,12 +151,35 @@ class StoriesTest {
 
     /** Such an agent reports no age, and has forgotten what it served before its restart. */
     @Test
-    @ExpectedToFail(value = "An agent of 9b87c53a is believed to know all", withExceptions = AssertionError.class)
     void aNewLeaderNamesAHostWhoseAgentOfAnEarlierReleaseHasRestarted() {
         report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
         stories.take(1, AgentReport.newBuilder().setIncarnation(2).build(), nowMillis);
 
-        assertThat(text()).contains("Whatever h1 served is missing");
+        assertThat(text()).contains("Whatever h1 served may be missing");
+    }
+
+    @Test
+    void anAgentOfAnEarlierReleaseIsBelievedAsFarBackAsItsOldestShuffle() {
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+        ShuffleReport.Builder older = written().setName("older/0").setFirstSeenAgeMillis(60_000);
+        stories.take(1, AgentReport.newBuilder().addShuffles(older).build(), nowMillis);
+
+        assertThat(text()).doesNotContain("missing");
+    }
+
+    /** The fetches that it lost may have been the first, so the first that is known proves nothing. */
+    @Test
+    void aNewLeaderNamesAHostWhoseAgentFoundTheShuffleThereAtItsStart() {
+        report(1, 1, written().setName("other/0"));
+        stories.take(
+                0,
+                AgentReport.newBuilder()
+                        .setKnownAgeMillis(21_000)
+                        .addShuffles(fetched(TrafficCounts.newBuilder().setManagedBytes(600)))
+                        .build(),
+                nowMillis);
+
+        assertThat(text()).contains("Whatever h0 served may be missing");
     }
 
     private static ShuffleReport.Builder written() {
@@ -189,6 +211,7 @@ class StoriesTest {
                 host,
                 AgentReport.newBuilder()
                         .setIncarnation(incarnation)
+                        .setKnownAgeMillis(600_000)
                         .addShuffles(shuffle)
                         .build(),
                 nowMillis);
