@@ -13,5 +13,5 @@ Having agents look names up as they run was considered. A relay cannot tell who 
 
 **Cost.** While a cluster has no quorum, its agents make new connections about every 6 s, each at a time of its own.
 
-**Test.** `RelayTest.agentsAndRelaysLeaveAReplacedControllerThatRunsOn`. It takes the place of `MovedNameTest`, whose old machine claimed to lead its own log, as no replaced one can.
-It moves the port and not a name, so it needs no JVM of its own, and it covers a relay too.
+**Test.** `RelayTest.agentsAndRelaysLeaveAReplacedControllerThatRunsOn`. It takes the place of a first test, whose old machine claimed to lead its own log, as no replaced one can.
+It moves the port and not a name, and it covers a relay too. `MovedNameTest` shows the other half, that an agent which dials again looks the name up. It was seen to fail with a resolver that keeps its first answer.

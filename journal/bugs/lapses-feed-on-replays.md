@@ -29,4 +29,5 @@ The worst times under the new rules are of a turn that began amid the old rules'
 **Cost.** With over 80 hosts, an agent whose leases kept lapsing, as on slow disks, may stay on default routing for up to 3.2 s after the trouble ends, where it was 0.4 s.
 A new leader whose shards stall for 30 ms places old transfers more slowly for up to 2 s. The first was not measured at 2,400 hosts. Failovers of that size on an idle machine [showed no clear cost](../cost-of-the-fixes.md).
 
-**Test.** `ReassignmentShareTest` and `BackoffTest` hold the two rules. No test in the build shows the loop itself, which needs a starved core.
+**Test.** `ReassignmentShareTest` and `BackoffTest` hold the two rules, and each fails without its rule. `StarvedShardTest` shows the loop on a simulated clock, with four agents and a shard that waits 14 times as long as it works.
+One stall then costs 4 leases. With a fixed share it cost 88 in about 10 s, and they went on. The rule has its limit: in that model lapses go on once the shard waits 20 times as long as it works.

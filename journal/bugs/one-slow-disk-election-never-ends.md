@@ -38,3 +38,5 @@ within 60 s. The likely cause is that the voter is storing a snapshot, which its
 **Cost.** A split vote takes one more round trip, and its timer is half as long as it was.
 
 **Test.** `HandoverTest.anElectionEndsThoughTheOnlyVoterHasASlowDisk`, `anElectionEndsOnUnequalDisks` and `aQuickMajorityDoesNotWaitForASlowCandidate`.
+The last guards against a cost of the fix, and passes without it. Its first limit, 600 ms, was a guess that the code before the fix also misses: over its 20 seeds the longest times are 685 ms before
+and 705 ms after. At the promised 1 s it fails if a replica with a quick disk waits for a slow candidate's syncs.

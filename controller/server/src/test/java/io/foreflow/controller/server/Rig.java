@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One controller and its agents on one thread, with a clock, a log and a quorum that the test holds back at will. */
@@ -64,6 +65,7 @@ final class Rig implements ReplicatedLog {
         @Override
         public void send(FromController message) {
             objection = message.hasStanding() ? message.getStanding().getObjection() : objection;
+            onSend.accept(message);
             if (running) {
                 (deaf ? unheard : events).add(() -> receiver.received(0, message, nowNanos));
             }
@@ -94,6 +96,12 @@ final class Rig implements ReplicatedLog {
 
     /** Runs in the planning thread's place while that takes no slice. */
     Runnable insideAPlan = () -> {};
+
+    /** Sees what the shard sends to any agent. */
+    Consumer<FromController> onSend = message -> {};
+
+    /** Until then the shard has no core, and no message travels. */
+    long shardWaitsUntilNanos;
 
     int entryFormat = 1;
     long nowNanos;
@@ -135,7 +143,7 @@ final class Rig implements ReplicatedLog {
             nowNanos += MILLISECONDS.toNanos(1);
             agents.forEach(agent -> drain(agent.unheard, !agent.deaf));
             agents.stream().filter(agent -> agent.running).forEach(agent -> agent.receiver.tick(nowNanos));
-            drain(events, true);
+            runShard();
             if (leaderRunning) {
                 controller.runLeader(this);
             }
@@ -147,7 +155,7 @@ final class Rig implements ReplicatedLog {
             }
             drain(commits, committing);
             drain(confirmations, confirming);
-            drain(events, true);
+            runShard();
         }
     }
 
@@ -178,6 +186,12 @@ final class Rig implements ReplicatedLog {
 
     @Override
     public void close() {}
+
+    private void runShard() {
+        while (nowNanos >= shardWaitsUntilNanos && !events.isEmpty()) {
+            events.remove().run();
+        }
+    }
 
     static void drain(Queue<Runnable> queue, boolean enabled) {
         while (enabled && !queue.isEmpty()) {
