@@ -266,9 +266,11 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [Applications that had ended filled the agent's heap](ended-apps-fill-heap.md)
 - [An expired certificate kept old settings through a supervisor's restart](expired-certificate-blocks-supervisors-restart.md)
 - [An expired certificate kept an agent on a dead server](expired-certificate-keeps-dead-server.md)
-- [`explain` does not say that it lacks what an agent of 9b87c53a served](explain-omits-older-release.md)
+- [`explain` did not say that it lacked what an agent of 9b87c53a served](explain-omits-older-release.md)
 - [After a drain, `explain` listed one disk twice and blamed another](explain-ranks-each-agent-run-apart.md)
+- [`explain` printed a stack trace against a leader of 32c34be](explain-throws-at-old-leader.md)
 - [A leader's fast clock failed every job](fast-clock-fails-every-job.md)
+- [`jobs --forget` said that it had failed, and then took effect](forget-fails-on-deposed-leader.md)
 - [`--forget 'load #'` also dropped the runs of `load 1` and `load 2`](forget-masked-name-drops-others.md)
 - [Forgetting a run that was dated ahead kept later runs out](forget-run-dated-ahead.md)
 - [Going back a release widened an order to forget](forget-then-go-back-drops-all.md)
@@ -338,7 +340,9 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A repair that followed a long job still put the forecast four hours off](repair-after-long-job-delays-forecasts.md)
 - [A repair job that a rule matched still put the forecast ten hours off](repair-under-a-rule-delays-forecasts.md)
 - [Long transfers did not return to a repaired link](repaired-link-stays-idle.md)
+- [`replica replace` with one wrong address changed another cluster](replace-moves-another-clusters-replica.md)
 - [`replica replace` on a slow disk cost the leader its office](replace-on-slow-disk-elects.md)
+- [The steps for replacing a replica never brought its address to running agents](replace-steps-never-reach-agents.md)
 - [Replacing two of five reported success when only one had caught up](replace-waits-for-one-newcomer.md)
 - [Leads about replication that were not bugs](replication-leads-not-real.md)
 - [A reporter never read its topology again](reporter-ignores-topology.md)

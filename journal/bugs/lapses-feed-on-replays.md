@@ -31,3 +31,7 @@ A new leader whose shards stall for 30 ms places old transfers more slowly for u
 
 **Test.** `ReassignmentShareTest` and `BackoffTest` hold the two rules, and each fails without its rule. `StarvedShardTest` shows the loop on a simulated clock, with four agents and a shard that waits 14 times as long as it works.
 One stall then costs 4 leases. With a fixed share it cost 88 in about 10 s, and they went on. The rule has its limit: in that model lapses go on once the shard waits 20 times as long as it works.
+
+**A lead that stays undiagnosed.** With 400 agents on starved cores, recovery from a lost quorum once took 10.6 s. It was tried again under `bench storm`, by pausing both followers for 2 or 12 s, on 32 cores whose load average was 118 to 176.
+In six trials a leader was ready within 1 s. Half of the agents had a lease after 0.9 to 18 s, and all at once after 14 s at best; in two trials not within 30 s. The agents were starved too, and there was no trial on an idle machine,
+so that shows no cause. Hosts without a lease use default routing, and the promise of 1 s needs spare cores.
