@@ -90,6 +90,17 @@ public final class FrameworkConf {
         return workerOptionsWith(key).findAny().isPresent();
     }
 
+    /** What such an option gives it, if that is certain. Of several, the JVM takes the last. */
+    public Optional<String> forWorker(String key) {
+        String option = "-D" + key + "=";
+        return workerOptionsWith(key)
+                .findFirst()
+                .filter(options -> options.doubt().isEmpty())
+                .map(options -> options.text()
+                        .substring(options.text().lastIndexOf(option) + option.length())
+                        .split("\\s", 2)[0]);
+    }
+
     /** From Hadoop's files. */
     public Optional<String> hadoop(String key) {
         return site.get(key).map(Value::text);

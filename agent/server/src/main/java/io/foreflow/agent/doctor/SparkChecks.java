@@ -43,6 +43,9 @@ final class SparkChecks {
     /** Returns whether every job is meant to go through the agent. */
     boolean run() {
         boolean whole = checkPort();
+        if (!onYarn) {
+            services.forEach(this::checkWorkersPort);
+        }
         long retriesMillis = spark.number("spark.shuffle.io.maxRetries").orElse(3L)
                 * millis("spark.shuffle.io.retryWait").orElse(5_000L);
         if (retriesMillis < RETRIES_MIN_MILLIS) {
@@ -92,6 +95,18 @@ final class SparkChecks {
                         + services.stream().map(SparkChecks::clientPort).toList(),
                 "set " + SERVICE + "=true and " + PORT + " to the agent's");
         return true;
+    }
+
+    /** A server may have the agent's port at another address. */
+    private void checkWorkersPort(Service service) {
+        service.listen()
+                .map(Address::port)
+                .filter(port ->
+                        port != service.server().port() && conf.forWorker(PORT).equals(Optional.of(port.toString())))
+                .ifPresent(port -> findings.add(
+                        Level.FAIL,
+                        "a worker that restarts gives its shuffle service port " + port + ", which is the agent's",
+                        "set -D" + PORT + "=" + service.server().port() + " in SPARK_WORKER_OPTS"));
     }
 
     /** Jobs use the service's own port. That is a mistake if the agent's port is where they were meant to go. */

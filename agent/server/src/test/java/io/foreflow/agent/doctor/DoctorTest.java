@@ -91,6 +91,21 @@ class DoctorTest {
     }
 
     @Test
+    void failsForAWorkerThatWouldGiveItsServiceTheAgentsPort() throws IOException {
+        String script = """
+                SPARK_LOCAL_DIRS=%s
+                SPARK_DAEMON_JAVA_OPTS=-Dspark.shuffle.service.port=%d
+                SPARK_WORKER_OPTS="-Dspark.shuffle.service.port=1 -Dspark.shuffle.service.port=%d -Xmx1g"
+                """;
+        Path disk = host.directory.resolve("disk");
+        host.write("conf/spark-env.sh", script.formatted(disk, host.server.getLocalPort(), host.port));
+        assertProblems("", "FAIL a worker that restarts gives its shuffle service port " + host.port);
+
+        host.write("conf/spark-env.sh", script.formatted(disk, host.port, host.server.getLocalPort()));
+        assertThat(problems("")).isEmpty();
+    }
+
+    @Test
     void namesHadoopSettingsThatDefeatTheAgent() throws IOException {
         host.write("conf/mapred-site.xml", "<configuration/>");
         assertProblems(
