@@ -2,6 +2,7 @@ package io.foreflow.agent.proxy;
 
 import io.foreflow.common.net.Network;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.unix.FileDescriptor;
@@ -22,6 +23,7 @@ public final class ProxyFront implements AutoCloseable, HttpProxy.Fetches {
     private final Sockets sockets;
     private final Bootstrap connector;
     private final Outages outages;
+    private final Channel listener;
     private volatile GatewayConfig.Proxy settings;
 
     /** Takes over the listening socket. After trying for {@code patience}, it lets the client see the failure. */
@@ -33,13 +35,18 @@ public final class ProxyFront implements AutoCloseable, HttpProxy.Fetches {
         if (config.socketBuffer().isEmpty()) {
             connector.option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
         }
-        sockets.listen(
+        listener = sockets.listen(
                 socket, channel -> HttpProxy.serve(channel, sockets.on(channel), sockets, settings.ports(), this));
     }
 
     /** Follows an agent that has started with other settings. */
     public void follow(GatewayConfig.Proxy proxy) {
         settings = proxy;
+    }
+
+    /** While it does not accept, the socket's new clients go to another process that does. Those that it has are carried on. */
+    public void setAccepting(boolean accepting) {
+        loop.submit(() -> listener.config().setAutoRead(accepting)).syncUninterruptibly();
     }
 
     @Override

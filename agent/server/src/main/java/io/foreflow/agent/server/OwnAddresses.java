@@ -14,8 +14,14 @@ import java.util.stream.Stream;
 public final class OwnAddresses {
     private OwnAddresses() {}
 
-    /** Throws if two of the gateway's addresses clash, or if its front would keep a server from its port. */
+    /** Throws if two of the gateway's addresses clash, or if its front would not find the proxy or keep a server from its port. */
     public static void requireApart(GatewayConfig gateway) {
+        if (gateway.proxy()
+                .filter(proxy -> proxy.front().isPresent() && proxy.listen().port() == 0)
+                .isPresent()) {
+            throw new BadInputException(
+                    "'front' cannot pass fetches to port 0; give the proxy's 'listen' a port of its own");
+        }
         List<Address> all =
                 Stream.concat(gateway.addresses(), frontOf(gateway).stream()).toList();
         for (int i = 0; i < all.size(); i++) {
@@ -36,9 +42,12 @@ public final class OwnAddresses {
 
     /** Whether the one's front is where the other listens. */
     public static boolean frontDisplaces(GatewayConfig gateway, GatewayConfig other) {
-        return frontOf(gateway)
-                .filter(front -> other.addresses().anyMatch(listen -> clash(front, listen)))
-                .isPresent();
+        return frontOf(gateway).filter(front -> listensAt(other, front)).isPresent();
+    }
+
+    /** Whether the agent itself takes clients of that address. */
+    public static boolean listensAt(GatewayConfig gateway, Address address) {
+        return gateway.addresses().anyMatch(listen -> clash(address, listen));
     }
 
     private static Optional<Address> frontOf(GatewayConfig gateway) {

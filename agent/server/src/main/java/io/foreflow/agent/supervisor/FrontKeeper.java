@@ -2,20 +2,23 @@ package io.foreflow.agent.supervisor;
 
 import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.proxy.ProxyFront;
+import io.foreflow.agent.server.OwnAddresses;
 import io.foreflow.agent.server.Problems;
 import io.foreflow.common.settings.Address;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
+import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code gateway.proxy.front} as the settings change. An address that they no longer have is served until the
- * supervisor ends, since jobs that are running still name it. Safe from any thread.
+ * supervisor ends, since jobs that are running still name it, unless the agent listens there itself. Safe from any thread.
  */
 final class FrontKeeper implements AutoCloseable {
     /** Several restarts, and still far from the minutes that a client waits for a reply. */
@@ -24,17 +27,23 @@ final class FrontKeeper implements AutoCloseable {
     private final HeldSockets sockets;
     private final Problems problems = new Problems();
     private final Set<Address> wanted = new HashSet<>();
-    private final List<ProxyFront> fronts = new ArrayList<>();
+    /** By their sockets, since two spellings of an address have one. */
+    private final Map<FileDescriptor, Front> fronts = new HashMap<>();
+
     private GatewayConfig.@Nullable Proxy latest;
+
+    private record Front(Address address, ProxyFront proxy) {}
 
     FrontKeeper(HeldSockets sockets) {
         this.sockets = sockets;
     }
 
     synchronized void follow(GatewayConfig config) {
+        // First, or a front might pass a fetch to itself.
+        fronts.values().forEach(front -> front.proxy.setAccepting(!OwnAddresses.listensAt(config, front.address)));
         config.proxy().ifPresent(proxy -> {
             latest = proxy;
-            fronts.forEach(front -> front.follow(proxy));
+            fronts.values().forEach(front -> front.proxy.follow(proxy));
             proxy.front()
                     .filter(wanted::add)
                     .ifPresent(address -> problems.keepTrying(
@@ -44,17 +53,17 @@ final class FrontKeeper implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        fronts.forEach(ProxyFront::close);
+        fronts.values().forEach(front -> front.proxy.close());
     }
 
     private synchronized Address open(GatewayConfig config, Address address) {
-        List<FileDescriptor> served = sockets.own();
-        FileDescriptor socket = sockets.openOwn(address);
-        // Two spellings of an address have one socket.
-        if (!served.contains(socket)) {
-            ProxyFront front = new ProxyFront(config, socket, PATIENCE);
-            Optional.ofNullable(latest).ifPresent(front::follow);
-            fronts.add(front);
+        for (FileDescriptor socket : sockets.openOwn(address)) {
+            if (!fronts.containsKey(socket)) {
+                ProxyFront front = new ProxyFront(config, socket, PATIENCE);
+                Optional.ofNullable(latest).ifPresent(front::follow);
+                InetSocketAddress bound = new Socket(socket.intValue()).localAddress();
+                fronts.put(socket, new Front(new Address(bound.getAddress().getHostAddress(), bound.getPort()), front));
+            }
         }
         return address;
     }

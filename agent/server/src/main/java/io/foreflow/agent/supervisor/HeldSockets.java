@@ -74,9 +74,30 @@ final class HeldSockets implements AutoCloseable {
         return open(address, inUse);
     }
 
-    /** For the supervisor itself, and for good. */
-    synchronized FileDescriptor openOwn(Address address) {
-        return open(address, supervisorsOwn);
+    /**
+     * For the supervisor itself, and for good. A wildcard comes with the sockets that have its port at single addresses, since
+     * a worker may be holding them open too, and their clients must still be served.
+     */
+    synchronized List<FileDescriptor> openOwn(Address address) {
+        Bound bound = Bound.of(ListenException.resolve(address));
+        List<Bound> narrower = sockets.keySet().stream()
+                .filter(other -> bound.host.equals(ANY)
+                        && other.port == bound.port
+                        && !other.equals(bound)
+                        && !inUse.contains(other))
+                .toList();
+        List<FileDescriptor> covered = narrower.stream().map(sockets::get).toList();
+        if (!covered.isEmpty() && !sockets.containsKey(bound)) {
+            hold(bound, ListeningSockets.bindAround(address, covered));
+        }
+        supervisorsOwn.addAll(narrower);
+        return Stream.concat(Stream.of(open(address, supervisorsOwn)), covered.stream())
+                .toList();
+    }
+
+    synchronized boolean isOwn(Address address) {
+        InetSocketAddress resolved = address.resolve();
+        return !resolved.isUnresolved() && supervisorsOwn.contains(Bound.of(resolved));
     }
 
     synchronized List<FileDescriptor> forWorkers() {

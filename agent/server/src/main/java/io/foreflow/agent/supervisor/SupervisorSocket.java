@@ -43,7 +43,9 @@ final class SupervisorSocket implements AutoCloseable {
         /** With the reason why the worker will not run. */
         REFUSED,
         /** The answer says why the last drain was called off. */
-        WHY_CALLED_OFF
+        WHY_CALLED_OFF,
+        /** With an address. The answer is that address if the supervisor has a front there, or nothing. */
+        YIELDS_FRONT
     }
 
     private static final int REQUEST_MAX_BYTES = 64 << 20;
@@ -118,6 +120,11 @@ final class SupervisorSocket implements AutoCloseable {
                 last.worked(argument);
                 // Off the loop, which the worker is waiting for.
                 CompletableFuture.runAsync(settingsWorked);
+            }
+            case YIELDS_FRONT -> {
+                if (sockets.isOwn(Address.parse(argument))) {
+                    return List.of(Unpooled.copiedBuffer(argument, StandardCharsets.UTF_8));
+                }
             }
             case REFUSED -> setbacks.refused(argument);
             case WHY_CALLED_OFF -> {

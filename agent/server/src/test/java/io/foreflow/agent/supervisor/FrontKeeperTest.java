@@ -2,9 +2,11 @@ package io.foreflow.agent.supervisor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.common.net.Ports;
+import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsFile;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,6 +23,33 @@ import org.junit.jupiter.api.Timeout;
 class FrontKeeperTest {
     private static final Ports PORTS = new Ports();
     private static final byte[] FETCH = "GET http://h1:1/ HTTP/1.1\r\n\r\n".getBytes(UTF_8);
+
+    @Test
+    void leavesTheClientsOfARemovedFrontToAnAgentThatListensThereAndTakesThemBack() throws IOException {
+        HeldSockets sockets = new HeldSockets(false);
+        try (ServerSocket agent = new ServerSocket(PORTS.next(), 50, InetAddress.getLoopbackAddress());
+                FrontKeeper keeper = new FrontKeeper(sockets)) {
+            int port = PORTS.next();
+            String proxy = "proxy: {%s, ports: [1], agent_port: 2}";
+            GatewayConfig fronted = SettingsFile.parse(
+                    proxy.formatted("front: %d, listen: %d".formatted(port, agent.getLocalPort())),
+                    GatewayConfig.class);
+            keeper.follow(fronted);
+            assertThat(sockets.isOwn(Address.loopback(port))).isTrue();
+            keeper.follow(SettingsFile.parse(proxy.formatted("listen: " + port), GatewayConfig.class));
+
+            try (Socket reducer = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                // A front would refuse this at once.
+                reducer.getOutputStream().write("no request\r\n\r\n".getBytes(UTF_8));
+                reducer.setSoTimeout(1000);
+                assertThatThrownBy(() -> reducer.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+
+                keeper.follow(fronted);
+                reducer.setSoTimeout(30_000);
+                assertThat(reducer.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 400");
+            }
+        }
+    }
 
     @Test
     void servesAFrontThatIsAddedOrMovedAndTheOneThatRunningJobsStillName() throws IOException {
