@@ -8,6 +8,6 @@
 
 **Fix.** A forwarder heads them with a comment, and an adoption leaves those out. Having it give none was rejected, since a supervisor that refuses its file starts from them.
 
-**Cost.** None. By reading, two forms are left: a forwarder of 9b87c53a has no such comment, and a supervisor whose file cannot be parsed still starts from a forwarder's settings.
+**Cost.** None. A forwarder of 9b87c53a has no such comment. A drain, and a supervisor whose file cannot be parsed, were [mended later](drain-judged-against-forwarders-slip.md).
 
 **Test.** `HandoverIT.anAdoptedForwardersSettingsAreNotTakenToHaveWorked`, seen failing.

@@ -77,30 +77,35 @@ public final class ServerChange {
         }
 
         /** The one rule, given how the old server reacts and how the next does. */
-        boolean isSound(Reaction was, Reaction is) {
+        boolean isSound(Reaction was, Reaction is, boolean onlyForwarded) {
             if (to.shuffle() && is == Reaction.REPLIES) {
                 return was == Reaction.REPLIES;
             }
             boolean sameClients = samePort(from, to) || sameListen(from, to);
+            boolean kindIsKnown = sameClients && (!onlyForwarded || was == USUAL.get(from.port()));
             return switch (was) {
                 case REFUSES -> true;
                 case SILENT -> is != Reaction.REFUSES;
                 case REPLIES -> is.showsKind();
-                case HANGS_UP, REJECTS -> sameClients ? is == was || is == USUAL.get(from.port()) : is.showsKind();
+                case HANGS_UP, REJECTS -> kindIsKnown ? is == was || is == USUAL.get(from.port()) : is.showsKind();
             };
         }
     }
 
-    /** It blocks, and connects to nothing unless a server has been replaced. */
-    public static void check(GatewayConfig before, GatewayConfig after) {
+    /**
+     * It blocks, and connects to nothing unless a server has been replaced. If the old settings were {@code onlyForwarded}, no
+     * agent has served with them, so their servers may be of the wrong kind.
+     */
+    public static void check(GatewayConfig before, GatewayConfig after, boolean onlyForwarded) {
         if (!before.services().isEmpty()
                 && after.services().isEmpty()
                 && after.addresses().findAny().isEmpty()) {
             throw new BadInputException("'gateway' has no service any more, so every port would close;"
                     + " to do without the agent, stop its supervisor");
         }
-        List<Replacement> replacements = replacements(before, after);
-        for (Replacement pair : pairs(before, after)) {
+        List<Replacement> pairs = pairs(before, after);
+        List<Replacement> replacements = replacements(pairs);
+        for (Replacement pair : pairs) {
             if (isGateway(pair.next(), after) && !(sameServer(pair.from, pair.to) && isGateway(pair.old(), before))) {
                 throw new BadInputException("the server " + pair.next() + " is the agent itself");
             }
@@ -111,7 +116,7 @@ public final class ServerChange {
             // If the agent takes the old server's port, what answers there may be the supervisor's socket.
             Reaction was = isGateway(server.old(), after) ? Reaction.REFUSES : reactionOf(server.old());
             Reaction is = isGateway(server.next(), before) ? Reaction.REFUSES : reactionOf(server.next());
-            if (!server.isSound(was, is)) {
+            if (!server.isSound(was, is, onlyForwarded)) {
                 throw new BadInputException(
                         "the server " + server.next() + " " + is.complaint + ", unlike the one that it replaces, "
                                 + server.old() + "; correct 'server' or 'listen', or move the service and drain");
@@ -120,8 +125,8 @@ public final class ServerChange {
         if (replacements.stream().noneMatch(server -> isGateway(server.old(), after))) {
             checkKnownPorts(before, after);
         }
-        checkKeepsListens(before, after);
-        checkNoneChangePlaces(before, after);
+        pairs.forEach(pair -> checkKeepsListen(pair, before, after));
+        pairs.forEach(pair -> checkKeepsClients(pair, before, after));
     }
 
     /** Where a client that connects as before would reach another server, unless that puts a mixed-up port right. */
@@ -153,32 +158,31 @@ public final class ServerChange {
                         .isPresent();
     }
 
-    /** The files alone show this, so it holds for servers that are down, or of one kind. */
-    private static void checkNoneChangePlaces(GatewayConfig before, GatewayConfig after) {
-        for (Replacement pair : pairs(before, after)) {
-            if (samePort(pair.from, pair.to)
-                    && listensAsKnown(pair.from, before)
-                    && !listensAsKnown(pair.to, after)
-                    && heirsOf(pair.from, after).stream()
-                            .anyMatch(heir -> !heir.equals(pair.to) && !listensAsKnown(heir, after))) {
-                throw new BadInputException("the clients of port " + pair.from.port()
-                        + " would reach another service's server; correct 'listen'");
-            }
+    /**
+     * A service may not leave the port that its clients know to one that had no claim to it. The files alone show this, so it
+     * holds for servers that are down, or of one kind.
+     */
+    private static void checkKeepsClients(Replacement pair, GatewayConfig before, GatewayConfig after) {
+        if (listensAsKnown(pair.from, before)
+                && heirsOf(pair.from, after).stream()
+                        .filter(heir -> !heir.equals(pair.to) && !sameServer(pair.from, heir))
+                        .anyMatch(heir -> !listensAsKnown(heir, before) || !listensAsKnown(heir, after))) {
+            throw new BadInputException(
+                    "the clients of port " + pair.from.listen().orElseThrow().port()
+                            + " would reach another service's server; correct 'listen'");
         }
     }
 
     /** Without a leaf, nothing reaches a service that has no {@code listen}. */
-    private static void checkKeepsListens(GatewayConfig before, GatewayConfig after) {
-        for (Replacement pair : pairs(before, after)) {
-            pair.from
-                    .listen()
-                    .filter(old -> after.leaf().isEmpty() && pair.to.listen().isEmpty())
-                    .filter(old -> heirsOf(pair.from, after).isEmpty() && !serverMovesTo(old.port(), before, after))
-                    .ifPresent(old -> {
-                        throw new BadInputException("nothing would listen on port " + old.port()
-                                + " any more; without a leaf, a service needs its 'listen'");
-                    });
-        }
+    private static void checkKeepsListen(Replacement pair, GatewayConfig before, GatewayConfig after) {
+        pair.from
+                .listen()
+                .filter(old -> after.leaf().isEmpty() && pair.to.listen().isEmpty())
+                .filter(old -> heirsOf(pair.from, after).isEmpty() && !serverMovesTo(old.port(), before, after))
+                .ifPresent(old -> {
+                    throw new BadInputException("nothing would listen on port " + old.port()
+                            + " any more; without a leaf, a service needs its 'listen'");
+                });
     }
 
     /** A server that had that port already had it at another address than the agent, so it takes no clients over. */
@@ -229,12 +233,12 @@ public final class ServerChange {
 
     /** Whether a replaced server is down, and its replacement answers as one of its kind. It blocks. */
     public boolean hasMovedTo(GatewayConfig after) {
-        for (Replacement server : replacements(before, after)) {
+        for (Replacement server : replacements(pairs(before, after))) {
             if (accepts(server.old())) {
                 kinds.compute(server.old(), (old, kind) -> kind != null && kind.showsKind() ? kind : reactionOf(old));
             } else {
                 Reaction is = reactionOf(server.next());
-                if (is.showsKind() && server.isSound(kinds.getOrDefault(server.old(), Reaction.REFUSES), is)) {
+                if (is.showsKind() && server.isSound(kinds.getOrDefault(server.old(), Reaction.REFUSES), is, false)) {
                     return true;
                 }
             }
@@ -258,10 +262,8 @@ public final class ServerChange {
                 .anyMatch(listen -> listen.port() == port);
     }
 
-    private static List<Replacement> replacements(GatewayConfig before, GatewayConfig after) {
-        return pairs(before, after).stream()
-                .filter(pair -> !sameServer(pair.from, pair.to))
-                .toList();
+    private static List<Replacement> replacements(List<Replacement> pairs) {
+        return pairs.stream().filter(pair -> !sameServer(pair.from, pair.to)).toList();
     }
 
     private static List<Replacement> pairs(GatewayConfig before, GatewayConfig after) {

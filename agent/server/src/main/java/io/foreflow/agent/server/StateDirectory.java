@@ -9,9 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The little that outlives an agent's process: its admin token, the mode that an operator last set, and its accounts of shuffles. */
 public record StateDirectory(Path directory) {
+    private static final Logger LOG = LoggerFactory.getLogger(StateDirectory.class);
+
     public Path adminToken() {
         return directory.resolve("admin.token");
     }
@@ -43,6 +47,26 @@ public record StateDirectory(Path directory) {
             throw BadInputException.ofFile("cannot read " + file, e);
         } catch (IllegalArgumentException e) {
             throw new BadInputException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /**
+     * So that an operator's mode outlasts a change of {@code state}. One that is here already stays, since it may be the later.
+     * Clients may be waiting, so a disk that fails costs the mode.
+     */
+    public void takeModeFrom(Path earlier) {
+        if (earlier.equals(directory)) {
+            return;
+        }
+        try {
+            DiskAccess.within(1, () -> {
+                if (loadMode().isEmpty()) {
+                    new StateDirectory(earlier).loadMode().ifPresent(this::saveMode);
+                }
+                return this;
+            });
+        } catch (IOException | BadInputException e) {
+            LOG.warn("Cannot copy the saved mode from {} to {}: {}", earlier, directory, e.getMessage());
         }
     }
 

@@ -23,9 +23,10 @@ public record FirstSettings(AgentConfig config, LastSettings last) {
             return new FirstSettings(config, new LastSettings(keep.or(config::state)));
         } catch (BadInputException refusal) {
             LastSettings last = new LastSettings(keep.or(() -> stateIn(file)));
-            String running = Handover.askForSettings(file);
-            if (last.parse().isEmpty() && !running.isEmpty()) {
-                last.worked(running);
+            if (last.parse().isEmpty()) {
+                // A forwarder's will do, since nothing else keeps the ports served. Their text still says whose they
+                // are.
+                Handover.askForSettings(file).map(SettingsText::text).ifPresent(last::worked);
             }
             return new FirstSettings(last.parse().orElseThrow(() -> refusal).agent(), last);
         }

@@ -35,8 +35,6 @@ final class Handover {
     private static final String ORPHAN = "foreflow-orphan-";
     private static final String SPARE = "foreflow-spare-";
     private static final String WORKER = "foreflow-worker-";
-    /** A comment, so that the settings after it still parse. No agent may ever have served with them. */
-    private static final String FORWARDED = "# Only forwarded\n";
 
     private static final long ANSWER_SECONDS = 5;
     private static final OptionalInt ROOT = OptionalInt.of(0);
@@ -60,25 +58,25 @@ final class Handover {
     }
 
     /** The settings of the worker that was started with that file, if one serves. */
-    static String askForSettings(Path settingsFile) {
+    static Optional<SettingsText> askForSettings(Path settingsFile) {
         Handover handover = new Handover(settingsFile, Stream.empty());
-        String settings = handover.askForSettings();
+        Optional<SettingsText> settings = handover.askForSettings();
         handover.close();
         return settings;
     }
 
-    private String askForSettings() {
+    private Optional<SettingsText> askForSettings() {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         Optional<Peer> worker = reach(WORKER, DomainSocketReadMode.BYTES, piece -> text.writeBytes((byte[]) piece));
-        return worker.filter(Peer::answered).isPresent() ? text.toString(UTF_8) : "";
+        return worker.filter(peer -> peer.answered && text.size() > 0)
+                .map(peer -> new SettingsText(text.toString(UTF_8)));
     }
 
     /** For as long as it serves. The kernel then names the worker to whoever connects, even while it hangs. */
-    void announce(WorkerRole role, Supplier<String> settings) {
-        String heading = role == WorkerRole.FORWARDER ? FORWARDED : "";
-        keys.forEach(key -> new KnownName(WORKER + key)
-                .listen(loop, asker -> asker.writeAndFlush(Unpooled.copiedBuffer(heading + settings.get(), UTF_8))
-                        .addListener(ChannelFutureListener.CLOSE)));
+    void announce(Supplier<SettingsText> settings) {
+        keys.forEach(key -> new KnownName(WORKER + key).listen(loop, asker -> asker.writeAndFlush(
+                        Unpooled.copiedBuffer(settings.get().text(), UTF_8))
+                .addListener(ChannelFutureListener.CLOSE)));
     }
 
     /** The orphan keeps the sockets too. */
@@ -119,8 +117,9 @@ final class Handover {
                 .flatMap(Peer::process)
                 .ifPresent(hung -> ProcessSockets.copyListenersAndVault(hung.pid(), sockets));
         if (orphan.filter(Peer::answered).isPresent() && last.text().isEmpty()) {
-            Optional.of(askForSettings())
-                    .filter(text -> !text.startsWith(FORWARDED))
+            askForSettings()
+                    .filter(settings -> !settings.onlyForwarded())
+                    .map(SettingsText::text)
                     .ifPresent(last::worked);
         }
         Optional<ProcessHandle> process = orphan.flatMap(Peer::process);

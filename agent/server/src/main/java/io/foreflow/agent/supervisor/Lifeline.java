@@ -109,8 +109,8 @@ final class Lifeline {
                 }
             }
             permitFor(0);
-            orphaned = true;
             offerSockets.run();
+            orphaned = true;
             LOG.warn(
                     "The supervisor has gone. This process serves on until another takes over{}",
                     stopping ? ", or for " + TimeUnit.NANOSECONDS.toSeconds(LINGER_NANOS) + " s" : "");

@@ -7,7 +7,11 @@ import io.foreflow.agent.server.OwnAddresses;
 import io.foreflow.agent.server.Reachability;
 import io.foreflow.agent.server.ServerChange;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.DiskAccess;
 import io.foreflow.common.settings.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,8 +22,15 @@ import java.util.stream.Stream;
  * The verdict on settings that are to replace the last ones that worked, {@code before}. Settings that serve are never given up
  * for ones that serve less. But clients come before commands: the last settings are not kept for the commands' sake if they
  * carry other traffic than the new ones, unless an operator is there to mend the file.
+ *
+ * @param onlyForwarded whether {@code before} are a forwarder's, which may be carrying traffic or may name a wrong server
  */
-record SettingsChange(Optional<AgentConfig> before, SupervisorClient supervisor) {
+record SettingsChange(Optional<AgentConfig> before, boolean onlyForwarded, SupervisorClient supervisor) {
+    /** From settings that an agent has served with. */
+    SettingsChange(Optional<AgentConfig> before, SupervisorClient supervisor) {
+        this(before, false, supervisor);
+    }
+
     /** Throws if they are refused. At a start it blocks only for what has changed. A verdict holds only for the moment. */
     void check(HostSettings settings, Occasion occasion) {
         AgentConfig after = settings.agent();
@@ -31,9 +42,10 @@ record SettingsChange(Optional<AgentConfig> before, SupervisorClient supervisor)
         after.gateway()
                 .addresses()
                 .filter(address -> agentCanStay || isNew(address))
+                .filter(address -> !replacesFront(address, after.gateway()))
                 .forEach(this::checkAvailable);
         before.map(AgentConfig::gateway).ifPresent(last -> {
-            ServerChange.check(last, after.gateway());
+            ServerChange.check(last, after.gateway(), onlyForwarded);
             settings.topology().hosts().stream()
                     .skip(after.host())
                     .findFirst()
@@ -53,8 +65,49 @@ record SettingsChange(Optional<AgentConfig> before, SupervisorClient supervisor)
         }
     }
 
+    /** Only for an operator's drain. An added disk may be missing, since frameworks make their directories as they need them. */
+    static void checkDisks(HostSettings before, HostSettings after) {
+        List<Path> added = disksOnlyIn(after, before);
+        List<Path> dropped = disksOnlyIn(before, after);
+        if (added.isEmpty() || dropped.isEmpty()) {
+            return;
+        }
+        Optional<Path> missing;
+        try {
+            missing = DiskAccess.inTime(() -> added.stream()
+                    .filter(disk -> Files.notExists(disk) && dropped.stream().anyMatch(Files::isDirectory))
+                    .findFirst());
+        } catch (IOException aDiskHangs) {
+            return;
+        }
+        missing.ifPresent(disk -> {
+            throw new BadInputException("the disk " + disk
+                    + " does not exist, unlike one that it replaces; correct the path, or create the directory");
+        });
+    }
+
+    private static List<Path> disksOnlyIn(HostSettings settings, HostSettings other) {
+        return disksOf(settings)
+                .filter(disk -> disksOf(other).noneMatch(disk::equals))
+                .toList();
+    }
+
+    private static Stream<Path> disksOf(HostSettings settings) {
+        return settings.framework().stream().flatMap(framework -> framework.disks().stream());
+    }
+
     boolean needsNewSockets(AgentConfig after) {
         return after.gateway().addresses().anyMatch(this::isNew);
+    }
+
+    /** The reducers of running jobs still come to a front that is removed, so only the proxy may have its address. */
+    private boolean replacesFront(Address address, GatewayConfig after) {
+        return isNew(address)
+                && after.proxy()
+                        .filter(proxy ->
+                                proxy.front().isEmpty() && proxy.listen().equals(address))
+                        .isPresent()
+                && supervisor.yieldsFront(address);
     }
 
     private boolean isNew(Address address) {

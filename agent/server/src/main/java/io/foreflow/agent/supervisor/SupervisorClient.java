@@ -8,7 +8,6 @@ import io.foreflow.agent.supervisor.SupervisorSocket.Request;
 import io.foreflow.common.net.ListenException;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
-import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.settings.SettingsWriter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -119,12 +118,17 @@ final class SupervisorClient implements ListeningSockets {
         }
     }
 
-    Optional<HostSettings> lastSettings() {
-        return askForText(Request.LAST_SETTINGS).map(text -> SettingsFile.parse(text, HostSettings.class));
+    Optional<SettingsText> lastSettings() {
+        return askForText(Request.LAST_SETTINGS, "").map(SettingsText::new);
+    }
+
+    /** Whether the supervisor has a front at just that address, and would leave its clients to an agent that listens there. */
+    boolean yieldsFront(Address address) {
+        return askForText(Request.YIELDS_FRONT, address.toString()).isPresent();
     }
 
     String whyCalledOff() {
-        return askForText(Request.WHY_CALLED_OFF).orElse("its successor cannot serve; see the supervisor's log");
+        return askForText(Request.WHY_CALLED_OFF, "").orElse("its successor cannot serve; see the supervisor's log");
     }
 
     void worked(HostSettings settings) {
@@ -163,9 +167,9 @@ final class SupervisorClient implements ListeningSockets {
         }
     }
 
-    private Optional<String> askForText(Request request) {
+    private Optional<String> askForText(Request request, String argument) {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
-        ask(request, "").forEach(piece -> text.writeBytes((byte[]) piece));
+        ask(request, argument).forEach(piece -> text.writeBytes((byte[]) piece));
         return Optional.of(text.toString(StandardCharsets.UTF_8)).filter(answer -> !answer.isEmpty());
     }
 

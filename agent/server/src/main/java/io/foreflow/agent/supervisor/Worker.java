@@ -8,12 +8,13 @@ import io.foreflow.agent.server.HostService;
 import io.foreflow.agent.server.HostSettings;
 import io.foreflow.agent.server.Problems;
 import io.foreflow.agent.server.Reachability;
+import io.foreflow.agent.server.StateDirectory;
+import io.foreflow.agent.supervisor.SettingsText.Parsed;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DiskAccess;
 import io.foreflow.common.Spool;
 import io.foreflow.common.net.ListenException;
 import io.foreflow.common.settings.SettingsFile;
-import io.foreflow.common.settings.SettingsWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,7 +91,7 @@ public final class Worker {
                 .filter(status -> loaded.agent().gateway().addresses().noneMatch(own -> own.port() == status.port()))
                 .ifPresent(supervisor::releaseStatusPort);
         Optional<Vacancy> vacancy = Vacancy.after(System.getenv().getOrDefault(PREDECESSOR_VARIABLE, ""));
-        Optional<HostSettings> lastAtLoad = lastSettings(vacancy.isPresent());
+        Optional<Parsed> lastAtLoad = lastSettings(vacancy.isPresent());
         if (vacancy.isPresent()) {
             checkAsSuccessor(loaded, lastAtLoad);
         }
@@ -106,7 +107,7 @@ public final class Worker {
             return;
         }
         // A paused supervisor gives no answer.
-        Optional<HostSettings> last = lastAtLoad.or(() -> lastSettings(false));
+        Optional<Parsed> last = lastAtLoad.or(() -> lastSettings(false));
         // Files, servers and ports may have changed while this process waited.
         HostSettings settings = firstSound(Stream.of(latestOr(loaded), prepared), last, this::fallBehind);
         // A port that this process bound by itself would not outlive it.
@@ -117,19 +118,25 @@ public final class Worker {
         } else {
             wanted.join();
         }
+        last.flatMap(before -> before.settings().agent().state())
+                .ifPresent(old ->
+                        settings.agent().state().ifPresent(state -> new StateDirectory(state).takeModeFrom(old)));
         serve(settings.equals(prepared) ? service : serviceFor(settings), settings, wanted);
     }
 
     /** Throws, so that the drain is called off, unless this process can take the agent's place. */
-    private void checkAsSuccessor(HostSettings settings, Optional<HostSettings> last) {
+    private void checkAsSuccessor(HostSettings settings, Optional<Parsed> last) {
         boolean unattended = Boolean.parseBoolean(System.getenv(UNATTENDED_VARIABLE));
         changeFrom(last).check(settings, unattended ? Occasion.UNATTENDED_DRAIN : Occasion.OPERATORS_DRAIN);
+        if (!unattended) {
+            last.ifPresent(before -> SettingsChange.checkDisks(before.settings(), settings));
+        }
         settings.agent().status().ifPresent(status -> Reachability.tryStatusPort());
     }
 
     /** If all are refused, the last settings that worked. Without those, a refusal is thrown. */
     private HostSettings firstSound(
-            Stream<HostSettings> choices, Optional<HostSettings> last, Consumer<BadInputException> refusals) {
+            Stream<HostSettings> choices, Optional<Parsed> last, Consumer<BadInputException> refusals) {
         List<HostSettings> distinct = choices.distinct().toList();
         for (HostSettings choice : distinct) {
             try {
@@ -142,11 +149,14 @@ public final class Worker {
                 refusals.accept(refusal);
             }
         }
-        return last.orElseThrow();
+        return last.orElseThrow().settings();
     }
 
-    private SettingsChange changeFrom(Optional<HostSettings> last) {
-        return new SettingsChange(last.map(HostSettings::agent), supervisor);
+    private SettingsChange changeFrom(Optional<Parsed> last) {
+        return new SettingsChange(
+                last.map(Parsed::settings).map(HostSettings::agent),
+                last.filter(Parsed::onlyForwarded).isPresent(),
+                supervisor);
     }
 
     /** A standby may have waited for days. But clients are waiting now, so files that are slow or unreadable only get named. */
@@ -176,8 +186,10 @@ public final class Worker {
     private HostSettings readSettings() {
         return role == WorkerRole.AGENT
                 ? fromDisk(() -> HostSettings.read(file).withFramework())
-                : problems.tolerate("The last settings that worked are of no use", supervisor::lastSettings)
-                        .flatMap(last -> last)
+                : problems.tolerate(
+                                "The last settings that worked are of no use",
+                                () -> supervisor.lastSettings().map(SettingsText::parse))
+                        .flatMap(last -> last.map(Parsed::settings))
                         .orElseGet(() -> fromDisk(() -> HostSettings.read(file)));
     }
 
@@ -194,11 +206,12 @@ public final class Worker {
     }
 
     /** A supervisor may not know those of an agent that it has adopted, as when that was slow to answer. */
-    private Optional<HostSettings> lastSettings(boolean hasPredecessor) {
+    private Optional<Parsed> lastSettings(boolean hasPredecessor) {
         try {
-            return supervisor.lastSettings().or(() -> Optional.of(hasPredecessor ? Handover.askForSettings(file) : "")
-                    .filter(text -> !text.isEmpty())
-                    .map(text -> SettingsFile.parse(text, HostSettings.class)));
+            return supervisor
+                    .lastSettings()
+                    .or(() -> hasPredecessor ? Handover.askForSettings(file) : Optional.empty())
+                    .map(SettingsText::parse);
         } catch (BadInputException fromALaterRelease) {
             return Optional.empty();
         }
@@ -245,7 +258,7 @@ public final class Worker {
         runInBackground("heartbeat", () -> lifeline.beatFor(service));
         runInBackground("supervisor-watch", () -> {
             Handover handover = new Handover(file, settings.agent().gateway());
-            handover.announce(role, () -> SettingsWriter.toYaml(Objects.requireNonNull(inForce.get())));
+            handover.announce(() -> SettingsText.of(role, Objects.requireNonNull(inForce.get())));
             lifeline.obey(
                     service.drain(),
                     () -> {

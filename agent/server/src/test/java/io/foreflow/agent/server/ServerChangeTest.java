@@ -25,11 +25,10 @@ class ServerChangeTest {
                 Socket notUpYet = new Socket()) {
             notUpYet.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             GatewayConfig before = gateway(1, held.getLocalPort());
-            assertThatThrownBy(() -> ServerChange.check(before, gateway(1, notUpYet.getLocalPort())))
+            assertThatThrownBy(() -> check(before, gateway(1, notUpYet.getLocalPort())))
                     .hasMessageContaining("takes no connections");
             assertThatNoException()
-                    .isThrownBy(
-                            () -> ServerChange.check(before, gateway(held.getLocalPort(), notUpYet.getLocalPort())));
+                    .isThrownBy(() -> check(before, gateway(held.getLocalPort(), notUpYet.getLocalPort())));
         }
     }
 
@@ -37,7 +36,7 @@ class ServerChangeTest {
     void theOldAgentIsNotTakenForTheNewServer() throws IOException {
         try (ServerSocket agent = answering("");
                 ServerSocket service = answering("")) {
-            assertThatThrownBy(() -> ServerChange.check(
+            assertThatThrownBy(() -> check(
                             gateway(agent.getLocalPort(), service.getLocalPort()), gateway(2, agent.getLocalPort())))
                     .hasMessageContaining("takes no connections");
         }
@@ -50,8 +49,8 @@ class ServerChangeTest {
                 ServerSocket service = answering(shuffleAnswer)) {
             GatewayConfig wrong = gateway(1, page.getLocalPort());
             GatewayConfig right = gateway(1, service.getLocalPort());
-            assertThatNoException().isThrownBy(() -> ServerChange.check(wrong, right));
-            assertThatThrownBy(() -> ServerChange.check(right, wrong)).hasMessageContaining("another kind of server");
+            assertThatNoException().isThrownBy(() -> check(wrong, right));
+            assertThatThrownBy(() -> check(right, wrong)).hasMessageContaining("another kind of server");
         }
     }
 
@@ -78,7 +77,7 @@ class ServerChangeTest {
                 Socket down = new Socket()) {
             down.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             for (int old : new int[] {down.getLocalPort(), paused.getLocalPort()}) {
-                assertThatThrownBy(() -> ServerChange.check(gateway(1, old), gateway(1, page.getLocalPort())))
+                assertThatThrownBy(() -> check(gateway(1, old), gateway(1, page.getLocalPort())))
                         .hasMessageContaining("another kind of server");
             }
             ServerChange change = new ServerChange(gateway(1, down.getLocalPort()));
@@ -115,7 +114,7 @@ class ServerChangeTest {
             GatewayConfig before = gateway(1, old.getLocalPort());
             GatewayConfig wrong = SettingsFile.parse(
                     services.formatted(alike.getLocalPort(), page.getLocalPort()), GatewayConfig.class);
-            assertThatThrownBy(() -> ServerChange.check(before, wrong))
+            assertThatThrownBy(() -> check(before, wrong))
                     .hasMessageContaining(page.getLocalPort() + " is another kind of server");
         }
     }
@@ -125,13 +124,28 @@ class ServerChangeTest {
         try (ServerSocket hadoop = answering("HTTP/1.1 400 Bad Request");
                 ServerSocket spark = answering("")) {
             GatewayConfig before = gateway(1, hadoop.getLocalPort());
-            assertThatNoException().isThrownBy(() -> ServerChange.check(before, gateway(2, 2, spark.getLocalPort())));
+            assertThatNoException().isThrownBy(() -> check(before, gateway(2, 2, spark.getLocalPort())));
             for (GatewayConfig sameClients :
                     List.of(gateway(1, 2, spark.getLocalPort()), gateway(2, 1, spark.getLocalPort()))) {
-                assertThatThrownBy(() -> ServerChange.check(before, sameClients))
-                        .hasMessageContaining("another kind of server");
+                assertThatThrownBy(() -> check(before, sameClients)).hasMessageContaining("another kind of server");
             }
         }
+    }
+
+    @Test
+    void aForwardersServerOfTheUsualKindForItsPortIsKept() throws IOException {
+        try (ServerSocket hadoop = answering("HTTP/1.1 400 Bad Request");
+                ServerSocket spark = answering("")) {
+            assertThatThrownBy(() -> ServerChange.check(
+                            gateway(7337, 7337, spark.getLocalPort()),
+                            gateway(7337, 7337, hadoop.getLocalPort()),
+                            true))
+                    .hasMessageContaining("another kind of server");
+        }
+    }
+
+    private static void check(GatewayConfig before, GatewayConfig after) {
+        ServerChange.check(before, after, false);
     }
 
     private static GatewayConfig gateway(int listen, int server) {

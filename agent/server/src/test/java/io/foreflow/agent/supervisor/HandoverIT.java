@@ -279,7 +279,9 @@ class HandoverIT {
                     .isTrue();
             supervise(config);
 
-            await().atMost(PATIENCE).until(() -> Handover.askForSettings(config).contains(":" + moved.port));
+            await().atMost(PATIENCE).until(() -> Handover.askForSettings(config)
+                    .filter(settings -> settings.text().contains(":" + moved.port))
+                    .isPresent());
         }
     }
 
@@ -312,14 +314,13 @@ class HandoverIT {
         await().atMost(PATIENCE).until(() -> !Handover.askForSettings(config).isEmpty());
         List<ProcessHandle> adopted = first.children().toList();
         started.addAll(adopted);
-        String slip =
-                "gateway: {services: [{port: %d, server: %d}], proxy: {front: %1$d, listen: 0, ports: [1], agent_port: 2}}";
+        String slip = "gateway: {services: [{port: %d, server: %d}],"
+                + " proxy: {front: %1$d, listen: '127.0.9.13:%1$d', ports: [1], agent_port: 2}}";
         Files.writeString(
                 config,
                 Files.readString(config)
                         .replaceFirst("gateway: .*", slip.formatted(host.port, host.server.getLocalPort())));
-        assertThat(first.destroyForcibly().waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
-                .isTrue();
+        killAndAwaitOrphan(first);
         supervise(config);
         await().atMost(PATIENCE).until(() -> get("/api/problems").contains("last settings that worked"));
 
@@ -349,10 +350,9 @@ class HandoverIT {
     }
 
     @Test
-    @ExpectedToFail(value = "The new supervisor takes the old front for good", withExceptions = AssertionError.class)
     void aFrontCanBeRemovedAcrossARestart() throws Exception {
         String settings = Files.readString(config).replaceFirst("gateway: .*", "gateway: {proxy: {%s}}");
-        String rest = ", ports: [1], agent_port: 2";
+        String rest = ", ports: [1], agent_port: " + host.server.getLocalPort();
         try (HostFiles other = new HostFiles(host.directory.resolve("other"))) {
             Files.writeString(
                     config, settings.formatted("front: %d, listen: %d".formatted(host.port, other.port) + rest));
@@ -363,12 +363,35 @@ class HandoverIT {
                 .until(() -> !Handover.askForSettings(config).isEmpty()
                         && Files.exists(host.directory.resolve("state/last-settings.yaml")));
         Files.writeString(config, settings.formatted("listen: " + host.port + rest));
-        assertThat(first.destroyForcibly().waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
-                .isTrue();
+        killAndAwaitOrphan(first);
         supervise(config);
         awaitAgentOtherThan(incarnation);
 
         assertThat(get("/api/problems")).isEqualTo("[]");
+        assertThat(get("/api/addresses")).contains("listen 127.0.0.1:" + host.port);
+        expectProxyAt("127.0.0.1");
+    }
+
+    @Test
+    void aFrontIsWidenedAcrossARestartAndRefusesNobody() throws Exception {
+        String settings;
+        try (HostFiles other = new HostFiles(host.directory.resolve("other"))) {
+            settings = Files.readString(config)
+                    .replaceFirst(
+                            "gateway: .*",
+                            "gateway: {proxy: {front: '%%s:%d', listen: %d, ports: [1], agent_port: %d}}"
+                                    .formatted(host.port, other.port, host.server.getLocalPort()));
+        }
+        Files.writeString(config, settings.formatted("127.0.0.1"));
+        Process first = supervise(config);
+        long incarnation = awaitAgentOtherThan(0);
+        Files.writeString(config, settings.formatted("0.0.0.0"));
+        killAndAwaitOrphan(first);
+        supervise(config);
+
+        awaitAgentOtherThan(incarnation, () -> connect().close());
+        expectProxyAt("127.0.0.1");
+        expectProxyAt("127.0.9.14");
     }
 
     @Test
@@ -415,6 +438,22 @@ class HandoverIT {
             ports.close();
         }
         pass();
+    }
+
+    @Test
+    void aDeafSocketIsNotCopiedAsAListener() throws Exception {
+        assumeSocketsCanBeCopied();
+        Epoll.ensureAvailability();
+        Process holder = start(ChildJvm.running(
+                DeafListener.class, List.of(), String.valueOf(host.port), String.valueOf(host.statusPort)));
+        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> connect()
+                .close());
+        try (HeldSockets copies = new HeldSockets(false)) {
+            ProcessSockets.copyListeners(holder.pid(), copies::inherit);
+
+            assertThat(copies.hasPort(host.port)).isTrue();
+            assertThat(copies.hasPort(host.statusPort)).isFalse();
+        }
     }
 
     @Test
@@ -503,6 +542,19 @@ class HandoverIT {
         }
     }
 
+    /** Listens on the first port. The second has a socket with a deaf one's sign, which keeps its descriptor as a real one does not. */
+    static final class DeafListener {
+        private static final int IPPROTO_IP = 0;
+        private static final int IP_MINTTL = 21;
+
+        public static void main(String[] ports) throws IOException {
+            FileDescriptor deaf = ListeningSockets.bind(Address.parse(ports[1]));
+            new io.netty.channel.unix.Socket(deaf.intValue()).setIntOpt(IPPROTO_IP, IP_MINTTL, 255);
+            ListeningSockets.bind(Address.parse(ports[0]));
+            System.exit(System.in.read());
+        }
+    }
+
     private interface Step {
         void run() throws IOException;
     }
@@ -515,6 +567,26 @@ class HandoverIT {
             signal("STOP", supervisor.pid());
             assumeFalse(ProcessState.of(agent).isEnding(), "the pause came too late");
             await().atMost(PATIENCE).until(() -> ProcessState.of(agent).isEnding());
+        }
+    }
+
+    /** Returns once the agent offers its sockets, so that the next supervisor's first look finds them. */
+    private void killAndAwaitOrphan(Process supervisor) throws InterruptedException {
+        assertThat(supervisor.destroyForcibly().waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                .isTrue();
+        await().atMost(PATIENCE).until(() -> get("/api/problems").contains("its supervisor has gone"));
+    }
+
+    /** The server stands for the agent of the host that is named. */
+    private void expectProxyAt(String address) throws IOException {
+        host.server.setSoTimeout((int) PATIENCE.toMillis());
+        try (Socket reducer = new Socket(address, host.port)) {
+            reducer.getOutputStream()
+                    .write("GET http://127.0.0.1:1/mapOutput HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            try (Socket served = host.receive("GET /mapOutput".getBytes(StandardCharsets.UTF_8))) {
+                served.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+                assertThat(reducer.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+            }
         }
     }
 

@@ -137,6 +137,7 @@ class SettingsChangeTest {
             A A SPARK, 13562 B HADOOP | listen: C, front: S         | OPERATORS_DRAIN | a port of its own
             A A SPARK, 13562 B HADOOP | listen: S                   | OPERATORS_DRAIN | a port of its own
             A A SPARK, 13562 C HADOOP | listen: B                   | START           | nothing would listen
+            A A SPARK, 13562 B HADOOP | listen: 0, front: D         | START           | a port of its own
             """)
     void theProxyTakesNoOtherPort(
             String services, String proxy, @Nullable Occasion refusedFrom, @Nullable String refusal)
@@ -145,6 +146,28 @@ class SettingsChangeTest {
         AgentConfig before = config("A A SPARK, 13562 B HADOOP", more.formatted("listen: C"), "status: S");
         AgentConfig after = config(services, more.formatted(proxy), "status: S");
         expectFrom(before, after, refusedFrom, refusal);
+    }
+
+    /** Each side has its services, and then the proxy's {@code agent_port}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # before                  |   | after                                 |   | refusal
+            A A SPARK, 13562 B HADOOP | B | B B SPARK, 13562 A HADOOP             | A | another kind
+            A A SPARK, 13562 B SPARK2 | B | B B SPARK, 13562 A SPARK2             | A | another service's
+            A A DOWN, 13562 B C       | B | B B DOWN, 13562 A C                   | A | another service's
+            A B DOWN, 13562 A C       | A | A A DOWN, 13562 B C                   | B |
+            A A SPARK, 13562 B HADOOP | B | C C SPARK, 13562 D HADOOP             | D |
+            A A SPARK, 13562 B HADOOP | B | A A SPARK, 13562 C HADOOP, D B HADOOP | C |
+            """)
+    void listensDoNotChangePlacesThoughTheirKeysDo(
+            String before, String portBefore, String after, String portAfter, @Nullable String refusal)
+            throws IOException {
+        String proxy = ", proxy: {listen: 0, ports: [13562], agent_port: %s}";
+        expectFrom(
+                config(before, proxy.formatted(portBefore), "status: S"),
+                config(after, proxy.formatted(portAfter), "status: S"),
+                refusal == null ? null : Occasion.START,
+                refusal);
     }
 
     /** The last settings have {@code A A SPARK, B B DOWN}. */

@@ -177,6 +177,63 @@ class SupervisorIT {
     }
 
     @Test
+    void aForwardersServerMayBeOfTheWrongKindButIsNotGivenUpForADeadOne() throws Exception {
+        String script = Files.readString(host.directory.resolve("conf/spark-env.sh"));
+        host.write("conf/spark-env.sh", "");
+        String mended = Files.readString(config);
+        String server = "server: " + host.server.getLocalPort();
+        try (ServerSocket hadoop = HostFiles.answering("HTTP/1.1 400 Bad Request");
+                ServerSocket spark = HostFiles.answering("");
+                HostFiles other = new HostFiles(host.directory.resolve("other"))) {
+            Files.writeString(config, mended.replace(server, "server: " + hadoop.getLocalPort()));
+            supervised.start();
+            supervised.serving.take();
+            await().atMost(PATIENCE)
+                    .until(() -> !Handover.askForSettings(config).isEmpty());
+            host.write("conf/spark-env.sh", script);
+
+            Files.writeString(config, mended.replace(server, "server: " + other.port));
+            assertThat(supervised.drain("0s")).isOne();
+            assertThat(supervised.problems()).contains("takes no connections");
+
+            Files.writeString(config, mended.replace(server, "server: " + spark.getLocalPort()));
+            assertThat(supervised.drain("30s")).isZero();
+            supervised.serving.take();
+            assertThat(supervised.problems()).isEqualTo("[]");
+            assertThat(supervised.get("/api/addresses").toString()).contains(":" + spark.getLocalPort());
+        }
+    }
+
+    @Test
+    void theSavedModeMovesToAStateThatHasNone() throws Exception {
+        host.write("state/mode", "pass-through");
+        supervised.start();
+        long agent = supervised.nextWorker("pass-through");
+        Files.writeString(config, Files.readString(config).replace("state: state", "state: moved"));
+        signal("KILL", agent);
+        agent = supervised.nextWorker("pass-through");
+
+        host.write("state/mode", "observe");
+        host.agentConfig("");
+        signal("KILL", agent);
+        supervised.nextWorker("observe");
+    }
+
+    @Test
+    void aDrainGivesUpNoDiskForOneThatIsNotThere() throws Exception {
+        supervised.start();
+        supervised.nextWorker("active");
+        host.agentConfig("framework: {disks: [dsik]}");
+        assertThat(supervised.drain("30s")).isOne();
+        assertThat(supervised.problems()).contains("dsik does not exist");
+
+        // The framework may be about to make it.
+        host.agentConfig("framework: {disks: [disk, added]}");
+        assertThat(supervised.drain("30s")).isZero();
+        supervised.nextWorker("active");
+    }
+
+    @Test
     void aDrainGoesPastADeadHostAndStopsAtSettingsThatAreRefused() throws Exception {
         supervised.start();
         supervised.nextWorker("active");
