@@ -245,10 +245,12 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`doctor` passed the reducers' options under the maps' key](doctor-passes-options-under-wrong-key.md)
 - [`doctor` passed an agent that did not know a new disk](doctor-passes-other-disks.md)
 - [`doctor` passed retries that take no time](doctor-passes-retries-of-no-time.md)
+- [`doctor` passed a worker whose service would take the agent's port](doctor-passes-worker-on-agents-port.md)
 - [`doctor` passed a leaf that lacked 12 of its 20 rules](doctor-skips-class-marks.md)
 - [A drain gave up an agent for one that nobody could reach](drain-accepts-unreachable-successor.md)
 - [A drain crashed on a descriptor that had been reused](drain-crashes-on-reused-descriptor.md)
 - [A drain ended an agent that nothing would replace](drain-ends-lone-agent.md)
+- [A mended file was judged against a forwarder's wrong `server`](drain-judged-against-forwarders-slip.md)
 - [An agent left while its supervisor was paused](drain-leaves-for-paused-supervisor.md)
 - [A wrong listening address closed the working port for 2 s](drain-new-listen-refuses.md)
 - [Draining a forwarder cut every kept connection](drain-of-forwarder-cuts-kept-calls.md)
@@ -258,6 +260,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A drain took a service that listened nowhere](drain-takes-deleted-listen.md)
 - [A drain took a successor whose certificate was of a dropped authority](drain-takes-dropped-certificate.md)
 - [A drain took a `listen` that only its own host could reach](drain-takes-loopback-listen.md)
+- [A drain took a mistyped disk](drain-takes-mistyped-disk.md)
 - [A drain led Spark's port to Hadoop's server](drain-takes-mixed-up-listens.md)
 - [A drain took settings without any service](drain-takes-no-services.md)
 - [A drain took a successor whose status port could not open](drain-takes-unusable-status.md)
@@ -276,6 +279,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [Going back a release widened an order to forget](forget-then-go-back-drops-all.md)
 - [No alert fired for a host that only forwards](forwarder-raises-no-alert.md)
 - [A fresh authority could not let in a name that the one before had shut out](fresh-authority-keeps-old-shut-out.md)
+- [A `front` was accepted before `listen: 0`](front-before-port-zero.md)
 - [The proxy's front took a shuffle port](front-on-a-shuffle-port.md)
 - [On a full disk, the documented update replaced the topology with a cut one](full-disk-cuts-topology.md)
 - [No documented steps led back to 32c34be](going-back-by-restart-kills-port.md)
@@ -309,6 +313,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A node that missed the renewal went on trusting a dropped authority](missed-renewal-never-notes-drop.md)
 - [A restart with a stale `authority.pem` trusted an authority whose drop the node had missed](missed-second-change-trusts-dropped.md)
 - [Mixed-up servers passed the drain](mixed-up-servers-pass-the-drain.md)
+- [Moving `state` dropped the operator's mode](moved-state-drops-mode.md)
 - [A machine that took over a running replica's host name never joined](name-takeover-keeps-old-replica.md)
 - [A job that ran on Friday and Monday was not expected on Tuesday](new-job-unexpected-after-weekend.md)
 - [A simulated night ended 3 ms before its bound](night-ends-just-before-its-bound.md)
@@ -346,7 +351,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [Replacing two of five reported success when only one had caught up](replace-waits-for-one-newcomer.md)
 - [Leads about replication that were not bugs](replication-leads-not-real.md)
 - [A reporter never read its topology again](reporter-ignores-topology.md)
-- [A change of `front` does not go well with a restart of the supervisor](restart-cannot-remove-front.md)
+- [A change of `front` did not go well with a restart of the supervisor](restart-cannot-remove-front.md)
 - [A new agent passed on a request for a shuffle that was deleted before it started](restart-forgets-deleted-shuffle.md)
 - [A restart with another `listen` refused clients](restart-with-other-listen-refuses-clients.md)
 - [A restore brought back a forgotten run that was dated ahead](restore-revives-forgotten-run-dated-ahead.md)
@@ -380,6 +385,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A leader whose large packets were lost kept office for good](stuck-appends-keep-office.md)
 - [No agent could start once the supervisor's directory was deleted](supervisor-directory-deleted.md)
 - [Two `listen`s could change places if their servers were down, or of one kind](swapped-listens-pass-while-servers-are-down.md)
+- [Two `listen`s could change places if `port` and `agent_port` did too](swapped-listens-pass-with-their-keys.md)
 - [A taken port wasted the standby](taken-listen-port-discards-standby.md)
 - [A taken status port kept an agent on a dead server](taken-status-port-keeps-dead-server.md)
 - [A test counted a page that the kernel had taken back](test-counts-a-reclaimed-page.md)
@@ -398,6 +404,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A node that could not read its record forgot a shut-out at a restart](unreadable-state-forgets-shut-out.md)
 - [An unrelated service was refused as a replacement](unrelated-service-refused-as-replacement.md)
 - [`mode` confirmed a change that had nowhere to be saved](unsaved-mode-confirmed.md)
+- [The changelog lacked a step for `export $(...)` in `spark-env.sh`](upgrade-refuses-exported-env.md)
 - [A new archive unpacked into the running release's directory](upgrade-unpacks-over-old-release.md)
 - [A supervisor that woke from a pause took its live agent's marks off](waking-supervisor-unmarks-successor.md)
 - [A weak link with room never quite settles](weak-link-with-room-never-settles.md)
