@@ -66,7 +66,7 @@ public final class Simulation {
         racks = new Racks(world, network, scenario.seed());
         deployment = new Deployment(policy, tuning, workload, world, racks, learned);
         servers = deployment.servers(scenario.framework().fetcher());
-        night = new JobRunner(clock, workload, servers);
+        night = new JobRunner(clock, workload, servers, network);
         mishaps = new Mishaps(clock, racks, night, deployment, scenario.events());
         loads = new LoadRecorder(clock, network);
     }

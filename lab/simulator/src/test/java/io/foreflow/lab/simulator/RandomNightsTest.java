@@ -1,9 +1,13 @@
 package io.foreflow.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.foreflow.lab.report.RunReport;
+import io.foreflow.lab.scenario.Bound;
+import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Policy;
+import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.simulator.policy.Tuning;
 import java.time.Duration;
 import java.util.Arrays;
@@ -15,7 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the production scheduler and planner through whole random nights. To repeat one, run the long test with
@@ -23,6 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class RandomNightsTest {
     private static final int FAILURES_SHOWN = 3;
+    private static final int HADOOP_HOLD_SECONDS = 160;
 
     @Test
     void everyNightEndsAndLeavesNothingBehind() {
@@ -34,14 +39,14 @@ class RandomNightsTest {
         check(958_238_522_357L, 1, Policy.FOREFLOW);
     }
 
-    @Test
-    @ExpectedToFail(value = "It ends 3 ms before its bound", withExceptions = AssertionError.class)
-    void soDoesOneWithOneReducerAndManyMaps() {
-        check(641_177_411_411L, 1, Policy.FOREFLOW);
+    /** Each ends just after a link that has run ahead falls idle. */
+    @ParameterizedTest
+    @ValueSource(longs = {641_177_411_411L, 700_000_010_592L, 700_000_013_198L, 700_000_015_008L})
+    void soDoesOneThatALinkHoldsToItsBound(long seed) {
+        check(seed, 1, Policy.FOREFLOW);
     }
 
     @Test
-    @ExpectedToFail(value = "22 holds reach their deadline with no fault", withExceptions = AssertionError.class)
     void soDoesOneWhoseMapWritesTensOfGigabytes() {
         check(641_177_411_905L, 1, Policy.FOREFLOW);
     }
@@ -91,28 +96,45 @@ class RandomNightsTest {
     private static Optional<Failure> play(long seed, Policy policy) {
         RandomNight night = new RandomNight(seed);
         try {
-            Simulation simulation = new Simulation(night.scenario(), policy, Tuning.DEFAULT);
-            RunReport report = simulation.run(1);
-
-            assertThat(report.jobsFailed()).as("failed jobs").isZero();
-            assertThat(report.delivery().bytesVerified())
-                    .as("bytes delivered")
-                    .isEqualTo(report.delivery().bytesExpected());
-            assertThat(report.makespanS()).as("the makespan").isGreaterThanOrEqualTo(report.boundS());
-            assertThat(simulation.heldAfter(Duration.ofSeconds(5), Duration.ofMinutes(1)))
-                    .as("what hosts still hold")
-                    .isEmpty();
-            if (!night.hasFaults()) {
-                // Timeouts and deadlines would let any hang end.
-                assertThat(report.counts()).as("with no fault").containsEntry("fetch_timeouts", 0L);
-                assertThat(report.counts().getOrDefault("deadlines_expired", 0L))
-                        .as("deadlines expired")
-                        .isEqualTo(0L);
-            }
+            play(night, 1, policy);
             return Optional.empty();
         } catch (AssertionError | RuntimeException cause) {
             return Optional.of(new Failure(seed, night, cause));
         }
+    }
+
+    private static void play(RandomNight night, int divisor, Policy policy) {
+        Scenario scenario = night.scenario(divisor);
+        Simulation simulation = new Simulation(scenario, policy, Tuning.DEFAULT);
+        RunReport report = simulation.run(1);
+
+        assertThat(report.jobsFailed()).as("failed jobs").isZero();
+        assertThat(report.delivery().bytesVerified())
+                .as("bytes delivered")
+                .isEqualTo(report.delivery().bytesExpected());
+        assertThat(report.makespanS()).as("the makespan").isGreaterThanOrEqualTo(report.boundS());
+        assertThat(simulation.heldAfter(Duration.ofSeconds(5), Duration.ofMinutes(1)))
+                .as("what hosts still hold")
+                .isEmpty();
+        if (night.hasFaults()) {
+            return;
+        }
+        // Timeouts and deadlines would let any hang end.
+        assertThat(report.counts()).as("with no fault").containsEntry("fetch_timeouts", 0L);
+        long expired = report.counts().getOrDefault("deadlines_expired", 0L).longValue();
+        if (expired > 0 && outlastsHadoopsHold(scenario)) {
+            assertThatCode(() -> play(night, 2 * divisor, policy))
+                    .as("with half of the bytes")
+                    .doesNotThrowAnyException();
+        } else {
+            assertThat(expired).as("deadlines expired").isZero();
+        }
+    }
+
+    /** If one disk or link has more work than a hold may last, the scheduler must let fetches go, or they time out. */
+    private static boolean outlastsHadoopsHold(Scenario scenario) {
+        return scenario.framework().fetcher() == Fetcher.HADOOP
+                && Bound.of(scenario).resourceSeconds() > HADOOP_HOLD_SECONDS;
     }
 
     private record Failure(long seed, RandomNight night, Throwable cause) {

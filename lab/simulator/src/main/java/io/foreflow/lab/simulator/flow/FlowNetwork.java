@@ -110,6 +110,21 @@ public final class FlowNetwork {
         return Stream.concat(Arrays.stream(disks), Arrays.stream(memories)).anyMatch(SimulatedDisk::isWorking);
     }
 
+    /**
+     * How long until the links that have fallen idle could really have carried what they did. With several zones it is 0,
+     * since no thread may look at every link. Their windows delay each fetch instead.
+     */
+    public long unpaidNanos() {
+        if (world.rackZones().size() > 1) {
+            return 0;
+        }
+        return Stream.of(nicsOut, nicsIn, uplinks, downlinks)
+                .flatMap(Arrays::stream)
+                .mapToLong(Link::unpaidNanos)
+                .max()
+                .orElse(0);
+    }
+
     private SimulatedDisk newDisk(int host, DiskModel model) {
         Zone zone = world.zoneOf(cluster.rackOf(host));
         return new SimulatedDisk(zone.clock(), scratchOf(zone), model);

@@ -125,6 +125,19 @@ public final class Link {
         return lanes[sender];
     }
 
+    /** How long it needs for a surplus that no flow is left to pay back. */
+    long unpaidNanos() {
+        double unpaidBytes = surplusBytes - flowBytes - capacity * secondsSinceAccount();
+        for (ZoneShare lane : lanes) {
+            if (lane.size > 0) {
+                return 0;
+            }
+            unpaidBytes += lane.bytesCarried();
+        }
+        // Less than a byte is rounding error.
+        return unpaidBytes < 1 || capacity == 0 ? 0 : (long) Math.ceil(1e9 * unpaidBytes / capacity);
+    }
+
     private double secondsSinceAccount() {
         return (double) (clock.nowNanos() - accountedNanos) * 1e-9;
     }

@@ -7,6 +7,7 @@ import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.fetch.Server;
+import io.foreflow.lab.simulator.flow.FlowNetwork;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 public final class JobRunner {
     final Clock clock;
     final FetchPattern framework;
+    final FlowNetwork network;
 
     private final List<Job> jobs;
     private final List<Server> servers;
@@ -40,10 +42,11 @@ public final class JobRunner {
     private long retries;
     private int mapsRerun;
 
-    public JobRunner(Clock clock, Workload workload, List<Server> servers) {
+    public JobRunner(Clock clock, Workload workload, List<Server> servers, FlowNetwork network) {
         Cluster cluster = workload.scenario().cluster();
         this.clock = clock;
         this.framework = workload.scenario().framework();
+        this.network = network;
 
         this.jobs = workload.jobs();
         this.servers = servers;

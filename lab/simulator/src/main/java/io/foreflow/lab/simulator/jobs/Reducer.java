@@ -119,7 +119,8 @@ final class Reducer extends Task {
             fetching = false;
             order = NONE;
             placeOfMap = NONE;
-            compute(job.reduceNanos(partition), () -> running.reducerFinished(this));
+            long waitNanos = running.fetched(partition);
+            compute(waitNanos + job.reduceNanos(partition), () -> running.reducerFinished(this));
         }
     }
 

@@ -18,6 +18,7 @@ final class RunningJob {
     private final JobRunner night;
     private final Output[] outputs;
     private final BitSet finishedMaps = new BitSet();
+    private final BitSet fetchedPartitions = new BitSet();
     private final Set<Reducer> earlyReducers = new LinkedHashSet<>();
     private final BitSet rerunningMaps = new BitSet();
     /** They start again when no map is being rerun. */
@@ -63,6 +64,15 @@ final class RunningJob {
 
     void awaitMaps(Reducer reducer) {
         earlyReducers.add(reducer);
+    }
+
+    /**
+     * A reducer has every block. Returns the nanoseconds until it may compute: the last one waits for links that have run
+     * ahead, or the job could end sooner than they allow.
+     */
+    long fetched(int partition) {
+        fetchedPartitions.set(partition);
+        return fetchedPartitions.cardinality() == job.reducers() ? night.network.unpaidNanos() : 0;
     }
 
     void reducerFinished(Reducer reducer) {
