@@ -21,6 +21,9 @@ final class Deadlines {
     /** A trickle brings no whole chunk, so a stream stops yielding with half of the time left. */
     static final long YIELD_NANOS = CHUNK_TIMEOUT_NANOS / 2;
 
+    /** Only short runs are read for a fetch this old. Where runs queue in the kernel, that begins when it is overdue. */
+    static final long RUNS_NANOS = CHUNK_TIMEOUT_NANOS / 2;
+
     /** What a load may take for each seek's worth of its bytes, on a slow disk that it shares. */
     private static final long SLOW_SEEK_NANOS = SECOND_NANOS / 16;
 

@@ -99,8 +99,7 @@ final class ReadAhead {
 
     /** With a whole run for each, a few hundred fetches that are scattered over files would wait for minutes. */
     private boolean cannotWaitForRuns(Read waiter, long nowNanos) {
-        return nowNanos - waiter.arrivedNanos > Deadlines.OVERDUE_NANOS
-                && cache.queuesLoads()
+        return nowNanos - waiter.arrivedNanos > (cache.queuesLoads() ? Deadlines.OVERDUE_NANOS : Deadlines.RUNS_NANOS)
                 && gates.of(waiter.output.disk).profile.seeks();
     }
 

@@ -51,6 +51,11 @@ class RandomNightsTest {
         check(641_177_411_905L, 1, Policy.FOREFLOW);
     }
 
+    @Test
+    void soDoesOneWithMemoryForARunBesideEachOfHundredsOfFetches() {
+        check(710_000_010_128L, 1, Policy.FOREFLOW);
+    }
+
     /** A baseline that hung would flatter the product. */
     @Test
     void soDoTheBaselinesNights() {
