@@ -286,6 +286,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A guess at an executor's directories held a live block](guessed-layout-holds-live-block.md)
 - [A fetch whose client closed its sending side was reset](half-closed-fetch-reset.md)
 - [Holds reached their deadline in a simulated night with no fault](holds-expire-with-no-fault.md)
+- [Runs of read-ahead held fetches until their deadline](runs-hold-fetches-past-deadline.md)
 - [A hung configuration directory kept a ready standby from serving](hung-conf-blocks-replacement.md)
 - [A hung disk of `history` left a host forwarding](hung-history-leaves-forwarder.md)
 - [Taking over a hung orphan cut its same-host calls](hung-orphan-cuts-kept-call.md)
