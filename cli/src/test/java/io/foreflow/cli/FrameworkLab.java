@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
+import io.foreflow.common.Processes;
 import io.foreflow.lab.harness.launch.Jvm;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,7 +91,7 @@ record FrameworkLab(Path directory, String framework) {
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
-        int status = process.onExit().join().exitValue();
+        int status = Processes.awaitEnd(process);
         return new Ended(status, Files.readString(output).replaceFirst("^Picked up _JAVA_OPTIONS.*\n", ""));
     }
 }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
+import io.foreflow.common.Processes;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.TlsFiles;
@@ -203,7 +204,7 @@ final class InstalledCluster implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
-        assertThat(driver.onExit().join().exitValue()).as(Files.readString(log)).isZero();
+        assertThat(Processes.awaitEnd(driver)).as(Files.readString(log)).isZero();
         assertThat(Json.MAPPER.readTree(results.toFile()).findValuesAsText("problem"))
                 .hasSize(shuffles)
                 .containsOnly("");

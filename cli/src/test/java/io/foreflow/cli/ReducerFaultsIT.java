@@ -2,6 +2,7 @@ package io.foreflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.Processes;
 import io.foreflow.lab.harness.framework.JobOutcome;
 import io.foreflow.lab.harness.framework.hadoop.HadoopInstallation;
 import io.foreflow.lab.harness.launch.Child;
@@ -105,7 +106,7 @@ class ReducerFaultsIT {
             case PAUSE_BOTH -> Child.signal("STOP", both);
             case RESTART_SUPERVISOR -> {
                 Child.signal("TERM", both.subList(0, 1));
-                supervisor.process().onExit().join();
+                Processes.awaitEnd(supervisor.process());
                 supervisor.restart();
             }
         }

@@ -3,6 +3,7 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.cli.FrameworkLab.Ended;
+import io.foreflow.common.Processes;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.Sandbox;
@@ -54,7 +55,7 @@ class ScatterIT {
                             .arguments("scatter", "start", farFolder));
             succeeds(lab.foreflow("scatter", "start", nearFolder));
             farMachine.process().destroy();
-            farMachine.process().onExit().join();
+            Processes.awaitEnd(farMachine.process());
 
             succeeds(lab.foreflow(
                     "scatter",

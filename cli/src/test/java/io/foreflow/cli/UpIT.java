@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
+import io.foreflow.common.Processes;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
 import java.io.IOException;
@@ -49,8 +50,8 @@ class UpIT {
             List<Process> applications =
                     List.of(submit(submit, "plain", 20_000_000), submit(submit, "cancelled", 30_000_000));
             overflowWatcherInMidJob(submit.getParent().getParent());
-            applications.forEach(application ->
-                    assertThat(application.onExit().join().exitValue()).isZero());
+            applications.forEach(
+                    application -> assertThat(Processes.awaitEnd(application)).isZero());
             assertRight("plain");
             assertRight("cancelled");
 

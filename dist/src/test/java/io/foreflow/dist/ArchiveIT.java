@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
+import io.foreflow.common.Processes;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
@@ -75,7 +76,7 @@ class ArchiveIT {
     @AfterEach
     void stop() throws InterruptedException {
         for (Process process : started) {
-            List<ProcessHandle> children = process.descendants().toList();
+            List<ProcessHandle> children = Processes.descendantsOf(process.toHandle());
             process.destroyForcibly().waitFor();
             children.forEach(ProcessHandle::destroyForcibly);
         }

@@ -3,6 +3,7 @@ package io.foreflow.agent.supervisor;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostSettings;
 import io.foreflow.common.Chores;
+import io.foreflow.common.Processes;
 import io.foreflow.protocol.relay.RackRelay;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -44,7 +45,7 @@ final class RelayKeeper {
             if (!wanted.equals(arguments)) {
                 arguments = wanted;
                 if (process != null) {
-                    process.destroyForcibly().onExit().join();
+                    Processes.awaitEnd(process.destroyForcibly());
                     process = null;
                 }
                 startIfDown();

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.foreflow.agent.server.HostFiles;
 import io.foreflow.agent.server.HostSettings;
 import io.foreflow.common.Json;
+import io.foreflow.common.Processes;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.StatusClient;
@@ -164,8 +165,10 @@ class KeptCallIT {
     }
 
     private static void killWithChildren(List<ProcessHandle> started) {
-        List<ProcessHandle> children =
-                started.stream().flatMap(ProcessHandle::descendants).toList();
+        List<ProcessHandle> children = started.stream()
+                .map(Processes::descendantsOf)
+                .flatMap(List::stream)
+                .toList();
         started.forEach(ProcessHandle::destroyForcibly);
         children.forEach(ProcessHandle::destroyForcibly);
     }

@@ -2,6 +2,7 @@ package io.foreflow.controller.switches;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
+import io.foreflow.common.Processes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ record LinuxPorts(List<String> names, Optional<String> namespace) implements Por
                 .completeOnTimeout(process, LIMIT_SECONDS, TimeUnit.SECONDS)
                 .thenRun(() -> process.toHandle().destroyForcibly());
         String answer = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (process.onExit().join().exitValue() != 0) {
+        if (Processes.awaitEnd(process) != 0) {
             throw new IOException(
                     String.join(" ", command) + ": " + (answer.isBlank() ? "it gave no answer" : answer.strip()));
         }

@@ -3,6 +3,7 @@ package io.foreflow.controller.switches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.foreflow.common.Processes;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.switches.PortSource.Port;
 import java.io.IOException;
@@ -58,7 +59,7 @@ class RealPortsTest {
 
     @AfterEach
     void stopServer() {
-        snmpd.destroyForcibly().onExit().join();
+        Processes.awaitEnd(snmpd.destroyForcibly());
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.cluster;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.Processes;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.lab.harness.routers.RouterPlan;
 import io.foreflow.lab.harness.routers.Routers;
@@ -55,7 +56,7 @@ public final class FabricOption {
         ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
         builder.environment().put(INSIDE_VARIABLE, "1");
         builder.environment().put("PATH", Shell.PATH);
-        return builder.start().onExit().join().exitValue();
+        return Processes.awaitEnd(builder.start());
     }
 
     /** Call before anything starts on the layout. */

@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.framework;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.Processes;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.lab.harness.cluster.Blueprint;
 import io.foreflow.lab.harness.cluster.HostLayout;
@@ -106,7 +107,7 @@ public final class UpCommand implements Callable<Integer> {
                 .start();
         Thread abandon = new Thread(() -> {
             keeper.destroy();
-            keeper.onExit().join();
+            Processes.awaitEnd(keeper);
         });
         Runtime.getRuntime().addShutdownHook(abandon);
         try (InputStream said = Files.newInputStream(log)) {

@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.launch;
 
+import io.foreflow.common.Processes;
 import io.foreflow.common.settings.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +67,7 @@ public final class Child {
         List<ProcessHandle> all =
                 children.stream().flatMap(child -> child.family().stream()).toList();
         all.forEach(ProcessHandle::destroyForcibly);
-        children.forEach(child -> child.process.onExit().join());
+        children.forEach(child -> Processes.awaitEnd(child.process));
     }
 
     /** Starts it again with the same command, unless it is running. */
@@ -79,7 +80,7 @@ public final class Child {
     /** The process, and then its descendants. */
     public List<ProcessHandle> family() {
         Process present = process;
-        return Stream.concat(Stream.of(present.toHandle()), present.descendants())
+        return Stream.concat(Stream.of(present.toHandle()), Processes.descendantsOf(present.toHandle()).stream())
                 .toList();
     }
 
@@ -88,11 +89,9 @@ public final class Child {
         List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s " + signal + " \"$@\"", "kill"));
         processes.stream().filter(ProcessHandle::isAlive).forEach(each -> command.add(Long.toString(each.pid())));
         try {
-            new ProcessBuilder(command)
+            Processes.awaitEnd(new ProcessBuilder(command)
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .onExit()
-                    .join();
+                    .start());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.launch;
 
 import io.foreflow.common.FileTrees;
+import io.foreflow.common.Processes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -67,7 +68,7 @@ final class Janitor {
         String entry = MARK_VARIABLE + "=" + mark + "\0";
         return ProcessHandle.allProcesses()
                 .filter(process -> environmentOf(process).contains(entry))
-                .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
+                .flatMap(process -> Stream.concat(Stream.of(process), Processes.descendantsOf(process).stream()))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package io.foreflow.lab.harness.launch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.FileTrees;
+import io.foreflow.common.Processes;
 import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import java.io.File;
@@ -167,7 +168,7 @@ public final class Sandbox implements AutoCloseable {
         closed = true;
         try {
             janitor.getOutputStream().close();
-            janitor.onExit().join();
+            Processes.awaitEnd(janitor);
             // In case the janitor was itself killed.
             killAll();
             FileTrees.delete(bulkRoot);

@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.routers;
 
+import io.foreflow.common.Processes;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
@@ -24,7 +25,7 @@ public final class Shell {
         builder.environment().put("PATH", PATH);
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (process.onExit().join().exitValue() != 0) {
+        if (Processes.awaitEnd(process) != 0) {
             throw new IOException(output.strip());
         }
         return output;

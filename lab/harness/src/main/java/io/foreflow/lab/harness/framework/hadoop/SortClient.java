@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.framework.hadoop;
 
+import io.foreflow.common.Processes;
 import io.foreflow.lab.harness.framework.JobOutcome;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Sandbox;
@@ -40,7 +41,7 @@ final class SortClient {
 
     /** Waits for it. Times count from {@code zeroMillis} on the wall clock, and leave out the validation. */
     JobOutcome outcome(long zeroMillis) {
-        child.process().onExit().join();
+        Processes.awaitEnd(child.process());
         Properties result = new Properties();
         try (InputStream in = Files.newInputStream(resultFile)) {
             result.load(in);
