@@ -412,3 +412,4 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A `server` that named a web page could not be corrected](wrong-server-cannot-be-corrected.md)
 - [A wrong `nights.start` or `time_zone` dropped stored runs for good](wrong-start-drops-runs.md)
 - [Jobs were stored as failed after YARN's clock went back](yarn-clock-steps-back-fails-jobs.md)
+- [The lab waited for, and killed the children of, whoever had a dead child's id](lab-mistakes-a-reused-process-id.md)

@@ -16,6 +16,7 @@ import io.foreflow.agent.server.AgentCommand;
 import io.foreflow.agent.server.HostFiles;
 import io.foreflow.agent.server.HostSettings;
 import io.foreflow.common.Json;
+import io.foreflow.common.Processes;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
@@ -75,8 +76,10 @@ class HandoverIT {
 
     @AfterEach
     void stop() throws IOException {
-        List<ProcessHandle> children =
-                started.stream().flatMap(ProcessHandle::descendants).toList();
+        List<ProcessHandle> children = started.stream()
+                .map(Processes::descendantsOf)
+                .flatMap(List::stream)
+                .toList();
         started.forEach(ProcessHandle::destroyForcibly);
         children.forEach(ProcessHandle::destroyForcibly);
         client.close();
