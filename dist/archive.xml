@@ -1,4 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
+<!-- Root unpacks this and others run it. So every mode is given, and every directory has an entry: otherwise the
+     umask of the build, or of tar, would decide who can read them. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>archive</id>
   <formats>
@@ -24,10 +26,15 @@
     <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>agent</include>
+        <include>controller</include>
+        <include>lab</include>
         <include>*/jvm.options</include>
         <include>lab/*.options</include>
         <include>docs/**</include>
@@ -37,19 +44,41 @@
     <fileSet>
       <directory>src/main</directory>
       <outputDirectory>.</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
       <excludes>
         <exclude>yarn/node-health.sh</exclude>
+      </excludes>
+    </fileSet>
+    <!-- These two take no file, and only make an entry. -->
+    <fileSet>
+      <directory>src</directory>
+      <outputDirectory>lib</outputDirectory>
+      <directoryMode>0755</directoryMode>
+      <excludes>
+        <exclude>**/*</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>src</directory>
+      <outputDirectory>lib/native</outputDirectory>
+      <directoryMode>0755</directoryMode>
+      <excludes>
+        <exclude>**/*</exclude>
       </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
+      <fileMode>0644</fileMode>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
     <!-- Otherwise these libraries unpack themselves into /tmp at each start, which may be full or noexec. -->
     <dependencySet>
       <outputDirectory>lib/native</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
         <include>io.netty:netty-transport-native-epoll</include>
@@ -58,6 +87,13 @@
       <unpack>true</unpack>
       <unpackOptions>
         <includes>
+          <include>META-INF</include>
+          <include>META-INF/native</include>
+          <include>com</include>
+          <include>com/sun</include>
+          <include>com/sun/jna</include>
+          <include>com/sun/jna/linux-x86-64</include>
+          <include>com/sun/jna/linux-aarch64</include>
           <include>META-INF/native/*.so</include>
           <include>com/sun/jna/linux-x86-64/*.so</include>
           <include>com/sun/jna/linux-aarch64/*.so</include>
