@@ -18,9 +18,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One resource manager's list of applications, in YARN's format or that of Spark's standalone master, or a saved log of runs. */
 final class JobSource {
+    private static final Logger LOG = LoggerFactory.getLogger(JobSource.class);
+
     private static final int TIMEOUT_MILLIS = 5000;
     private static final int TEXT_MAX_CHARACTERS = 200;
     /** Allows for the difference between two machines' clocks. */
@@ -39,6 +43,7 @@ final class JobSource {
     final String url;
     private Set<String> runningIds = Set.of();
     private long listingCount;
+    private boolean areEndsFailing;
 
     JobSource(String url) {
         this.url = url;
@@ -61,6 +66,7 @@ final class JobSource {
     /**
      * Blocks. YARN keeps thousands of old applications, and is asked to leave out those that ended before the given time. If its
      * clock goes back, that hides new ends too. So it is asked for all when a running one goes missing, and now and then.
+     * It is also asked for all while the time is 0. A longer listing may time out, and the shorter ones then still count.
      */
     List<JobRun> list(long endedSinceMillis) throws IOException {
         if (!url.endsWith("/ws/v1/cluster/apps")) {
@@ -69,13 +75,27 @@ final class JobSource {
         List<JobRun> runs = new ArrayList<>(read(url + "?states=NEW,NEW_SAVING,SUBMITTED,ACCEPTED,RUNNING"));
         Set<String> ranBefore = runningIds;
         runningIds = idsOf(runs);
-        List<JobRun> ended = endedSince(endedSinceMillis - OVERLAP_MILLIS);
-        boolean isAnyMissing = !idsOf(ended)
-                .containsAll(ranBefore.stream()
-                        .filter(id -> !runningIds.contains(id))
-                        .toList());
         listingCount++;
-        runs.addAll(isAnyMissing || listingCount % LISTINGS_PER_FULL_ONE == 0 ? endedSince(0) : ended);
+        boolean isFirst = endedSinceMillis == 0;
+        List<JobRun> ended = List.of();
+        try {
+            ended = endedSince((isFirst ? System.currentTimeMillis() : endedSinceMillis) - OVERLAP_MILLIS);
+            boolean isAnyMissing = !idsOf(ended)
+                    .containsAll(ranBefore.stream()
+                            .filter(id -> !runningIds.contains(id))
+                            .toList());
+            if (isFirst || isAnyMissing || listingCount % LISTINGS_PER_FULL_ONE == 0) {
+                ended = endedSince(0);
+            }
+            areEndsFailing = false;
+        } catch (IOException e) {
+            if (!areEndsFailing) {
+                LOG.warn(
+                        "Cannot list all the jobs that have ended at {}, so some may be missed: {}", url, e.toString());
+            }
+            areEndsFailing = true;
+        }
+        runs.addAll(ended);
         return runs;
     }
 

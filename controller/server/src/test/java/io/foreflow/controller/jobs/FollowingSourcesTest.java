@@ -124,6 +124,31 @@ class FollowingSourcesTest {
     }
 
     @Test
+    void aJobAndItsEndAreFoundThoughYarnCannotListAllEnds() throws IOException {
+        AtomicLong endMillis = new AtomicLong();
+        HttpServer yarn = yarnWithOneJob(endMillis, 1);
+        try {
+            JobSource source = new JobSource(urlOf(yarn));
+            assertThat(source.list(0)).extracting(JobRun::getEndMillis).containsExactly(0L);
+            endMillis.set(System.currentTimeMillis());
+
+            assertThat(source.list(0)).extracting(JobRun::getEndMillis).containsExactly(endMillis.get());
+        } finally {
+            yarn.stop(0);
+        }
+    }
+
+    @Test
+    void aRunningJobIsFoundThoughYarnCanListNoEnds() throws IOException {
+        HttpServer yarn = yarnWithOneJob(new AtomicLong(), Long.MAX_VALUE);
+        try {
+            assertThat(new JobSource(urlOf(yarn)).list(HOUR_MILLIS)).hasSize(1);
+        } finally {
+            yarn.stop(0);
+        }
+    }
+
+    @Test
     void anOrderToForgetThatADeposedLeaderTookIsSaidToBeUncertain(@TempDir Path directory) throws IOException {
         log.apply(RunLogChange.newBuilder()
                 .addRuns(JobRun.newBuilder().setId("app-1").setStartMillis(1).setEndMillis(2))
@@ -159,8 +184,12 @@ class FollowingSourcesTest {
         }
     }
 
-    /** The job runs while its end is 0. */
     private static HttpServer yarnWithOneJob(AtomicLong endMillis) throws IOException {
+        return yarnWithOneJob(endMillis, 0);
+    }
+
+    /** The job runs while its end is 0. A listing of ends fails if it reaches back to the given time. */
+    private static HttpServer yarnWithOneJob(AtomicLong endMillis, long tooFarMillis) throws IOException {
         HttpServer yarn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         yarn.createContext("/", exchange -> {
             String[] query = exchange.getRequestURI().getQuery().split("=", 2);
@@ -168,7 +197,8 @@ class FollowingSourcesTest {
             boolean listed = query[0].equals("states") ? end == 0 : end >= Long.parseLong(query[1]);
             String application = "{\"id\": \"a\", \"startedTime\": 1000, \"finishedTime\": " + end + "}";
             exchange.getResponseHeaders().set("Connection", "close");
-            exchange.sendResponseHeaders(200, 0);
+            boolean fails = !query[0].equals("states") && Long.parseLong(query[1]) <= tooFarMillis;
+            exchange.sendResponseHeaders(fails ? 504 : 200, 0);
             try (OutputStream body = exchange.getResponseBody()) {
                 body.write(("{\"apps\": {\"app\": [" + (listed ? application : "") + "]}}").getBytes(UTF_8));
             }
