@@ -40,8 +40,13 @@ record RemoteAgent(String name, int host, Address address, Optional<Path> adminT
 
     /** Never fails: the answer of an agent that cannot be reached, or that is another host's, is a missing node. */
     CompletableFuture<JsonNode> get(String uri) {
-        return status().thenCombine(read(uri), (status, answer) -> answer)
-                .exceptionally(failure -> MissingNode.getInstance());
+        return ask(uri).thenApply(answer -> answer.orElse(MissingNode.getInstance()));
+    }
+
+    /** The same, but empty for such an agent. A missing node is then a page that the agent does not have. */
+    CompletableFuture<Optional<JsonNode>> ask(String uri) {
+        return status().thenCombine(read(uri), (status, answer) -> Optional.of(answer))
+                .exceptionally(failure -> Optional.empty());
     }
 
     /** Never fails. */

@@ -8,6 +8,7 @@ import io.foreflow.common.status.StatusClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,15 +23,18 @@ public final class VerdictCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         try (StatusClient client = targets.newClient()) {
             List<RemoteAgent> agents = targets.resolve(client);
-            List<JsonNode> answers = RemoteAgent.askEach(agents, agent -> agent.get("/api/observed"));
+            List<Optional<JsonNode>> answers = RemoteAgent.askEach(agents, agent -> agent.ask("/api/observed"));
             Map<String, ObservedWaits.Summary> byHost = new LinkedHashMap<>();
             for (int i = 0; i < agents.size(); i++) {
-                if (answers.get(i).isObject()) {
+                Optional<JsonNode> answer = answers.get(i);
+                if (answer.filter(JsonNode::isObject).isPresent()) {
                     byHost.put(
-                            agents.get(i).name(),
-                            Json.MAPPER.convertValue(answers.get(i), ObservedWaits.Summary.class));
+                            agents.get(i).name(), Json.MAPPER.convertValue(answer.get(), ObservedWaits.Summary.class));
                 } else {
-                    agents.get(i).report(Reply.text(503, "no answer, so it is left out"));
+                    String why = answer.isEmpty()
+                            ? "no answer"
+                            : "it measures nothing, as when it only forwards or is too old";
+                    agents.get(i).report(Reply.text(503, why + ", so it is left out"));
                 }
             }
             Verdict.of(byHost).forEach(System.out::println);

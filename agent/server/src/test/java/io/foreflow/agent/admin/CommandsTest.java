@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 import picocli.CommandLine;
 
 /** The operator's commands, against a status port that says what each test likes. */
@@ -150,6 +152,20 @@ class CommandsTest {
         host.agentConfig("tls: {authority: certs/authority.pem, certificate: certs/agent0.pem, key: certs/agent0.key}");
         assertThat(drain("--certs", certificates.toString())).isOne();
         assertThat(drains).hasValue(0);
+    }
+
+    @Test
+    @StdIo
+    void aVerdictTellsAnAgentThatMeasuresNothingFromOneThatDoesNotAnswer(StdErr said) {
+        assertThat(verdict()).isOne();
+        assertThat(said.capturedString()).containsOnlyOnce("no answer");
+        listen();
+        assertThat(verdict()).isOne();
+        assertThat(said.capturedString()).containsOnlyOnce("no answer").containsOnlyOnce("measures nothing");
+    }
+
+    private int verdict() {
+        return new CommandLine(new VerdictCommand()).execute("--config", config.toString());
     }
 
     private void listen() {
