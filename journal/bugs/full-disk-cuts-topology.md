@@ -8,6 +8,6 @@
 
 **Fix.** `Main` asks after every command, so `import`, `rules` and `settings` are mended too.
 
-**Cost.** A command whose reader has gone, as with `| head`, may now say so and exit with 2.
+**Cost.** A command whose reader had gone, as with `| head`, said so too, which was [mended later](closed-pipe-prints-write-error.md).
 
 **Test.** `ArchiveIT.outputThatCannotBeWrittenFailsTheCommand`.

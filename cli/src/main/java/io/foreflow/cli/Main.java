@@ -26,6 +26,9 @@ import io.foreflow.lab.harness.run.RunCommand;
 import io.foreflow.lab.harness.scatter.ScatterCommand;
 import io.foreflow.lab.simulator.SimulateCommand;
 import io.foreflow.lab.traces.ImportCommand;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -43,6 +46,8 @@ import picocli.CommandLine.ScopeType;
         synopsisSubcommandLabel = "COMMAND")
 public final class Main {
     private static final int BAD_INPUT = 2;
+    /** What a shell reports of a program that SIGPIPE has ended, as before {@code | head}. */
+    private static final int READER_GONE = 141;
 
     private static final List<Class<?>> COMMANDS = List.of(
             // Try it on real jobs.
@@ -88,10 +93,22 @@ public final class Main {
         int status = commandLine(args).execute(args);
         // A PrintStream throws nothing, and what was printed may be a file that is about to replace a good one.
         if (status == 0 && System.out.checkError()) {
-            System.err.println("foreflow: cannot write to standard output, so what was printed is incomplete");
-            status = BAD_INPUT;
+            if (isOutputAPipe()) {
+                status = READER_GONE;
+            } else {
+                System.err.println("foreflow: cannot write to standard output, so what was printed is incomplete");
+                status = BAD_INPUT;
+            }
         }
         System.exit(status);
+    }
+
+    private static boolean isOutputAPipe() {
+        try {
+            return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     static CommandLine commandLine(String... args) {
