@@ -223,6 +223,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [An agent that restarted with an older `authority.pem` still let a shut-out node in](agent-forgets-shut-out.md)
 - [An agent stays with a controller's old machine after its name has moved](agent-keeps-old-machine-of-moved-name.md)
 - [An agent with a JMX or debugger port could not be drained](agent-with-jmx-cannot-be-drained.md)
+- [Under a strict umask, only root could run the unpacked archive](archive-dirs-take-umask.md)
 - [A client that had waited 67 s at the barrier missed the service's return](barrier-outlasts-outage-aborts-job.md)
 - [One block was loaded over and over](block-loaded-for-ever.md)
 - [A handshake that the client broke off was logged as a fault of the cipher](broken-off-handshake-blames-cipher.md)
@@ -234,6 +235,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`check` passed a run that was cut off, on an earlier run's history](check-passes-earlier-run.md)
 - [`check` passed a history whose end was zeros](check-passes-zeroed-history.md)
 - [A spare record that was removed was not written again while `state` was unreadable](cleaned-spare-not-written-again.md)
+- [`status | head` printed a write error](closed-pipe-prints-write-error.md)
 - [A closed socket kept its mark](closed-socket-keeps-mark.md)
 - [After a cut of 35 s, a reducer waited for Spark's two minutes](cut-stalls-reducer.md)
 - [A damaged, unreadable or older record of shut-outs cost more than it had to](damaged-record-never-replaced.md)
@@ -362,6 +364,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A shuffle that was written again was refused from a slow disk](rewritten-shuffle-refused-on-slow-disk.md)
 - [The upgrade from 32c34be, run as root, left the port closed](root-drain-kills-old-host.md)
 - [After a flap, a spine's marks left through the wrong port](route-loop-picks-wrong-port.md)
+- [The manual did not say that `--forget` is final](saved-runs-cannot-undo-forget.md)
 - [`scatter report` deleted folders that it had not made](scatter-report-deletes-logs.md)
 - [Under a supervisor of 32c34be, only the first drain kept the ports open](second-drain-closes-old-supervisors-port.md)
 - [For 11 days after a recovery, two more gave the same term](second-recover-reuses-epoch.md)
@@ -376,6 +379,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [Agents left their relays because the leader was slow, and stayed away while it was](slow-leader-empties-the-relays.md)
 - [A leader on a slow link kept office while its agents were mostly unguided](slow-link-keeps-office.md)
 - [Agents never left a relay that was too slow for a lease](slow-relay-never-left.md)
+- [A ResourceManager that was slow to list all ends yielded no job at all](slow-yarn-yields-no-names.md)
 - [`doctor` could miscount connections that go around the agent](socket-table-repeats-and-skips.md)
 - [A node that restarted with an older `authority.pem` let a shut-out host back in](stale-authority-at-restart.md)
 - [A restart with a stale `authority.pem` in mid-change lost the later drop](stale-restart-loses-the-drop.md)
@@ -405,8 +409,10 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A node that could not read its record forgot a shut-out at a restart](unreadable-state-forgets-shut-out.md)
 - [An unrelated service was refused as a replacement](unrelated-service-refused-as-replacement.md)
 - [`mode` confirmed a change that had nowhere to be saved](unsaved-mode-confirmed.md)
+- [The changelog had `doctor` look for a jar that was not installed yet](upgrade-doctor-before-jar.md)
 - [The changelog lacked a step for `export $(...)` in `spark-env.sh`](upgrade-refuses-exported-env.md)
 - [A new archive unpacked into the running release's directory](upgrade-unpacks-over-old-release.md)
+- [`verdict` said "no answer" of an agent that had answered](verdict-says-no-answer-of-old-agent.md)
 - [A supervisor that woke from a pause took its live agent's marks off](waking-supervisor-unmarks-successor.md)
 - [A weak link with room never quite settles](weak-link-with-room-never-settles.md)
 - [A `server` that named a web page could not be corrected](wrong-server-cannot-be-corrected.md)
