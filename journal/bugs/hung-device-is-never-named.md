@@ -13,4 +13,5 @@ read. A device that nobody is using is not found hung until somebody does. `doct
 
 Its case later failed four times in a row, since `doctor` had said nothing after 15 s. High load was the first guess, and wrong. The waiting thread looked at the counters
 every 50 ms, and `DiskAccess` starts its limit anew for a thread that has used 100 ms of processor time. That is the likely cause, though the thread's time was not measured.
-`doctor` now looks every 500 ms. It took 7.4 s where it had taken 11 s or more, and the case passed three times of three. A busy device can cost it half a second. No unit test shows this.
+A first fix looked every 500 ms, which took 7.4 s where it had taken 11 s or more, but left the cause. `DiskAccess` now discounts what a thread has used whenever it finds it asleep,
+and the looks are 50 ms apart again. Without that, `DiskAccessTest.givesUpAnAccessThatOnlyPolls` was never given up.

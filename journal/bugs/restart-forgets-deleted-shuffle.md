@@ -28,6 +28,6 @@ The suspicion is wrong if a live shuffle is out of the agent's sight, and a conn
 Without a list, a file that is found nowhere may be live in a directory outside `framework.disks`, and setting its request aside would hold a live fetch for up to 100 s.
 [Two ways to know more](tidied-mount-point-refuses-live-blocks.md) were considered, and neither was built. A guess from the executor's other files was built, and [taken out again](guessed-layout-holds-live-block.md).
 
-**Cost.** A fetch of a file that is really lost fails later on a busy connection, after 100 s at most. A fetch to disk cannot wait, and still reaches the service in this case.
+**Cost.** A fetch of a file that is really lost fails later on a busy connection, after 100 s at most. A fetch to disk cannot wait, and still reaches the service in this case: `DispatcherTest.aDownloadOfAFileThatIsPerhapsDeletedSparesABusyConnection` is expected to fail.
 
 **Test.** `SparkAdapterTest.suspectsADeletionThatCameBeforeItStarted`, `suspectsTheRetryOfAFileThatIsNowhereAndWasNeverSent`, `suspectsNoShuffleThatIsNowhereOnceTheServerHasSentAnyOfIt`, `DispatcherTest.aRequestForADeletedFileFailsAloneAtOnce` and `aRequestDoesNotGoOnWaitingForItsDiskOnceItsFileIsDeleted`.

@@ -16,7 +16,7 @@ public final class DiskAccess {
     private static final int ANSWER_SECONDS = 5;
     private static final long POLL_MILLIS = 250;
 
-    /** More than a thread uses within its limit if it only polls. */
+    /** More than a thread that polls uses between two of its sleeps. */
     private static final long PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** An access may make another, which has its own limit, and which it may do without. */
@@ -58,6 +58,10 @@ public final class DiskAccess {
                 return task.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {
                 long nowUsedNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
+                if (thread.getState() == Thread.State.TIMED_WAITING) {
+                    // It polls, and what its looks use is no progress.
+                    usedNanos = nowUsedNanos;
+                }
                 if (nowUsedNanos - usedNanos >= PROGRESS_NANOS || WAITING.contains(thread)) {
                     usedNanos = nowUsedNanos;
                     stillMillis = 0;

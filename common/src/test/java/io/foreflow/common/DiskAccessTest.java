@@ -17,6 +17,21 @@ class DiskAccessTest {
         disk.countDown();
     }
 
+    /** Its looks use a fifth of a processor, which within its limit adds up to what would be progress. */
+    @Test
+    void givesUpAnAccessThatOnlyPolls() {
+        CountDownLatch disk = new CountDownLatch(1);
+        long endNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+        assertThatThrownBy(() -> DiskAccess.within(2, () -> {
+                    while (!disk.await(8, TimeUnit.MILLISECONDS) && System.nanoTime() - endNanos < 0) {
+                        spinUntil(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(2));
+                    }
+                    return "never given up";
+                }))
+                .hasMessageContaining("has not answered in 2 s");
+        disk.countDown();
+    }
+
     @Test
     void waitsForOneThatCanDoWithoutAnotherThatStandsStill() throws IOException {
         CountDownLatch disk = new CountDownLatch(1);
@@ -35,11 +50,15 @@ class DiskAccessTest {
     void waitsForOneThatIsOnlySlow() throws IOException {
         long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(4);
         assertThat(DiskAccess.within(3, () -> {
-                    while (System.nanoTime() - endNanos < 0) {
-                        Thread.onSpinWait();
-                    }
+                    spinUntil(endNanos);
                     return "read";
                 }))
                 .isEqualTo("read");
+    }
+
+    private static void spinUntil(long endNanos) {
+        while (System.nanoTime() - endNanos < 0) {
+            Thread.onSpinWait();
+        }
     }
 }

@@ -22,9 +22,6 @@ final class FileChecks {
 
     private static final int QUEUED_EVENTS_MIN = 16_384;
 
-    /** More frequent looks cost a new JVM so much processor time that {@link DiskAccess} takes them for progress. */
-    private static final long DEVICE_POLL_MILLIS = 500;
-
     private final Findings findings;
     private final Path inotifyLimits;
 
@@ -92,8 +89,8 @@ final class FileChecks {
             DiskAccess.inTime(() -> {
                         // The first call only notes how far the device has got.
                         BlockDevice device = new BlockDevice(directory);
-                        device.awaitProgress(DEVICE_POLL_MILLIS);
-                        device.awaitProgress(DEVICE_POLL_MILLIS);
+                        device.awaitProgress();
+                        device.awaitProgress();
                         try (Stream<Path> listing = Files.list(directory)) {
                             return listing.filter(entry -> Files.isDirectory(entry)
                                             && !Files.isReadable(entry)

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The serving side, with the real scheduler as a first-come gate of two streams. */
 class DispatcherTest {
@@ -387,6 +388,17 @@ class DispatcherTest {
 
         assertThat(link.server.written).containsExactly("get a 50", request);
         assertThat(link.client.written).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No download may overtake another, so none is set aside",
+            withExceptions = AssertionError.class)
+    void aDownloadOfAFileThatIsPerhapsDeletedSparesABusyConnection() {
+        Link link = new Link().ask("get a 50").ask("gone-perhaps-download b 10");
+        timers.passMillis(1000);
+
+        assertThat(link.server.written).containsExactly("get a 50");
     }
 
     @Test

@@ -45,15 +45,10 @@ public final class BlockDevice {
 
     /** Blocks while the file system hangs, or the device has had work and has completed none since the last call. */
     public void awaitProgress() {
-        awaitProgress(POLL_MILLIS);
-    }
-
-    /** The same, with that long between looks. */
-    public void awaitProgress(long pollMillis) {
         long before = completed;
         try {
             while (look().filter(now -> now == before).isPresent()) {
-                Thread.sleep(pollMillis);
+                Thread.sleep(POLL_MILLIS);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
