@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
 
 /** How an operator's command finds the leading controller, as a picocli mixin. */
 final class LeaderOptions {
+    private static final int FORBIDDEN = 403;
     private static final int UNAVAILABLE = 503;
     /** A busy leader may need seconds to work out the report of a night of thousands of jobs. */
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -98,17 +99,25 @@ final class LeaderOptions {
                         });
             }
             Reply refusal = null;
+            boolean isForbidden = false;
             for (int i = 0; i < addresses.size(); i++) {
                 Reply reply = replies.take();
                 if (reply.code() == Reply.OK) {
                     return reply.body();
+                } else if (reply.code() == FORBIDDEN) {
+                    isForbidden = true;
                 } else if (reply.code() != UNAVAILABLE) {
                     refusal = reply;
                 }
             }
-            throw refusal == null
-                    ? new NoLeaderException(addresses, causesAt(addresses, bodies, unreachable))
-                    : new BadInputException(refusal.body().strip());
+            if (refusal != null) {
+                throw new BadInputException(refusal.body().strip());
+            }
+            // Followers refuse the leader's token too, which must not hide what the leader said.
+            String causes = causesAt(addresses, bodies, unreachable);
+            throw isForbidden
+                    ? new BadInputException("no controller confirms the request" + causes)
+                    : new NoLeaderException(addresses, causes);
         }
     }
 

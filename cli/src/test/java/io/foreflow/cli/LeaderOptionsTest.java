@@ -29,6 +29,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class LeaderOptionsTest {
@@ -88,6 +90,30 @@ class LeaderOptionsTest {
         assertThatThrownBy(() -> askForStories(Reply.json(List.of(Map.of("name", "app/0", "holdups", List.of())))))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("another release");
+    }
+
+    /** Without TLS each replica has a token of its own, and the command is given the leader's. */
+    @ParameterizedTest
+    @ValueSource(ints = {404, 503})
+    @Timeout(120)
+    void aFollowerThatRefusesTheTokenDoesNotHideTheLeadersAnswer(int code) throws IOException {
+        try (Ports ports = new Ports();
+                StatusServer leader = new StatusServer();
+                StatusServer follower = new StatusServer()) {
+            Address first = Address.loopback(ports.next());
+            Address second = Address.loopback(ports.next());
+            leader.get("/", Runnable::run, query -> Reply.text(code, "the leader's answer"))
+                    .listen(Optional.of(first), Network.PLAIN, Optional.empty());
+            follower.get(
+                            "/",
+                            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS),
+                            query -> Reply.text(403, "wrong token"))
+                    .listen(Optional.of(second), Network.PLAIN, Optional.empty());
+
+            assertThatThrownBy(() ->
+                            parse("--controllers=" + first + "," + second).get("/", new TypeReference<String>() {}))
+                    .hasMessageContaining("the leader's answer");
+        }
     }
 
     private static void askForStories(Reply reply) throws IOException, InterruptedException {

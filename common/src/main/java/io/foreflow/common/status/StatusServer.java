@@ -80,6 +80,12 @@ public final class StatusServer implements AutoCloseable {
         return add(path, false, owner, handler);
     }
 
+    /** A {@link #get} that answers when it is done, however long that takes. */
+    public StatusServer slowGet(String path, Executor owner, Function<Map<String, String>, Reply> handler) {
+        routes.put(path, new Route(false, true, on(owner, handler)));
+        return this;
+    }
+
     /** A POST that changes state. It takes an operator's certificate or, without TLS, the node's admin token. */
     public StatusServer action(String path, Executor owner, Function<Map<String, String>, Reply> handler) {
         return add(path, true, owner, handler);
@@ -147,12 +153,12 @@ public final class StatusServer implements AutoCloseable {
 
     private StatusServer add(
             String path, boolean changesState, Executor owner, Function<Map<String, String>, Reply> handler) {
-        routes.put(
-                path,
-                new Route(
-                        changesState,
-                        false,
-                        query -> CompletableFuture.supplyAsync(() -> handler.apply(query), owner)));
+        routes.put(path, new Route(changesState, false, on(owner, handler)));
         return this;
+    }
+
+    private static Function<Map<String, String>, CompletableFuture<Reply>> on(
+            Executor owner, Function<Map<String, String>, Reply> handler) {
+        return query -> CompletableFuture.supplyAsync(() -> handler.apply(query), owner);
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.TextFormat;
 import io.foreflow.common.Json;
 import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
@@ -35,10 +36,13 @@ final class JobSource {
     private static final Set<String> SPARK_LIVE_STATES = Set.of("WAITING", "RUNNING", "UNKNOWN");
 
     /** A leader prints a later release's fields by number. Any other unknown field is still an error. */
-    private static final Pattern NUMBERED = Pattern.compile("(?m)^( *)\\d+(: .*| \\{$(?s:.*?)^\\1\\})");
+    private static final Pattern NUMBERED = Pattern.compile("(?m)^( *)\\d+(:? \\{$(?s:.*?)^\\1\\}|: .*)");
 
     private static final Pattern FAILURE_REPORTED =
             Pattern.compile("(?m)^  " + JobRun.FAILURE_REPORTED_FIELD_NUMBER + ":");
+
+    private static final Pattern ALSO_START =
+            Pattern.compile("(?m)^  " + Forgetting.ALSO_START_MILLIS_FIELD_NUMBER + ":(?= \\d+$)");
 
     final String url;
     private Set<String> runningIds = Set.of();
@@ -59,6 +63,7 @@ final class JobSource {
             String named = FAILURE_REPORTED
                     .matcher(new String(in.readAllBytes(), StandardCharsets.UTF_8))
                     .replaceAll("  failure_reported:");
+            named = ALSO_START.matcher(named).replaceAll("  also_start_millis:");
             return TextFormat.parse(NUMBERED.matcher(named).replaceAll(""), RunLogChange.class);
         }
     }

@@ -13,6 +13,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -53,12 +54,15 @@ public final class JobWatch implements AutoCloseable {
         status.get("/api/forecast", threads, query -> asLeader(() -> Reply.json(foresight.forecast())))
                 .get("/api/jobs", threads, query -> asLeader(() -> Reply.json(foresight.learnt())))
                 .get("/api/night", threads, query -> asLeader(() -> night(query.getOrDefault("back", "0"))))
-                .get(
+                .slowGet(
                         "/api/runs.txt",
                         threads,
                         query -> asLeader(
                                 () -> Reply.text(Reply.OK, TextFormat.printer().printToString(foresight.runs()))))
-                .action("/api/jobs/forget", threads, query -> asLeader(() -> forget(query.getOrDefault("name", ""))));
+                .slowAction(
+                        "/api/jobs/forget",
+                        query -> CompletableFuture.supplyAsync(
+                                () -> asLeader(() -> forget(query.getOrDefault("name", ""))), threads));
         gauge(
                 status,
                 "end.seconds",
@@ -152,7 +156,8 @@ public final class JobWatch implements AutoCloseable {
 
     private synchronized Reply forget(String pattern) {
         long runs = foresight.countRuns(pattern);
-        if (runs == 0) {
+        // Another replica may have kept the runs of an earlier order.
+        if (runs == 0 && !foresight.hasForgotten(pattern)) {
             return Reply.text(404, "no run matches '" + pattern + "'");
         }
         try {
@@ -163,7 +168,9 @@ public final class JobWatch implements AutoCloseable {
                     503,
                     "this replica lost office while it stored the order. The runs may yet be forgotten; ask again to be sure");
         }
-        return Reply.text(Reply.OK, "forgot " + runs + " run(s)");
+        return Reply.text(
+                Reply.OK,
+                "forgot " + runs + " run(s)" + (runs == 0 ? "; an earlier order for '" + pattern + "' stands" : ""));
     }
 
     private void gauge(StatusServer status, String name, String description, ToDoubleFunction<Forecast> value) {

@@ -26,7 +26,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FollowingSourcesTest {
     private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+    private static final String FORGET = "/api/jobs/forget?name=app-1";
 
     private final RunLog log = new RunLog();
 
@@ -150,34 +154,70 @@ class FollowingSourcesTest {
 
     @Test
     void anOrderToForgetThatADeposedLeaderTookIsSaidToBeUncertain(@TempDir Path directory) throws IOException {
-        log.apply(RunLogChange.newBuilder()
-                .addRuns(JobRun.newBuilder().setId("app-1").setStartMillis(1).setEndMillis(2))
-                .build());
-        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
         JobWatch.Leader deposed = new Leading() {
             @Override
             public void commit(RunLogChange change) {
                 throw new CompletionException(new NotLeaderException(1));
             }
         };
-        Optional<Path> token = Optional.of(directory.resolve("token"));
 
+        Reply reply = ask(deposed, FORGET, directory);
+
+        assertThat(reply.code()).isEqualTo(503);
+        assertThat(reply.body()).contains("may yet be forgotten");
+    }
+
+    @Test
+    void aRepeatedOrderIsStoredThoughThisReplicaHoldsNoneOfItsRuns(@TempDir Path directory) throws IOException {
+        List<RunLogChange> stored = new CopyOnWriteArrayList<>();
+        JobWatch.Leader leader = new Leading() {
+            @Override
+            public void commit(RunLogChange change) {
+                stored.add(change);
+                super.commit(change);
+            }
+        };
+
+        assertThat(ask(leader, FORGET, directory).body()).contains("forgot 1 run");
+        assertThat(ask(leader, FORGET, directory).body()).contains("forgot 0 run");
+        assertThat(ask(leader, FORGET + "0", directory).code()).isEqualTo(404);
+        assertThat(stored).containsExactly(stored.get(0), stored.get(0));
+    }
+
+    /** Other routes say after 2 s that the node does not answer. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/api/runs.txt", FORGET})
+    void aBusyLeaderStillSavesAndForgetsItsRuns(String uri, @TempDir Path directory) throws IOException {
+        JobWatch.Leader busy = new Leading() {
+            @Override
+            public boolean leads() {
+                return new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, 3, TimeUnit.SECONDS)
+                        .join();
+            }
+        };
+
+        assertThat(ask(busy, uri, directory).code()).isEqualTo(Reply.OK);
+    }
+
+    /** The log begins with one run. */
+    private Reply ask(JobWatch.Leader leader, String uri, Path directory) throws IOException {
+        if (log.snapshot().getForgettingsCount() == 0) {
+            log.apply(RunLogChange.newBuilder()
+                    .addRuns(
+                            JobRun.newBuilder().setId("app-1").setStartMillis(1).setEndMillis(2))
+                    .build());
+        }
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, () -> 3, Foresight.Learning.AT_ONCE);
+        Optional<Path> token = Optional.of(directory.resolve("token"));
         try (Ports ports = new Ports();
                 StatusServer status = new StatusServer();
                 StatusClient client = new StatusClient(Network.PLAIN, Duration.ofMinutes(1))) {
             Address address = Address.loopback(ports.next());
-            JobWatch watch = new JobWatch(new JobSettings(List.of(), Nights.DAYS), foresight, deposed, status);
+            JobWatch watch = new JobWatch(new JobSettings(List.of(), Nights.DAYS), foresight, leader, status);
             try {
                 status.listen(Optional.of(address), Network.PLAIN, token);
-                // A busy machine can make any route answer that the node does not.
-                Reply reply = await().atMost(Duration.ofMinutes(1))
-                        .until(
-                                () -> client.post(address, "/api/jobs/forget?name=app-1", token)
-                                        .join(),
-                                answer -> !answer.body().contains("does not answer"));
-
-                assertThat(reply.code()).isEqualTo(503);
-                assertThat(reply.body()).contains("may yet be forgotten");
+                return (uri.startsWith(FORGET) ? client.post(address, uri, token) : client.get(address, uri)).join();
             } finally {
                 watch.close();
             }

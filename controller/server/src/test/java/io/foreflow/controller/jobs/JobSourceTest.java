@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnknownFieldSet;
 import io.foreflow.common.Json;
+import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
+import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +60,32 @@ class JobSourceTest {
 
         Files.writeString(file, saved.replace("failed", "fialed"));
         assertThatThrownBy(source::saved).hasMessageContaining("fialed");
+    }
+
+    @Test
+    void anOrderKeepsTheStartsThatItsLeaderKnewOnlyByNumber(@TempDir Path directory) throws IOException {
+        Forgetting starts = Forgetting.newBuilder()
+                .addAlsoStartMillis(1_830_000_000_008L)
+                .addAlsoStartMillis(1_830_003_600_008L)
+                .build();
+
+        assertThat(savedWith(starts.toByteString(), directory))
+                .isEqualTo(starts.toBuilder().setPattern("b").build());
+    }
+
+    /** Protobuf prints them as a message if they parse as one. */
+    @Test
+    void unknownBytesAreSkippedWhateverTheyLookLike(@TempDir Path directory) throws IOException {
+        assertThat(savedWith(ByteString.fromHex("1a0608011202080a"), directory))
+                .isEqualTo(Forgetting.newBuilder().setPattern("b").build());
+    }
+
+    private static Forgetting savedWith(ByteString unknownFields, Path directory) throws IOException {
+        RunLogChange.Builder log = RunLogChange.newBuilder();
+        log.addForgettingsBuilder().setPattern("b").setUnknownFields(UnknownFieldSet.parseFrom(unknownFields));
+        Path file = Files.writeString(
+                directory.resolve("runs.txt"), TextFormat.printer().printToString(log));
+        return new JobSource(file.toUri().toString()).saved().getForgettings(0);
     }
 
     @Test

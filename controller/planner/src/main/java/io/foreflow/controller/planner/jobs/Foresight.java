@@ -185,15 +185,20 @@ public final class Foresight {
         return log.matching(toStored(pattern)).size();
     }
 
+    /** Whether an order to forget stands that was given with this pattern. */
+    public boolean hasForgotten(String pattern) {
+        return !log.ordersOf(pattern).isEmpty();
+    }
+
     /** The change that drops every run so far of the jobs that match. */
     public RunLogChange forgetting(String pattern) {
         return log.forgetting(toStored(pattern), wallMillis.getAsLong());
     }
 
-    /** Names mean what they do in {@link #learnt}. */
+    /** Names mean what they do in {@link #learnt}, but never more than in an earlier order. */
     private String toStored(String pattern) {
         learner.learn(wallMillis.getAsLong());
-        return learner.routine().names.toStored(pattern, log.runs());
+        return learner.routine().names.toStored(pattern, log.runs(), log.ordersOf(pattern));
     }
 
     private synchronized Tonight tonight(long nowMillis) {

@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner.jobs;
 
+import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -107,9 +108,13 @@ final class JobNames {
      * The pattern of an order to forget. "load #" leaves out "load 1" and "load 2" if those are jobs of their own. A replica
      * of commit 9b87c53a does not, and also takes the start of any id for a match. Where it would so cover more, the pattern
      * is stored in a form that covers nothing there.
+     *
+     * @param earlier the standing orders of this pattern. One that left "load 1" out has dropped what told that job apart
      */
-    String toStored(String pattern, List<JobRun> runs) {
-        if (ambiguous.contains(pattern) && !pattern.endsWith("*")) {
+    String toStored(String pattern, List<JobRun> runs, List<Forgetting> earlier) {
+        boolean didNumbersCount =
+                earlier.stream().anyMatch(order -> order.getPattern().startsWith(NUMBERS_COUNT));
+        if (didNumbersCount || (ambiguous.contains(pattern) && !pattern.endsWith("*"))) {
             return NUMBERS_COUNT + pattern;
         }
         String start = pattern.substring(0, Math.max(0, pattern.length() - 1));
@@ -120,12 +125,16 @@ final class JobNames {
         return isReadWidely ? NARROW + pattern : pattern;
     }
 
-    static boolean matchesStored(String stored, JobRun run) {
+    static String fromStored(String stored) {
         if (stored.startsWith(NUMBERS_COUNT)) {
-            String pattern = stored.substring(NUMBERS_COUNT.length());
-            return matches(pattern, run) && pattern.equals(undated(run.getName()));
+            return stored.substring(NUMBERS_COUNT.length());
         }
-        return matches(stored.startsWith(NARROW) ? stored.substring(NARROW.length()) : stored, run);
+        return stored.startsWith(NARROW) ? stored.substring(NARROW.length()) : stored;
+    }
+
+    static boolean matchesStored(String stored, JobRun run) {
+        String pattern = fromStored(stored);
+        return matches(pattern, run) && (!stored.startsWith(NUMBERS_COUNT) || pattern.equals(undated(run.getName())));
     }
 
     private static boolean isSharedByAllIds(String start, String id) {

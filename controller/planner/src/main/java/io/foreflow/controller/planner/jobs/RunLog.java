@@ -9,7 +9,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The recent runs of jobs. This is all that is stored: dependencies, timings and forecasts are worked out from it. It
@@ -30,6 +32,7 @@ public final class RunLog {
     public synchronized void apply(RunLogChange change) {
         for (Forgetting forgetting : change.getForgettingsList()) {
             runs.values().removeIf(run -> covers(forgetting, run));
+            forgettings.remove(forgetting);
             forgettings.add(forgetting);
         }
         forgettings
@@ -98,7 +101,8 @@ public final class RunLog {
     /**
      * The change that drops every run so far that a {@linkplain JobNames#toStored stored pattern} matches. An order that
      * reached as far as one that is dated ahead would also cover the runs to come. So a few such runs go by their ids, which
-     * every release reads, and more by their starts.
+     * every release reads, and more by their starts. It also covers what earlier orders of the pattern did, since a replica
+     * that could not read them still holds those runs.
      */
     RunLogChange forgetting(String stored, long nowMillis) {
         List<JobRun> matching = matching(stored);
@@ -107,13 +111,35 @@ public final class RunLog {
                 .count();
         List<JobRun> ahead = matching.subList(begun, matching.size());
         long untilMillis = begun == 0 ? 0 : matching.get(begun - 1).getStartMillis();
-        RunLogChange.Builder change = RunLogChange.newBuilder();
-        if (ahead.size() > FORGOTTEN_BY_ID_MAX) {
-            return change.addForgettings(order(stored, untilMillis, ahead)).build();
+        boolean goByIds = ahead.size() <= FORGOTTEN_BY_ID_MAX;
+        Forgetting order = order(stored, untilMillis, goByIds ? List.of() : ahead);
+        RunLogChange.Builder change = RunLogChange.newBuilder()
+                .addForgettings(joined(order, ordersOf(JobNames.fromStored(stored)), nowMillis));
+        if (goByIds) {
+            ahead.forEach(run -> change.addForgettings(order(run.getId(), run.getStartMillis(), List.of())));
         }
-        change.addForgettings(order(stored, untilMillis, List.of()));
-        ahead.forEach(run -> change.addForgettings(order(run.getId(), run.getStartMillis(), List.of())));
         return change.build();
+    }
+
+    private static Forgetting joined(Forgetting order, List<Forgetting> earlier, long nowMillis) {
+        long untilMillis = earlier.stream()
+                .mapToLong(Forgetting::getUntilMillis)
+                .filter(millis -> millis <= nowMillis)
+                .reduce(order.getUntilMillis(), Math::max);
+        NavigableSet<Long> starts = new TreeSet<>(order.getAlsoStartMillisList());
+        earlier.forEach(before -> starts.addAll(before.getAlsoStartMillisList()));
+        return order.toBuilder()
+                .setUntilMillis(untilMillis)
+                .clearAlsoStartMillis()
+                .addAllAlsoStartMillis(starts.tailSet(untilMillis, false))
+                .build();
+    }
+
+    /** The standing orders to forget that were given with this pattern. */
+    synchronized List<Forgetting> ordersOf(String pattern) {
+        return forgettings.stream()
+                .filter(order -> JobNames.fromStored(order.getPattern()).equals(pattern))
+                .toList();
     }
 
     List<JobRun> matching(String stored) {

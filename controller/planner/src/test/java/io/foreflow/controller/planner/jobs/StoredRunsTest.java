@@ -383,6 +383,59 @@ class StoredRunsTest {
         assertThat(restored(log.snapshot())).hasSize(6);
     }
 
+    /** Once the other is gone, nothing else tells "load 1" from a job that is numbered afresh. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void askingAgainKeepsThemToo(int nights) {
+        for (int back = 1; back <= nights; back++) {
+            add("load 2027-01-0" + back, TONIGHT - back * DAY);
+            add("load 1", TONIGHT - back * DAY + HOUR);
+        }
+        poll();
+        log.apply(foresight.forgetting("load #"));
+        log.restore(log.snapshot());
+        foresight = leaderWith(Duration.ofDays(1));
+
+        assertThat(foresight.countRuns("load #")).isZero();
+        log.apply(foresight.forgetting("load #"));
+        poll();
+        assertThat(log.runs()).hasSize(nights).allMatch(run -> run.getName().equals("load 1"));
+    }
+
+    /** Its snapshot from before the upgrade holds both the order and the runs. */
+    @ParameterizedTest
+    @CsvSource({"app-*, 0, false", "app-usage, 101, false", "app-usage, 101, true", "app-*, 101, true"})
+    void aRepeatedOrderReachesTheRunsThatAnotherReplicaKept(String pattern, int ahead, boolean hasRunSince) {
+        JobRun other = add("finance", TONIGHT - DAY);
+        add("app-usage", TONIGHT - DAY + HOUR);
+        IntStream.range(0, ahead).forEach(i -> add("app-usage", TONIGHT + 365 * DAY + i));
+        poll();
+        RunLogChange first = foresight.forgetting(pattern);
+        RunLog upgraded = new RunLog();
+        upgraded.restore(log.snapshot().toBuilder().mergeFrom(first).build());
+        log.apply(first);
+        if (hasRunSince) {
+            add("app-usage", TONIGHT);
+            poll();
+        }
+
+        upgraded.apply(foresight.forgetting(pattern));
+
+        assertThat(upgraded.runs()).containsExactly(other);
+    }
+
+    @Test
+    void repeatsOfOneOrderPushOutNoOther() {
+        add("ledger", TONIGHT - DAY);
+        add("clicks", TONIGHT - DAY + HOUR);
+        poll();
+        log.apply(foresight.forgetting("ledger"));
+        IntStream.range(0, 1100).forEach(repeat -> log.apply(foresight.forgetting("clicks")));
+        poll();
+
+        assertThat(log.runs()).isEmpty();
+    }
+
     @Test
     void butAJobThatIsNumberedAfreshEachNightGoesWhole() {
         IntStream.rangeClosed(0, 3).forEach(back -> add("load " + (1045 - back), TONIGHT - back * DAY));
