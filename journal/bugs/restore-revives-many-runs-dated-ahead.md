@@ -13,7 +13,7 @@ Restoring such an order whole would also delete the job's real runs since then. 
 The field of 761a2d4b narrowed an order that reached ahead, so a replica that ignored it [lost stored runs](old-replica-drops-runs-after-forget.md). This field widens one, so ignoring it loses nothing.
 
 **Cost.** A replica of 9b87c53a keeps those runs, where it dropped the job's real runs with them. If a leader's clock is behind by all the stored nights, a source's runs from before those are learnt after the `--forget`.
-An order takes about 6 bytes for each start. Formats keep their numbers.
+An order takes about 7 bytes for each start. Formats keep their numbers.
 
 **Test.** In `StoredRunsTest`, all seen failing: `manyRunsDatedAheadThatASavedLogHadForgottenStayForgotten`, `andTheJobsLaterRunsStay`,
 `aSavedOrderThatReachesIntoTheFutureCostsOnlyRunsThatAreFarAhead` and `anEarlierReleaseReadsNoOrderAsOneForTheRunsToCome`.
