@@ -229,6 +229,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A handshake that the client broke off was logged as a fault of the cipher](broken-off-handshake-blames-cipher.md)
 - [A connection's fetches from a busy disk kept its fetch from an idle one waiting](busy-disk-starves-idle-one.md)
 - [A busy ShuffleHandler failed a reply that was being resumed](busy-handler-fails-resumed-reply.md)
+- [A busy leader answered an error in place of its runs](busy-leader-saves-no-runs.md)
 - [An agent tried only once to follow its service](called-off-move-never-retried.md)
 - [Adding a host undid a shut-out](certs-again-undoes-shut-out.md)
 - [`check` passed a run that lacked one policy's history, and refused a link](check-misses-a-policy.md)
@@ -275,6 +276,8 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [After a drain, `explain` listed one disk twice and blamed another](explain-ranks-each-agent-run-apart.md)
 - [`explain` printed a stack trace against a leader of 32c34be](explain-throws-at-old-leader.md)
 - [A leader's fast clock failed every job](fast-clock-fails-every-job.md)
+- [A follower's refusal of the token hid the leader's answer](follower-hides-leaders-answer.md)
+- [A `--forget` that was asked again dropped another job's runs](forget-asked-again-drops-other-job.md)
 - [`jobs --forget` said that it had failed, and then took effect](forget-fails-on-deposed-leader.md)
 - [`--forget 'load #'` also dropped the runs of `load 1` and `load 2`](forget-masked-name-drops-others.md)
 - [Forgetting a run that was dated ahead kept later runs out](forget-run-dated-ahead.md)
@@ -288,6 +291,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A guess at an executor's directories held a live block](guessed-layout-holds-live-block.md)
 - [A fetch whose client closed its sending side was reset](half-closed-fetch-reset.md)
 - [Holds reached their deadline in a simulated night with no fault](holds-expire-with-no-fault.md)
+- [A repeated `--forget` missed the runs that an upgraded replica had kept](repeated-forget-misses-upgraded-replica.md)
 - [Runs of read-ahead held fetches until their deadline](runs-hold-fetches-past-deadline.md)
 - [A hung configuration directory kept a ready standby from serving](hung-conf-blocks-replacement.md)
 - [A hung disk of `history` left a host forwarding](hung-history-leaves-forwarder.md)
@@ -365,6 +369,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [The upgrade from 32c34be, run as root, left the port closed](root-drain-kills-old-host.md)
 - [After a flap, a spine's marks left through the wrong port](route-loop-picks-wrong-port.md)
 - [The manual did not say that `--forget` is final](saved-runs-cannot-undo-forget.md)
+- [A `runs.txt` from a leader of 9b87c53a was unreadable if an order listed starts](saved-runs-from-old-leader-unreadable.md)
 - [`scatter report` deleted folders that it had not made](scatter-report-deletes-logs.md)
 - [Under a supervisor of 32c34be, only the first drain kept the ports open](second-drain-closes-old-supervisors-port.md)
 - [For 11 days after a recovery, two more gave the same term](second-recover-reuses-epoch.md)
