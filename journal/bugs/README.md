@@ -267,6 +267,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A drain led Spark's port to Hadoop's server](drain-takes-mixed-up-listens.md)
 - [A drain took settings without any service](drain-takes-no-services.md)
 - [A drain took a successor whose status port could not open](drain-takes-unusable-status.md)
+- [A front that a drain had added or moved closed with the supervisor](drained-front-closes-at-restart.md)
 - [One night at an odd hour let a later run by hand hide the job](earlier-afternoon-run-hides-the-job.md)
 - [A node that commit 9b87c53a had shut out was signed again once its pair was deleted](earlier-shut-out-signed-again.md)
 - [Applications that had ended filled the agent's heap](ended-apps-fill-heap.md)
@@ -291,6 +292,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A guess at an executor's directories held a live block](guessed-layout-holds-live-block.md)
 - [A fetch whose client closed its sending side was reset](half-closed-fetch-reset.md)
 - [Holds reached their deadline in a simulated night with no fault](holds-expire-with-no-fault.md)
+- [Moving `state` while the supervisor was stopped dropped the operator's mode](moved-state-drops-mode-at-start.md)
 - [A repeated `--forget` missed the runs that an upgraded replica had kept](repeated-forget-misses-upgraded-replica.md)
 - [Runs of read-ahead held fetches until their deadline](runs-hold-fetches-past-deadline.md)
 - [A hung configuration directory kept a ready standby from serving](hung-conf-blocks-replacement.md)
@@ -420,6 +422,8 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`verdict` said "no answer" of an agent that had answered](verdict-says-no-answer-of-old-agent.md)
 - [A supervisor that woke from a pause took its live agent's marks off](waking-supervisor-unmarks-successor.md)
 - [A weak link with room never quite settles](weak-link-with-room-never-settles.md)
+- [Going back from a widened front left it open, or its clients waiting](widened-front-has-two-sockets.md)
+- [Reducers hung once a widened front was removed](widened-front-removed-hangs.md)
 - [A `server` that named a web page could not be corrected](wrong-server-cannot-be-corrected.md)
 - [A wrong `nights.start` or `time_zone` dropped stored runs for good](wrong-start-drops-runs.md)
 - [Jobs were stored as failed after YARN's clock went back](yarn-clock-steps-back-fails-jobs.md)

@@ -103,7 +103,7 @@ final class AcceptedTrust {
     }
 
     static AcceptedTrust of(TlsFiles files, NodeId node, Optional<Path> directory) {
-        return new AcceptedTrust(files, node, directory, Path.of("/var/tmp"));
+        return new AcceptedTrust(files, node, directory, SpareFolder.USUAL);
     }
 
     /** Where records were found, for a message. */

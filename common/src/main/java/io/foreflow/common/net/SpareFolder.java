@@ -10,10 +10,13 @@ import java.util.Optional;
 import java.util.Set;
 
 /** This user's own folder in one that all users share. Anyone can take its name, so it is checked at each use. */
-record SpareFolder(Path shared) {
+public record SpareFolder(Path shared) {
+    /** Any user can write it, and it outlasts a reboot. */
+    public static final Path USUAL = Path.of("/var/tmp");
+
     private static final Set<PosixFilePermission> PRIVATE = PosixFilePermissions.fromString("rwx------");
 
-    Optional<Path> find() {
+    public Optional<Path> find() {
         try {
             return Optional.of(checked(path()));
         } catch (IOException missingOrForeign) {
@@ -21,7 +24,7 @@ record SpareFolder(Path shared) {
         }
     }
 
-    Path create() throws IOException {
+    public Path create() throws IOException {
         return checked(Files.createDirectories(path(), PosixFilePermissions.asFileAttribute(PRIVATE)));
     }
 

@@ -9,9 +9,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** Where a gateway's listening sockets come from. They may belong to another process, and so outlive this one. */
 public interface ListeningSockets {
@@ -32,36 +30,17 @@ public interface ListeningSockets {
 
     /** The kernel queues this socket's clients until some process accepts them. */
     static FileDescriptor bind(Address address) {
-        return bindAround(address, List.of());
-    }
-
-    /** Binds a wildcard though these sockets have its port at single addresses, whose clients they keep. */
-    static FileDescriptor bindAround(Address address, List<FileDescriptor> narrower) {
         InetSocketAddress resolved = ListenException.resolve(address);
         Epoll.ensureAvailability();
         Socket socket = Socket.newSocketStream();
         try {
             socket.setReuseAddress(true);
-            List<FileDescriptor> sharing = narrower.isEmpty()
-                    ? narrower
-                    : Stream.concat(narrower.stream(), Stream.of(socket)).toList();
-            try {
-                sharePort(sharing, true);
-                socket.bind(resolved);
-                socket.listen(NetUtil.SOMAXCONN);
-            } finally {
-                sharePort(sharing, false);
-            }
+            socket.bind(resolved);
+            socket.listen(NetUtil.SOMAXCONN);
             return socket;
         } catch (IOException e) {
             close(socket);
             throw ListenException.of(address, e);
-        }
-    }
-
-    private static void sharePort(List<FileDescriptor> sockets, boolean shared) throws IOException {
-        for (FileDescriptor socket : sockets) {
-            new Socket(socket.intValue()).setReusePort(shared);
         }
     }
 

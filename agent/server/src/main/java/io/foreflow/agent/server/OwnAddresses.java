@@ -50,7 +50,7 @@ public final class OwnAddresses {
         return gateway.addresses().anyMatch(listen -> clash(address, listen));
     }
 
-    private static Optional<Address> frontOf(GatewayConfig gateway) {
+    public static Optional<Address> frontOf(GatewayConfig gateway) {
         return gateway.proxy().flatMap(GatewayConfig.Proxy::front);
     }
 

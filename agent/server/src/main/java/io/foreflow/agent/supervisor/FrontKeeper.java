@@ -6,8 +6,6 @@ import io.foreflow.agent.server.OwnAddresses;
 import io.foreflow.agent.server.Problems;
 import io.foreflow.common.settings.Address;
 import io.netty.channel.unix.FileDescriptor;
-import io.netty.channel.unix.Socket;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,13 +55,11 @@ final class FrontKeeper implements AutoCloseable {
     }
 
     private synchronized Address open(GatewayConfig config, Address address) {
-        for (FileDescriptor socket : sockets.openOwn(address)) {
-            if (!fronts.containsKey(socket)) {
-                ProxyFront front = new ProxyFront(config, socket, PATIENCE);
-                Optional.ofNullable(latest).ifPresent(front::follow);
-                InetSocketAddress bound = new Socket(socket.intValue()).localAddress();
-                fronts.put(socket, new Front(new Address(bound.getAddress().getHostAddress(), bound.getPort()), front));
-            }
+        FileDescriptor socket = sockets.openOwn(address);
+        if (!fronts.containsKey(socket)) {
+            ProxyFront front = new ProxyFront(config, socket, PATIENCE);
+            Optional.ofNullable(latest).ifPresent(front::follow);
+            fronts.put(socket, new Front(address, front));
         }
         return address;
     }

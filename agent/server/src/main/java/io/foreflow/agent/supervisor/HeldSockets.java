@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -35,6 +36,11 @@ final class HeldSockets implements AutoCloseable {
                             ? ANY
                             : address.getAddress().getHostAddress(),
                     address.getPort());
+        }
+
+        /** Whether one of the two is the wildcard of the other's port, so that only one can be bound. */
+        boolean excludes(Bound other) {
+            return port == other.port && host.equals(ANY) != other.host.equals(ANY);
         }
 
         /** systemd allows no colon. */
@@ -74,30 +80,13 @@ final class HeldSockets implements AutoCloseable {
         return open(address, inUse);
     }
 
-    /**
-     * For the supervisor itself, and for good. A wildcard comes with the sockets that have its port at single addresses, since
-     * a worker may be holding them open too, and their clients must still be served.
-     */
-    synchronized List<FileDescriptor> openOwn(Address address) {
-        Bound bound = Bound.of(ListenException.resolve(address));
-        List<Bound> narrower = sockets.keySet().stream()
-                .filter(other -> bound.host.equals(ANY)
-                        && other.port == bound.port
-                        && !other.equals(bound)
-                        && !inUse.contains(other))
-                .toList();
-        List<FileDescriptor> covered = narrower.stream().map(sockets::get).toList();
-        if (!covered.isEmpty() && !sockets.containsKey(bound)) {
-            hold(bound, ListeningSockets.bindAround(address, covered));
-        }
-        supervisorsOwn.addAll(narrower);
-        return Stream.concat(Stream.of(open(address, supervisorsOwn)), covered.stream())
-                .toList();
+    /** For the supervisor itself, and for good. */
+    synchronized FileDescriptor openOwn(Address address) {
+        return open(address, supervisorsOwn);
     }
 
     synchronized boolean isOwn(Address address) {
-        InetSocketAddress resolved = address.resolve();
-        return !resolved.isUnresolved() && supervisorsOwn.contains(Bound.of(resolved));
+        return boundOf(address).filter(supervisorsOwn::contains).isPresent();
     }
 
     synchronized List<FileDescriptor> forWorkers() {
@@ -120,8 +109,7 @@ final class HeldSockets implements AutoCloseable {
     synchronized void makeWayFor(Address address) {
         InetSocketAddress resolved = ListenException.resolve(address);
         Bound bound = Bound.of(resolved);
-        closeUnused(other -> other.port == bound.port
-                && other.host.equals(ANY) != bound.host.equals(ANY)
+        closeUnused(other -> other.excludes(bound)
                 // Otherwise binding will fail, and the port would be closed for nothing.
                 && Network.isOwn(resolved.getAddress()));
     }
@@ -143,10 +131,18 @@ final class HeldSockets implements AutoCloseable {
 
     /** Counts its socket at that address as in use, and binds none. */
     synchronized void keep(Address address) {
-        InetSocketAddress resolved = address.resolve();
-        if (!resolved.isUnresolved()) {
-            inUse.add(Bound.of(resolved));
-        }
+        boundOf(address).ifPresent(inUse::add);
+    }
+
+    synchronized boolean has(Address address) {
+        return boundOf(address).filter(sockets::containsKey).isPresent();
+    }
+
+    /** Whether it has a socket that keeps the address from being bound: its port at the wildcard, or the reverse. */
+    synchronized boolean excludes(Address address) {
+        return boundOf(address)
+                .filter(bound -> sockets.keySet().stream().anyMatch(bound::excludes))
+                .isPresent();
     }
 
     /** Whether it has a socket at that port, whatever the address. */
@@ -175,6 +171,12 @@ final class HeldSockets implements AutoCloseable {
         vault.close();
         inUse.clear();
         closeUnused(bound -> true);
+    }
+
+    private static Optional<Bound> boundOf(Address address) {
+        return Optional.of(address.resolve())
+                .filter(resolved -> !resolved.isUnresolved())
+                .map(Bound::of);
     }
 
     private FileDescriptor open(Address address, Set<Bound> user) {

@@ -39,6 +39,7 @@ record SettingsChange(Optional<AgentConfig> before, boolean onlyForwarded, Super
         if (before.isEmpty() && !agentCanStay) {
             return;
         }
+        checkClearOfFronts(after.gateway());
         after.gateway()
                 .addresses()
                 .filter(address -> agentCanStay || isNew(address))
@@ -98,6 +99,20 @@ record SettingsChange(Optional<AgentConfig> before, boolean onlyForwarded, Super
 
     boolean needsNewSockets(AgentConfig after) {
         return after.gateway().addresses().anyMatch(this::isNew);
+    }
+
+    /** A supervisor keeps each front's socket until it ends, so that port can be neither widened nor narrowed. */
+    private void checkClearOfFronts(GatewayConfig after) {
+        Optional<Address> lastFront = before.map(AgentConfig::gateway).flatMap(OwnAddresses::frontOf);
+        Stream.concat(
+                        after.addresses().filter(this::isNew),
+                        OwnAddresses.frontOf(after).filter(front -> !lastFront.equals(Optional.of(front))).stream())
+                .filter(supervisor::hasFrontAgainst)
+                .findFirst()
+                .ifPresent(address -> {
+                    throw new BadInputException("cannot listen on " + address + ", since the supervisor has a front on"
+                            + " that port; to widen or narrow its address, stop the supervisor and start it");
+                });
     }
 
     /** The reducers of running jobs still come to a front that is removed, so only the proxy may have its address. */

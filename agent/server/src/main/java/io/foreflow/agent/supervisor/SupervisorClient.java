@@ -28,6 +28,8 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A worker's end of the {@link SupervisorSocket}. Each call blocks. If no supervisor answers there, every answer is empty. */
@@ -37,11 +39,17 @@ final class SupervisorClient implements ListeningSockets {
     /** A supervisor may be paused. */
     private static final long ANSWER_SECONDS = 5;
 
+    private static final long FRONT_PAUSE_MIN_MILLIS = 10;
+    private static final long FRONT_PAUSE_MAX_MILLIS = 1000;
+
     private final Optional<String> name = Optional.ofNullable(System.getenv(SOCKET_VARIABLE));
     private final EventLoop loop = Network.nativeLoop("supervisor-client");
     private final List<FileDescriptor> borrowed = new CopyOnWriteArrayList<>();
     /** What this process falls back on without a supervisor. */
     private final HeldSockets held = new HeldSockets(false);
+
+    /** Copies of the sockets that the supervisor serves itself, so that they outlive it. */
+    private final HeldSockets fronts = new HeldSockets(false);
 
     private record Question(Request request, String argument, DomainSocketReadMode mode) {}
 
@@ -77,7 +85,7 @@ final class SupervisorClient implements ListeningSockets {
 
     /** Holds the ports from now on, so that they outlive the supervisor. If that holds none, they are closed until this binds them. */
     void holdPorts(Path settingsFile, GatewayConfig gateway) {
-        borrowed.addAll(borrow(Request.OWN_SOCKETS, ""));
+        copyOwnSockets(borrowed::add);
         borrow(Request.WORKERS_SOCKETS, "").forEach(held::inherit);
         if (name.isEmpty()) {
             Handover handover = new Handover(settingsFile, gateway);
@@ -85,6 +93,21 @@ final class SupervisorClient implements ListeningSockets {
             handover.close();
             held.reserve(gateway.addresses());
         }
+    }
+
+    /** Blocks until this process has the front's socket too. The supervisor opens a new one only once an agent serves. */
+    void holdFront(Address front) {
+        for (long millis = FRONT_PAUSE_MIN_MILLIS;
+                !fronts.has(front);
+                millis = Math.min(2 * millis, FRONT_PAUSE_MAX_MILLIS)) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+            copyOwnSockets(ListeningSockets::close);
+        }
+    }
+
+    /** Whether the supervisor has a front that keeps the address from being bound. It asks nobody. */
+    boolean hasFrontAgainst(Address address) {
+        return fronts.excludes(address);
     }
 
     /** Once every address has been opened. The last agent's port may now be the front, which must outlive the supervisor too. */
@@ -95,7 +118,9 @@ final class SupervisorClient implements ListeningSockets {
 
     /** Every listening socket that this process has for the host's traffic, and the vault. */
     List<FileDescriptor> sockets() {
-        return Stream.concat(borrowed.stream(), held.forWorkers().stream()).toList();
+        return Stream.of(borrowed, fronts.forWorkers(), held.forWorkers())
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Only the worker that serves has the status port, so that the port tells which one that is. */
@@ -156,6 +181,16 @@ final class SupervisorClient implements ListeningSockets {
                     .map(FileDescriptor.class::cast)
                     .forEach(ListeningSockets::close);
             postponed.clear();
+        }
+    }
+
+    private void copyOwnSockets(Consumer<FileDescriptor> vault) {
+        for (FileDescriptor socket : borrow(Request.OWN_SOCKETS, "")) {
+            if (Vault.is(socket)) {
+                vault.accept(socket);
+            } else {
+                fronts.inherit(socket);
+            }
         }
     }
 

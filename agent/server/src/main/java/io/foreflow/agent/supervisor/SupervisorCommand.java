@@ -1,5 +1,6 @@
 package io.foreflow.agent.supervisor;
 
+import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostSettings;
 import io.foreflow.agent.server.OwnAddresses;
@@ -67,13 +68,20 @@ public final class SupervisorCommand implements Callable<Integer> {
             LOG.warn(
                     "This unit lacks FileDescriptorStoreMax, so its restarts close the ports. Install the shipped one");
         }
-        // A front is kept for good, so it gets a port of the last settings only once an agent has accepted the file.
-        if (last.parse().stream()
-                .noneMatch(worked -> OwnAddresses.frontDisplaces(
-                        config.gateway(), worked.agent().gateway()))) {
-            fronts.follow(config.gateway());
-        }
+        firstFront(config.gateway(), last, sockets).ifPresent(fronts::follow);
         return supervisor.run();
+    }
+
+    /** Whose front to open before an agent has accepted the file. It is kept for good, so it may displace nothing that serves. */
+    private static Optional<GatewayConfig> firstFront(GatewayConfig wanted, LastSettings last, HeldSockets sockets) {
+        Optional<GatewayConfig> worked =
+                last.parse().map(settings -> settings.agent().gateway());
+        if (worked.filter(before -> OwnAddresses.frontDisplaces(wanted, before)).isPresent()) {
+            return Optional.empty();
+        }
+        return OwnAddresses.frontOf(wanted).filter(sockets::excludes).isPresent()
+                ? worked.or(() -> Optional.of(wanted))
+                : Optional.of(wanted);
     }
 
     private static void follow(HostSettings settings, RelayKeeper relay, FrontKeeper fronts) {

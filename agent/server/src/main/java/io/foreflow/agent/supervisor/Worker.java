@@ -6,6 +6,7 @@ import io.foreflow.agent.server.FallbackForwarder;
 import io.foreflow.agent.server.HostClaim;
 import io.foreflow.agent.server.HostService;
 import io.foreflow.agent.server.HostSettings;
+import io.foreflow.agent.server.OwnAddresses;
 import io.foreflow.agent.server.Problems;
 import io.foreflow.agent.server.Reachability;
 import io.foreflow.agent.server.StateDirectory;
@@ -14,6 +15,7 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.DiskAccess;
 import io.foreflow.common.Spool;
 import io.foreflow.common.net.ListenException;
+import io.foreflow.common.net.SpareFolder;
 import io.foreflow.common.settings.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,10 +62,12 @@ public final class Worker {
 
     private final WorkerRole role;
     private final Path file;
+    private final StateNote note;
 
     private Worker(WorkerRole role, Path file) {
         this.role = role;
         this.file = file;
+        this.note = new StateNote(new SpareFolder(SpareFolder.USUAL), file);
     }
 
     /** Takes a {@link WorkerRole} and the agent's settings file. */
@@ -92,6 +96,7 @@ public final class Worker {
                 .ifPresent(supervisor::releaseStatusPort);
         Optional<Vacancy> vacancy = Vacancy.after(System.getenv().getOrDefault(PREDECESSOR_VARIABLE, ""));
         Optional<Parsed> lastAtLoad = lastSettings(vacancy.isPresent());
+        Optional<Path> noted = note.read();
         if (vacancy.isPresent()) {
             checkAsSuccessor(loaded, lastAtLoad);
         }
@@ -118,10 +123,16 @@ public final class Worker {
         } else {
             wanted.join();
         }
-        last.flatMap(before -> before.settings().agent().state())
-                .ifPresent(old ->
-                        settings.agent().state().ifPresent(state -> new StateDirectory(state).takeModeFrom(old)));
+        settings.agent().state().ifPresent(state -> carryModeTo(state, last, noted));
         serve(settings.equals(prepared) ? service : serviceFor(settings), settings, wanted);
+    }
+
+    /** The last settings may be those of an earlier stay in this very directory, so the note counts too. */
+    private void carryModeTo(Path state, Optional<Parsed> last, Optional<Path> noted) {
+        Stream.concat(last.flatMap(before -> before.settings().agent().state()).stream(), noted.stream())
+                .distinct()
+                .forEach(new StateDirectory(state)::takeModeFrom);
+        runInBackground("state-note", () -> note.write(state));
     }
 
     /** Throws, so that the drain is called off, unless this process can take the agent's place. */
@@ -255,6 +266,8 @@ public final class Worker {
         // At the first beat, the supervisor closes whatever this process has not asked it for since the order to start.
         ordered.join();
         supervisor.sendPostponed();
+        OwnAddresses.frontOf(settings.agent().gateway())
+                .ifPresent(front -> runInBackground("front", () -> supervisor.holdFront(front)));
         runInBackground("heartbeat", () -> lifeline.beatFor(service));
         runInBackground("supervisor-watch", () -> {
             Handover handover = new Handover(file, settings.agent().gateway());

@@ -20,6 +20,7 @@ import io.foreflow.common.Processes;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
+import io.foreflow.common.net.SpareFolder;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.StatusClient;
 import io.netty.channel.epoll.Epoll;
@@ -49,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
@@ -375,26 +377,89 @@ class HandoverIT {
         expectProxyAt("127.0.0.1");
     }
 
-    @Test
-    void aFrontIsWidenedAcrossARestartAndRefusesNobody() throws Exception {
-        String settings;
-        try (HostFiles other = new HostFiles(host.directory.resolve("other"))) {
-            settings = Files.readString(config)
-                    .replaceFirst(
-                            "gateway: .*",
-                            "gateway: {proxy: {front: '%%s:%d', listen: %d, ports: [1], agent_port: %d}}"
-                                    .formatted(host.port, other.port, host.server.getLocalPort()));
-        }
-        Files.writeString(config, settings.formatted("127.0.0.1"));
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1, 0.0.0.0", "0.0.0.0, 127.0.0.1"})
+    void aFrontIsWidenedOrNarrowedOnlyByAStopAndAStart(String from, String to) throws Exception {
+        String settings = settingsWithProxy();
+        Files.writeString(config, settings.formatted("front: '%s:%d', ".formatted(from, host.port)));
         Process first = supervise(config);
         long incarnation = awaitAgentOtherThan(0);
-        Files.writeString(config, settings.formatted("0.0.0.0"));
+        Files.writeString(config, settings.formatted("front: '%s:%d', ".formatted(to, host.port)));
+        assertThat(drain()).isOne();
+        assertThat(get("/api/problems")).contains("stop the supervisor and start it");
+
+        killAndAwaitOrphan(first);
+        Process second = supervise(config);
+        incarnation = awaitAgentOtherThan(incarnation, () -> connect().close());
+        assertThat(get("/api/problems")).contains("last settings that worked", "stop the supervisor and start it");
+        expectProxyAt("127.0.0.1");
+
+        stopWhole(second);
+        supervise(config);
+        awaitAgentOtherThan(incarnation);
+        assertThat(get("/api/problems")).isEqualTo("[]");
+        expectProxyAt("127.0.0.1");
+        if (to.equals("0.0.0.0")) {
+            expectProxyAt("127.0.9.14");
+        } else {
+            assertThatThrownBy(() -> new Socket("127.0.9.14", host.port).close())
+                    .isInstanceOf(ConnectException.class);
+        }
+    }
+
+    @Test
+    void aProxyThatHasTakenItsFrontsAddressIsNotWidenedByADrain() throws Exception {
+        Files.writeString(config, settingsWithProxy().formatted("front: %d, ".formatted(host.port)));
+        supervise(config);
+        awaitAgentOtherThan(0);
+        Files.writeString(
+                config, Files.readString(config).replaceFirst("front: \\d+, listen: \\d+", "listen: " + host.port));
+        assertThat(drain()).isZero();
+        long incarnation = awaitAgentOtherThan(0);
+
+        Files.writeString(config, Files.readString(config).replace("listen: ", "listen: 0.0.0.0:"));
+        assertThat(drain()).isOne();
+        assertThat(awaitAgentOtherThan(0)).isEqualTo(incarnation);
+        assertThat(get("/api/problems")).contains("stop the supervisor and start it");
+        expectProxyAt("127.0.0.1");
+    }
+
+    @Test
+    void aFrontThatADrainHasAddedOutlivesTheSupervisor() throws Exception {
+        String settings = settingsWithProxy();
+        Files.writeString(config, settings.formatted(""));
+        Process first = supervise(config);
+        awaitAgentOtherThan(0);
+        Files.writeString(config, settings.formatted("front: %d, ".formatted(host.port)));
+        assertThat(drain()).isZero();
+        long incarnation = awaitAgentOtherThan(0);
+        String listener = listenerOf(first.toHandle());
+        await().atMost(PATIENCE)
+                .ignoreExceptionsInstanceOf(UncheckedIOException.class)
+                .until(() -> first.children().anyMatch(agent -> socketsOf(agent).contains(listener)));
+
         killAndAwaitOrphan(first);
         supervise(config);
-
         awaitAgentOtherThan(incarnation, () -> connect().close());
         expectProxyAt("127.0.0.1");
-        expectProxyAt("127.0.9.14");
+    }
+
+    @Test
+    void theSavedModeFollowsAStateThatIsMovedWhileNothingRuns() throws Exception {
+        assumeTrue(Files.isWritable(SpareFolder.USUAL), "the agent notes its state there");
+        host.write("state/mode", "pass-through");
+        Process first = supervise(config);
+        long incarnation = awaitAgentOtherThan(0);
+        StateNote note = new StateNote(new SpareFolder(SpareFolder.USUAL), config);
+        await().atMost(PATIENCE).until(() -> note.read().isPresent());
+        stopWhole(first);
+
+        Files.writeString(config, Files.readString(config).replace("state: state", "state: moved"));
+        supervise(config);
+        awaitAgentOtherThan(incarnation);
+        await().atMost(PATIENCE).untilAsserted(() -> assertThat(
+                        Json.MAPPER.readTree(get("/api/status")).path("mode").asText())
+                .isEqualTo("pass-through"));
     }
 
     @Test
@@ -407,8 +472,7 @@ class HandoverIT {
         String listener = listenerOf(supervisor.toHandle());
         Files.writeString(
                 config, settings.formatted("front: %d, listen: '127.0.9.13:%1$d'".formatted(host.port) + rest));
-        assertThat(SupervisedHost.run(new DrainCommand(), "--config", config.toString()))
-                .isZero();
+        assertThat(drain()).isZero();
         awaitAgentOtherThan(incarnation);
         await().atMost(PATIENCE).until(() -> !Handover.askForSettings(config).isEmpty());
         ProcessHandle agent = supervisor.children().findFirst().orElseThrow();
@@ -578,6 +642,31 @@ class HandoverIT {
         assertThat(supervisor.destroyForcibly().waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
                 .isTrue();
         await().atMost(PATIENCE).until(() -> get("/api/problems").contains("its supervisor has gone"));
+    }
+
+    /** Ends it and its workers, as a shutdown does. */
+    private static void stopWhole(Process supervisor) throws IOException, InterruptedException {
+        signal("STOP", supervisor.pid());
+        List<ProcessHandle> workers = supervisor.children().toList();
+        workers.forEach(ProcessHandle::destroyForcibly);
+        supervisor.destroyForcibly().waitFor();
+        await().atMost(PATIENCE).until(() -> workers.stream()
+                .allMatch(worker -> ProcessState.of(worker).hasEnded()));
+    }
+
+    /** With a place for the key {@code front}. */
+    private String settingsWithProxy() throws IOException {
+        try (HostFiles other = new HostFiles(host.directory.resolve("other"))) {
+            return Files.readString(config)
+                    .replaceFirst(
+                            "gateway: .*",
+                            "gateway: {proxy: {%%slisten: %d, ports: [1], agent_port: %d}}"
+                                    .formatted(other.port, host.server.getLocalPort()));
+        }
+    }
+
+    private int drain() {
+        return SupervisedHost.run(new DrainCommand(), "--config", config.toString());
     }
 
     /** The server stands for the agent of the host that is named. */
