@@ -292,7 +292,6 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A guess at an executor's directories held a live block](guessed-layout-holds-live-block.md)
 - [A fetch whose client closed its sending side was reset](half-closed-fetch-reset.md)
 - [Holds reached their deadline in a simulated night with no fault](holds-expire-with-no-fault.md)
-- [Moving `state` while the supervisor was stopped dropped the operator's mode](moved-state-drops-mode-at-start.md)
 - [A repeated `--forget` missed the runs that an upgraded replica had kept](repeated-forget-misses-upgraded-replica.md)
 - [Runs of read-ahead held fetches until their deadline](runs-hold-fetches-past-deadline.md)
 - [A hung configuration directory kept a ready standby from serving](hung-conf-blocks-replacement.md)
@@ -323,6 +322,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A restart with a stale `authority.pem` trusted an authority whose drop the node had missed](missed-second-change-trusts-dropped.md)
 - [Mixed-up servers passed the drain](mixed-up-servers-pass-the-drain.md)
 - [Moving `state` dropped the operator's mode](moved-state-drops-mode.md)
+- [Moving `state` while the supervisor was stopped dropped the operator's mode](moved-state-drops-mode-at-start.md)
 - [A machine that took over a running replica's host name never joined](name-takeover-keeps-old-replica.md)
 - [A job that ran on Friday and Monday was not expected on Tuesday](new-job-unexpected-after-weekend.md)
 - [A simulated night ended 3 ms before its bound](night-ends-just-before-its-bound.md)
