@@ -3,7 +3,6 @@ package io.foreflow.common.net;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
@@ -54,8 +53,7 @@ final class BackgroundResolver extends InetNameResolver {
     }
 
     private static <T> void lookUp(String host, Promise<T> promise, Function<List<InetAddress>, T> choice) {
-        boolean literal = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-        Executor executor = literal ? Runnable::run : THREADS;
+        Executor executor = Network.isNumeric(host) ? Runnable::run : THREADS;
         executor.execute(() -> {
             try {
                 promise.trySuccess(choice.apply(List.of(InetAddress.getAllByName(host))));

@@ -26,6 +26,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ImmediateExecutor;
@@ -51,6 +52,9 @@ public final class Network {
     public static final Network PLAIN = new Network(Optional.empty(), false);
 
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    /** Half of the second that a failover may take. The kernel would repeat a lost first packet only after a whole one. */
+    private static final int REDIAL_TIMEOUT_MILLIS = 500;
 
     private static final AttributeKey<Boolean> BELIEVED = AttributeKey.valueOf("believed");
 
@@ -223,19 +227,47 @@ public final class Network {
                 });
     }
 
+    /** Call while setting up a connection that is dialled until it is made, so that the end of a cut is soon found. */
+    public static void giveUpSoon(Channel connecting) {
+        connecting.config().setConnectTimeoutMillis(REDIAL_TIMEOUT_MILLIS);
+    }
+
     /**
      * Looks up the address that an open connection was dialled by, and tells its loop whether that now leads only to other
      * machines. A name that cannot be looked up has not left.
      */
     public static void whetherNameHasLeft(Channel channel, Address dialled, Consumer<Boolean> answer) {
         SocketAddress connected = channel.remoteAddress();
-        Future<List<InetSocketAddress>> lookUp = BackgroundResolver.FIRST
-                .getResolver(channel.eventLoop())
-                .resolveAll(InetSocketAddress.createUnresolved(dialled.host(), dialled.port()));
+        Future<List<InetSocketAddress>> lookUp = lookUp(channel.eventLoop(), dialled);
         lookUp.addListener(done -> answer.accept(done.isSuccess()
                 && lookUp.getNow().stream()
                         .noneMatch(found ->
                                 found.equals(connected) || found.getAddress().isAnyLocalAddress())));
+    }
+
+    /**
+     * Tells the loop whether a name leads to an IP address, and to no other of that version of IP. One that cannot be looked
+     * up does not.
+     */
+    public static void whetherNameLeadsTo(EventLoop loop, Address name, Address numeric, Consumer<Boolean> answer) {
+        InetSocketAddress wanted = numeric.resolve();
+        Future<List<InetSocketAddress>> lookUp = lookUp(loop, name);
+        lookUp.addListener(done -> answer.accept(done.isSuccess()
+                && lookUp.getNow().contains(wanted)
+                && lookUp.getNow().stream()
+                        .filter(found -> wanted.getAddress().getClass().isInstance(found.getAddress()))
+                        .allMatch(wanted::equals)));
+    }
+
+    /** Whether the host is an IP address, which needs no look-up. */
+    public static boolean isNumeric(String host) {
+        return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+    }
+
+    private static Future<List<InetSocketAddress>> lookUp(EventLoop loop, Address address) {
+        return BackgroundResolver.FIRST
+                .getResolver(loop)
+                .resolveAll(InetSocketAddress.createUnresolved(address.host(), address.port()));
     }
 
     /**

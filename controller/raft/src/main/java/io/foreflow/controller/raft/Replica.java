@@ -71,7 +71,7 @@ public final class Replica implements ReplicatedLog {
             closers.push(server::close);
             server.listen(network, listenAddress(config));
             storage.prepare();
-            links.start(logic::dismissed);
+            links.start(logic::dismissed, logic::nameArrived);
             logic.start();
             return new Replica(logic, closers);
         } catch (RuntimeException e) {

@@ -2,6 +2,7 @@ package io.foreflow.controller.raft.logic;
 
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.replica.Move;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,17 @@ final class Moves {
                         .setAddress(to.toString())
                         .addAllFormer(former)
                         .build());
+    }
+
+    /** The listed name has followed the move, so it is no earlier address, and must be free to move on. */
+    void nameArrived(int replica, Address at) {
+        Move move = latest.get(replica);
+        if (move != null && move.getAddress().equals(at.toString())) {
+            List<String> former = new ArrayList<>(move.getFormerList());
+            former.remove(configured.get(replica).toString());
+            latest.put(
+                    replica, move.toBuilder().clearFormer().addAllFormer(former).build());
+        }
     }
 
     /** Returns whether any was news. */

@@ -181,14 +181,26 @@ public final class ReplicaLogic implements ReplicatedLog {
         CompletableFuture<Void> done = new CompletableFuture<>();
         loop.execute(() -> {
             membership.moves().move(replica, address);
-            probing.followMoves();
-            // A ballot would make an empty directory look like one that has taken part. It is stored when it does.
-            if (raft != null || stored.ballot().isPresent()) {
-                storeMembership();
-            }
+            followAndStoreMoves();
             parts.store().afterSync(() -> done.complete(null));
         });
         return done;
+    }
+
+    /** The host name that the settings give a peer leads to the IP address that it has moved to. */
+    public void nameArrived(int replica, Address at) {
+        loop.execute(() -> {
+            membership.moves().nameArrived(replica, at);
+            followAndStoreMoves();
+        });
+    }
+
+    private void followAndStoreMoves() {
+        probing.followMoves();
+        // A ballot would make an empty directory look like one that has taken part. It is stored when it does.
+        if (raft != null || stored.ballot().isPresent()) {
+            storeMembership();
+        }
     }
 
     /** For each place, the latest generation that is known to have claimed it. */

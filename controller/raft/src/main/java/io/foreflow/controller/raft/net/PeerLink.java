@@ -37,6 +37,7 @@ final class PeerLink {
     private final EventLoop loop;
     private final Hello own;
     private final int replica;
+    private final Address listed;
     private Address address;
     private @Nullable Channel channel;
     private LongConsumer dismissed = generation -> {};
@@ -50,6 +51,7 @@ final class PeerLink {
         this.loop = loop;
         this.own = own;
         this.replica = replica;
+        this.listed = address;
         this.address = address;
     }
 
@@ -72,6 +74,26 @@ final class PeerLink {
             address = moved;
             if (channel != null) {
                 channel.close();
+            }
+        });
+    }
+
+    /** Runs {@code then} once the host name in the settings leads to the IP address that this link has been moved to. */
+    void awaitName(Address moved, Runnable then) {
+        if (Network.isNumeric(moved.host()) && !Network.isNumeric(listed.host())) {
+            loop.execute(() -> lookForName(moved, then));
+        }
+    }
+
+    private void lookForName(Address moved, Runnable then) {
+        if (closed || !address.equals(moved)) {
+            return;
+        }
+        Network.whetherNameLeadsTo(loop, listed, moved, arrived -> {
+            if (arrived) {
+                then.run();
+            } else if (!closed) {
+                loop.schedule(() -> lookForName(moved, then), NAME_CHECK_MILLIS, TimeUnit.MILLISECONDS);
             }
         });
     }
@@ -127,6 +149,7 @@ final class PeerLink {
     }
 
     private void setUp(Channel connecting) {
+        Network.giveUpSoon(connecting);
         connecting.config().setWriteBufferWaterMark(UNSENT_BYTES);
         Frames.install(
                 connecting, new IdleStateHandler(SILENCE_MAX_MILLIS, 0, 0, TimeUnit.MILLISECONDS), new Greeter());

@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
 /** Two connections to each other replica, each on its own thread, so that a ping never queues behind entries. */
@@ -18,6 +20,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
 
     private final EventLoopGroup loops;
     private final Map<Integer, Pair> links = new HashMap<>();
+    private final CompletableFuture<BiConsumer<Integer, Address>> onNameArrived = new CompletableFuture<>();
 
     public PeerLinks(Network network, int self, List<Address> addresses) {
         addresses.forEach(network::requireAllowed);
@@ -35,8 +38,12 @@ public final class PeerLinks implements Peers, AutoCloseable {
         }
     }
 
-    /** {@code dismissed} is told each generation of this replica that a peer has refused as superseded. */
-    public void start(LongConsumer dismissed) {
+    /**
+     * @param dismissed is told each generation of this replica that a peer has refused as superseded
+     * @param nameArrived is told of a peer that has moved to an IP address, once its listed host name leads there too
+     */
+    public void start(LongConsumer dismissed, BiConsumer<Integer, Address> nameArrived) {
+        onNameArrived.complete(nameArrived);
         for (Pair pair : links.values()) {
             pair.heartbeats().start(dismissed);
             pair.bulk().start(dismissed);
@@ -54,6 +61,8 @@ public final class PeerLinks implements Peers, AutoCloseable {
         Pair pair = Objects.requireNonNull(links.get(replica));
         pair.heartbeats().moveTo(address);
         pair.bulk().moveTo(address);
+        // Stored moves are applied before the start.
+        onNameArrived.thenAccept(listener -> pair.bulk().awaitName(address, () -> listener.accept(replica, address)));
     }
 
     @Override

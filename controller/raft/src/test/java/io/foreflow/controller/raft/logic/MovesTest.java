@@ -3,6 +3,7 @@ package io.foreflow.controller.raft.logic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.settings.Address;
+import io.foreflow.wire.replica.Move;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,19 @@ class MovesTest {
         moves.learn(peer.all());
 
         assertThat(restartListing(SECOND)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void aNameThatHasFollowedAMoveIsOverriddenOnlyByTheNext() {
+        moves.move(2, SECOND);
+        List<Move> asPeersKnowIt = moves.all();
+        moves.nameArrived(2, SECOND);
+        moves.learn(asPeersKnowIt);
+        assertThat(restartListing(FIRST)).isEqualTo(FIRST);
+
+        moves.move(2, THIRD);
+        moves.nameArrived(2, SECOND);
+        assertThat(restartListing(FIRST)).isEqualTo(THIRD);
     }
 
     @Test
