@@ -13,6 +13,7 @@ import io.foreflow.wire.ToController;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
@@ -127,7 +128,10 @@ final class ControllerConnection {
         Network network = access.network();
         Attempt attempt = new Attempt();
         ChannelFuture connecting = relay.isEmpty()
-                ? network.connect(loop, access.controllers().get(controller), attempt::install)
+                ? network.connect(loop, access.controllers().get(controller), channel -> {
+                    Network.giveUpSoon(channel);
+                    attempt.install(channel);
+                })
                 : network.connectUnsecured(
                         loop,
                         relays.get(relay.getAsInt()),
@@ -137,7 +141,10 @@ final class ControllerConnection {
                                     attempt.install(channel);
                                 }));
         dialling = attempt;
-        connecting.channel().closeFuture().addListener(ended -> lost(attempt));
+        connecting.channel().closeFuture().addListener(ended -> {
+            attempt.timedOut = connecting.cause() instanceof ConnectTimeoutException;
+            lost(attempt);
+        });
     }
 
     /** TLS has come through from end to end. This connection takes the place of a direct one, if there was one. */
@@ -194,7 +201,8 @@ final class ControllerConnection {
             return;
         }
         retryMillis = Math.min(RETRY_MAX_MILLIS, Math.max(RETRY_MIN_MILLIS, 2 * retryMillis));
-        dialLater(retryMillis);
+        // It has waited already, and a controller that is cut off now may lead in a moment.
+        dialLater(attempt.timedOut ? 0 : retryMillis);
     }
 
     private long nextReturnMillis() {
@@ -221,6 +229,7 @@ final class ControllerConnection {
         private @Nullable RelayLink link;
         private boolean urgent;
         private boolean trusted;
+        private boolean timedOut;
 
         void install(Channel channel) {
             writer = new MessageWriter(channel);

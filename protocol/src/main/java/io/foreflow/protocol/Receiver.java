@@ -167,7 +167,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     public final void received(int controller, FromController message, long nowNanos) {
         expire(nowNanos);
-        replicas.heard(controller);
+        replicas.heard(controller, message);
         Session current = session;
         if (message.hasStanding()) {
             standing(controller, replicas.claims(controller, message.getStanding()), nowNanos);

@@ -2,9 +2,11 @@ package io.foreflow.protocol;
 
 import io.foreflow.common.model.Epoch;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.wire.FromController;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,9 @@ final class Replicas {
     private static final class Replica {
         boolean connected;
         long leadingTerm;
+        /** What it last said that it leads, whether or not that is believed. */
+        OptionalLong toldTerm = OptionalLong.empty();
+
         long probeDueNanos;
         int unansweredProbes;
     }
@@ -66,8 +71,18 @@ final class Replicas {
         replicas[controller] = new Replica();
     }
 
-    void heard(int controller) {
-        replicas[controller].unansweredProbes = 0;
+    /** A replica tells of a new term unasked, so that does not show that it hears this node. */
+    void heard(int controller, FromController message) {
+        Replica replica = replicas[controller];
+        boolean unasked = false;
+        if (message.hasStanding()) {
+            long term = message.getStanding().getLeadingTerm();
+            unasked = replica.toldTerm.orElse(term) != term;
+            replica.toldTerm = OptionalLong.of(term);
+        }
+        if (!unasked) {
+            replica.unansweredProbes = 0;
+        }
     }
 
     /** A lease says more of a connection than a probe could. */

@@ -131,6 +131,19 @@ class ReceiverTest implements ControllerLinks {
         assertThat(reconnected).containsExactlyInAnyOrder(1, 2);
     }
 
+    /** After a short cut, TCP may hold back all that the receiver sends for 1.6 s, while the other direction works. */
+    @Test
+    void newsOfAnElectionIsNoAnswer() {
+        claim(1, 0);
+        claim(2, 0);
+        pass(2500);
+        claim(1, 6);
+        claim(2, 0);
+        pass(600);
+
+        assertThat(reconnected).contains(1).doesNotContain(2);
+    }
+
     private void claim(int controller, long term) {
         Standing.Builder standing = Standing.newBuilder().setLeadingTerm(term);
         leaf.received(

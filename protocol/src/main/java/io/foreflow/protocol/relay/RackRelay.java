@@ -133,6 +133,7 @@ public final class RackRelay implements AutoCloseable {
         }
 
         private void awaitGreeting(Channel channel, CompletableFuture<Trunk> made) {
+            Network.giveUpSoon(channel);
             channel.pipeline().addLast(new Greeting(Greeting.TRUNK.length, GREETING_PATIENCE_MILLIS, greeting -> {
                 if (Greeting.readTrunk(greeting)) {
                     refusedWaitNanos = 0;

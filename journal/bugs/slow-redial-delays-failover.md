@@ -1,0 +1,19 @@
+# A failover just after a cut waited for agents to dial again
+
+**Found by** the test of the core, model-run, as a lead. It was then shown on real programs.
+
+**How it showed.** Four agents were cut off from both followers for 6 to 15 s, and the leader was killed 0.1 s after the cut ended. The last agent had a lease after 0.8 to 1.5 s, over the promised second in three of four trials.
+
+**Cause.** A dial that got no answer took 1 s, and a pause of up to 0.8 s followed it.
+
+**Fix.** Receivers, relays and replicas give up such a dial after 0.5 s. A receiver pauses only after other failures, such as a refusal.
+The same trials then took 0.6 to 0.8 s, and as long through a relay. The machine was crowded throughout.
+
+One cut of 1.8 s still took 1.7 s. After a cut of about that length, `ss` showed a connection that TCP would not try again for 1.6 s. Two missed answers replace a connection sooner than that,
+but the new leader's unasked `Standing` counted as an answer. It no longer does. That cause is inferred: six more short cuts did not repeat the delay.
+
+A relay's trunk can wait for TCP in the same way, until it is replaced after 3 s of silence. Three short cuts through a relay delayed no failover, and that limit is as it was.
+
+**Cost.** A controller that drops packets is dialled twice a second, where it was every 1.6 s. A way to it must take under 0.5 s there and back, which a lease needs anyway.
+
+**Test.** `RedialTest`, and `ReceiverTest.newsOfAnElectionIsNoAnswer`. The shorter waits of relays and replicas have no test of their own.
