@@ -14,6 +14,7 @@ but the new leader's unasked `Standing` counted as an answer. It no longer does.
 
 A relay's trunk can wait for TCP in the same way, until it is replaced after 3 s of silence. Three short cuts through a relay delayed no failover, and that limit is as it was.
 
-**Cost.** A controller that drops packets is dialled twice a second, where it was every 1.6 s. A way to it must take under 0.5 s there and back, which a lease needs anyway.
+**Cost.** A controller that drops packets is dialled twice a second, where it was every 1.6 s. A receiver's way to it must take under 0.5 s there and back, and a lease needs under 0.16 s.
+A replica waits as long as `election_timeout`, from 0.5 s up to the 1 s that it had. A slow controller is not affected: its kernel answers the dial, and this limit ends there.
 
-**Test.** `RedialTest`, and `ReceiverTest.newsOfAnElectionIsNoAnswer`. The shorter waits of relays and replicas have no test of their own.
+**Test.** `RedialTest`, `PeerLinkTest`, and `ReceiverTest.newsOfAnElectionIsNoAnswer`. A relay's shorter wait has no test of its own.

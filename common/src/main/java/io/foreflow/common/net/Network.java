@@ -37,6 +37,7 @@ import java.net.NetworkInterface;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -229,7 +230,13 @@ public final class Network {
 
     /** Call while setting up a connection that is dialled until it is made, so that the end of a cut is soon found. */
     public static void giveUpSoon(Channel connecting) {
-        connecting.config().setConnectTimeoutMillis(REDIAL_TIMEOUT_MILLIS);
+        giveUpSoon(connecting, Duration.ZERO);
+    }
+
+    /** The same, for a connection that is of use even if a round trip takes as long as {@code roundTripMax}. */
+    public static void giveUpSoon(Channel connecting, Duration roundTripMax) {
+        long millis = Math.max(REDIAL_TIMEOUT_MILLIS, Math.min(CONNECT_TIMEOUT_MILLIS, roundTripMax.toMillis()));
+        connecting.config().setConnectTimeoutMillis((int) millis);
     }
 
     /**

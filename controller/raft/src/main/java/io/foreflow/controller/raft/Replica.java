@@ -45,7 +45,7 @@ public final class Replica implements ReplicatedLog {
         try {
             DiskStorage storage = new DiskStorage(config.directory(), config.quota());
             closers.push(storage::close);
-            PeerLinks links = new PeerLinks(network, config.id(), config.peers());
+            PeerLinks links = new PeerLinks(network, config.id(), config.peers(), config.electionTimeout());
             closers.push(links::close);
             Worker applyThread = new Worker("replica-apply");
             closers.push(applyThread::finish);
@@ -171,6 +171,7 @@ public final class Replica implements ReplicatedLog {
                     .addAllAwaited(status.awaited())
                     .addAllGenerations(logic.generations())
                     .setCluster(logic.clusterName())
+                    .addAllPeers(config.peers().stream().map(Address::toString).toList())
                     .build();
         }
     }

@@ -14,6 +14,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class PeerLink {
     private final Hello own;
     private final int replica;
     private final Address listed;
+    private final Duration electionTimeout;
     private Address address;
     private @Nullable Channel channel;
     private LongConsumer dismissed = generation -> {};
@@ -46,12 +48,13 @@ final class PeerLink {
     private boolean checkingName;
     private volatile @Nullable Channel verified;
 
-    PeerLink(Network network, EventLoop loop, Hello own, int replica, Address address) {
+    PeerLink(Network network, EventLoop loop, Hello own, int replica, Address address, Duration electionTimeout) {
         this.network = network;
         this.loop = loop;
         this.own = own;
         this.replica = replica;
         this.listed = address;
+        this.electionTimeout = electionTimeout;
         this.address = address;
     }
 
@@ -149,7 +152,7 @@ final class PeerLink {
     }
 
     private void setUp(Channel connecting) {
-        Network.giveUpSoon(connecting);
+        Network.giveUpSoon(connecting, electionTimeout);
         connecting.config().setWriteBufferWaterMark(UNSENT_BYTES);
         Frames.install(
                 connecting, new IdleStateHandler(SILENCE_MAX_MILLIS, 0, 0, TimeUnit.MILLISECONDS), new Greeter());

@@ -6,6 +6,7 @@ import io.foreflow.controller.raft.logic.Peers;
 import io.foreflow.wire.replica.Hello;
 import io.foreflow.wire.replica.PeerMessage;
 import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     private final Map<Integer, Pair> links = new HashMap<>();
     private final CompletableFuture<BiConsumer<Integer, Address>> onNameArrived = new CompletableFuture<>();
 
-    public PeerLinks(Network network, int self, List<Address> addresses) {
+    public PeerLinks(Network network, int self, List<Address> addresses, Duration electionTimeout) {
         addresses.forEach(network::requireAllowed);
         loops = Network.eventLoops("replica-out", Math.max(1, 2 * (addresses.size() - 1)));
         Hello own = Frames.hello(self, addresses.size());
@@ -32,8 +33,8 @@ public final class PeerLinks implements Peers, AutoCloseable {
                 links.put(
                         replica,
                         new Pair(
-                                new PeerLink(network, loops.next(), own, replica, address),
-                                new PeerLink(network, loops.next(), own, replica, address)));
+                                new PeerLink(network, loops.next(), own, replica, address, electionTimeout),
+                                new PeerLink(network, loops.next(), own, replica, address, electionTimeout)));
             }
         }
     }
