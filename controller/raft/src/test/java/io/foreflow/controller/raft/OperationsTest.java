@@ -91,6 +91,27 @@ class OperationsTest {
         }
     }
 
+    @Test
+    void replaceRefusesSurvivorsOfAnotherClusterThanTheNewcomerWasStartedFor() {
+        try (LocalCluster other = new LocalCluster(root.resolve("other"), 3, id -> Network.PLAIN).startAll();
+                LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            List.of(other, cluster).forEach(OperationsTest::awaitNames);
+            cluster.loseDisk(2);
+            List<Address> intended = new ArrayList<>(cluster.addresses());
+            intended.set(2, new Address("127.0.0.2", intended.get(2).port()));
+            cluster.start(2, intended);
+            List<Address> mistaken = new ArrayList<>(other.addresses());
+            mistaken.set(2, intended.get(2));
+
+            replica("replace", "2", "--wait=0", option(mistaken));
+
+            assertThat(printed.toString())
+                    .contains("belong to different clusters")
+                    .doesNotContain("now reach");
+            assertThat(replica("replace", "2", option(intended))).isZero();
+        }
+    }
+
     private static void awaitNames(LocalCluster cluster) {
         try (OperatorClient client = new OperatorClient(Network.PLAIN)) {
             cluster.addresses().forEach(address -> soon().until(() -> client.ask(address)

@@ -2,8 +2,6 @@ package io.foreflow.controller.raft.command;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
@@ -11,7 +9,9 @@ import io.foreflow.controller.raft.net.OperatorClient;
 import io.foreflow.wire.replica.Hello;
 import java.io.PrintWriter;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -62,7 +62,7 @@ final class ReplaceCommand implements Callable<Integer> {
             List<Hello.Standing> standings = IntStream.range(0, peers.size())
                     .mapToObj(replica -> requireRunning(client, replica))
                     .toList();
-            requireOneCluster(standings);
+            requireOneCluster(client, standings);
             requireNotSuperseded(standings);
             // Of two newcomers, neither can join until the others reach both.
             List<Integer> places = IntStream.range(0, peers.size())
@@ -104,18 +104,29 @@ final class ReplaceCommand implements Callable<Integer> {
     }
 
     /** Another cluster's replica would take the move, and pass it on to its own peers. */
-    private void requireOneCluster(List<Hello.Standing> standings) {
-        Collection<List<Address>> clusters = IntStream.range(0, standings.size())
-                .filter(place -> standings.get(place).getCluster() != 0)
-                .boxed()
-                .collect(
-                        groupingBy(place -> standings.get(place).getCluster(), mapping(cluster.peers()::get, toList())))
+    private void requireOneCluster(OperatorClient client, List<Hello.Standing> standings) {
+        Map<Address, Long> names = new LinkedHashMap<>();
+        for (int place = 0; place < standings.size(); place++) {
+            names.put(cluster.peers().get(place), standings.get(place).getCluster());
+        }
+        // A newcomer has no cluster's name yet, so the replicas that it was started for stand in for it.
+        List<String> intended = standings.get(replaced).getPeersList();
+        for (int place = 0; place < intended.size(); place++) {
+            if (place != replaced && standings.get(replaced).getCluster() == 0) {
+                names.computeIfAbsent(Address.parse(intended.get(place)), address -> client.ask(address)
+                        .map(answer -> answer.getStanding().getCluster())
+                        .orElse(0L));
+            }
+        }
+        Collection<List<Address>> clusters = names.keySet().stream()
+                .filter(address -> names.get(address) != 0)
+                .collect(groupingBy(names::get))
                 .values();
         if (clusters.size() > 1) {
             throw new BadInputException(
                     clusters.stream().map(Object::toString).sorted().collect(joining(" and "))
-                            + " belong to different clusters, so nothing was changed. Check --peers, and that the newcomer"
-                            + " started with an empty directory");
+                            + " belong to different clusters, so nothing was changed. Check --peers, the newcomer's 'replica.peers',"
+                            + " and that it started with an empty directory");
         }
     }
 
