@@ -65,12 +65,17 @@ public final class DrainCommand implements Callable<Integer> {
             return before.problems().containsAll(now.problems());
         }
 
-        /** An agent without a leader serves, and is healthy. But one that had a leader before has probably lost it by its settings. */
+        /** An agent without a leader serves, and is healthy. But one that had a leader before probably lists the wrong controllers. */
         boolean isGuidedAgain(HostHealth first) throws InterruptedException {
             long deadlineNanos = System.nanoTime() + RETURN_LIMIT.toNanos();
             for (HostHealth now = first;
                     before.isGuided() && !now.isGuided();
                     now = agent.health().join()) {
+                JsonNode controllers = agent.get("/api/controllers").join();
+                if (controllers.isArray() && controllers.isEmpty()) {
+                    return agent.report(
+                            Reply.text(Reply.OK, "now works alone, since its settings list no controllers"));
+                }
                 if (System.nanoTime() - deadlineNanos >= 0) {
                     return agent.report(
                             Reply.text(503, "has had no leader since its restart; run 'foreflow doctor' on it"));

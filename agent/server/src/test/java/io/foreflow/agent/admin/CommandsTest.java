@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 import picocli.CommandLine;
 
 /** The operator's commands, against a status port that says what each test likes. */
@@ -102,11 +103,23 @@ class CommandsTest {
 
     @Test
     void aDrainStopsAtAHostThatHasLostItsLeader() {
+        agent.json("/api/controllers", Runnable::run, () -> List.of("127.0.0.1:1"));
         listen();
         drainsWithLeader = 0;
         assertThat(drain("--config", config.toString(), "--gap", "0s")).isOne();
         assertThat(drains).hasValue(1);
         assertThat(drain()).as("it had no leader before either").isZero();
+    }
+
+    @Test
+    @StdIo
+    void aDrainExpectsNoLeaderOfAnAgentThatNowListsNoControllers(StdOut said) {
+        agent.json("/api/controllers", Runnable::run, List::of);
+        listen();
+        drainsWithLeader = 0;
+        assertThat(drain("--config", config.toString(), "--gap", "0s")).isZero();
+        assertThat(drains).hasValue(2);
+        assertThat(said.capturedString()).containsOnlyOnce("now works alone");
     }
 
     @Test
