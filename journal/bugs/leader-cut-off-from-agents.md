@@ -25,7 +25,8 @@ If no replica at all reaches a host, its transfers are still cancelled after 120
 
 The same holds for a host that reaches only a follower which is cut off from the leader. The test of the core, model-run, asked about that, and it was played on real
 programs: the 100 transfers were cancelled by a committed entry, and were live again 1.1 s after the cut ended. That host reaches no quorum and has no lease, and the leader cannot tell it from a dead one.
-The manual said "no replica was in touch", and now says which replicas count.
+To spare it, the leader would have to cancel nothing while any replica is unheard, and one dead replica would then keep every dead host's transfers for good.
+The manual of 9b87c53a promised the cancellation after 120 s without a session at the leader, so that promise holds. The words "no replica was in touch" came with this fix, and now say which replicas count.
 
 **Cost.** In the case, placement resumed after 5.5 s. One host that only the leader cannot reach now causes an election, after at
 most a minute. Each replica sends each other four notes a second, of one bit a host. A replica of an earlier release sends none,
