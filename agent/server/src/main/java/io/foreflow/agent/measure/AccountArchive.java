@@ -53,7 +53,7 @@ public final class AccountArchive {
     public void load(Executor loop, long nowNanos) {
         knownSinceNanos = nowNanos;
         long nowMillis = System.currentTimeMillis();
-        file.ifPresent(path -> CompletableFuture.supplyAsync(() -> read(path), disk)
+        file.ifPresent(path -> CompletableFuture.supplyAsync(() -> takeOver(path), disk)
                 .thenAcceptAsync(
                         found -> {
                             found.ifPresent(saved -> inherit(saved, nowNanos, nowMillis));
@@ -85,12 +85,18 @@ public final class AccountArchive {
     /** Call it every few seconds. It does nothing if nothing has changed, or the disk is busy with the last. */
     public void saveIfIdle(long nowNanos) {
         if (loaded && saving.isDone() && meter.takeChanged()) {
-            saving = save(nowNanos);
+            saving = save(nowNanos, false);
         }
     }
 
-    /** Completes once all that has been measured is in the file, or cannot be. The next agent goes by its date. */
+    /** Call it as the agent stops. Completes once all is in the file, or cannot be. The next agent goes by its date. */
     public CompletableFuture<Void> save(long nowNanos) {
+        // Or a routine save could follow, and hide that nothing is missing.
+        meter.takeChanged();
+        return save(nowNanos, true);
+    }
+
+    private CompletableFuture<Void> save(long nowNanos, boolean complete) {
         if (!loaded) {
             return CompletableFuture.completedFuture(null);
         }
@@ -103,6 +109,7 @@ public final class AccountArchive {
         SavedAccounts accounts = SavedAccounts.newBuilder()
                 .setSavedMillis(System.currentTimeMillis())
                 .setKnownAgeMillis(knownAgeMillis(nowNanos))
+                .setComplete(complete)
                 .addAllShuffles(Stream.concat(own, aged(inherited, nowNanos))
                         .limit(FetchMeter.SHUFFLES_MAX)
                         .toList())
@@ -114,7 +121,7 @@ public final class AccountArchive {
         inherited = saved.getShufflesList();
         long pauseMillis = Math.max(0, thenMillis - saved.getSavedMillis());
         inheritedNanos = thenNanos - TimeUnit.MILLISECONDS.toNanos(pauseMillis);
-        if (pauseMillis <= RESTART_MAX_MILLIS) {
+        if (saved.getComplete() && pauseMillis <= RESTART_MAX_MILLIS) {
             knownSinceNanos = inheritedNanos - TimeUnit.MILLISECONDS.toNanos(saved.getKnownAgeMillis());
         }
     }
@@ -131,6 +138,15 @@ public final class AccountArchive {
             }
             return older.build();
         });
+    }
+
+    /** This agent may be killed before its own first save. */
+    private Optional<SavedAccounts> takeOver(Path path) {
+        Optional<SavedAccounts> found = read(path);
+        found.filter(SavedAccounts::getComplete)
+                .ifPresent(
+                        saved -> write(path, saved.toBuilder().clearComplete().build()));
+        return found;
     }
 
     private static Optional<SavedAccounts> read(Path path) {

@@ -67,9 +67,31 @@ class AccountArchiveTest {
         assertThat(next.knownAgeMillis(0)).isZero();
     }
 
+    /** What it served after its last save is lost, however soon the next one starts. */
+    @Test
+    void aKilledAgentsAccountsAreToldButNotClaimedToBeComplete() {
+        serveUntilKilled(1, 100);
+
+        AccountArchive next = start(2, new FetchMeter(() -> false, 0));
+
+        assertThat(next.takeUnreported(10, 0)).hasSize(1);
+        assertThat(next.knownAgeMillis(0)).isZero();
+    }
+
+    @Test
+    void anAgentThatIsKilledBeforeItsFirstSaveLeavesAGapToo() {
+        serve(1, 100);
+        start(2, new FetchMeter(() -> false, 0));
+
+        AccountArchive third = start(3, new FetchMeter(() -> false, 0));
+
+        assertThat(third.takeUnreported(10, 0)).hasSize(1);
+        assertThat(third.knownAgeMillis(0)).isZero();
+    }
+
     @Test
     void theIdleTimeBeforeAStopIsNoPause() throws IOException {
-        AccountArchive idle = serve(1, 100);
+        AccountArchive idle = serveUntilKilled(1, 100);
         backdateByAMinute();
 
         idle.save(62 * S);
@@ -88,7 +110,11 @@ class AccountArchiveTest {
                         .toByteArray());
     }
 
-    private AccountArchive serve(long incarnation, long bytes) {
+    private void serve(long incarnation, long bytes) {
+        serveUntilKilled(incarnation, bytes).save(2 * S);
+    }
+
+    private AccountArchive serveUntilKilled(long incarnation, long bytes) {
         FetchMeter meter = new FetchMeter(() -> false, 0);
         AccountArchive archive = start(incarnation, meter);
         meter.connected().arrived(BLOCK, true, 0).ended(bytes, false, S);

@@ -86,8 +86,8 @@ record Explanation(
         List<String> sentences = new ArrayList<>(findings());
         if (!unheardHosts.isEmpty()) {
             sentences.add(
-                    "It began before this leader took office. Whatever " + some(unheardHosts)
-                            + " served may be missing here, since the agent there is away, has been away, or has restarted without its state.");
+                    "Whatever " + some(unheardHosts)
+                            + " served may be missing here, since the agent there is away, has been away, was killed, or has restarted without its state.");
         }
         return sentences;
     }

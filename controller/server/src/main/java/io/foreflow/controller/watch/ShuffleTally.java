@@ -8,14 +8,17 @@ import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,7 @@ final class ShuffleTally {
     /** An agent reports open fetches every second, so older word of them is from an agent that has gone. */
     private static final long OPEN_MILLIS = 4000;
 
-    private record AgentRun(int host, long incarnation) {}
+    record AgentRun(int host, long incarnation) {}
 
     private record Part(
             int host,
@@ -49,6 +52,7 @@ final class ShuffleTally {
     private final Map<AgentRun, Part> earlier = new LinkedHashMap<>();
 
     private final IntFunction<String> hostNames;
+    private BitSet cutShortAtClose = new BitSet();
     private boolean passedThrough;
     private long firstSeenMillis = Long.MAX_VALUE;
     private long firstReducerMillis;
@@ -128,7 +132,8 @@ final class ShuffleTally {
     }
 
     /** Keeps the sums and frees the rest. Later reports are ignored. */
-    void close(long nowMillis) {
+    void close(long nowMillis, BitSet cutShort) {
+        cutShortAtClose = cutShort;
         sum = add(nowMillis + OPEN_MILLIS);
         closed = true;
         parts.clear();
@@ -142,6 +147,15 @@ final class ShuffleTally {
 
     boolean involves(IntPredicate hosts) {
         return parts.keySet().intStream().anyMatch(hosts);
+    }
+
+    /** The hosts at which an agent still had outputs to serve at its last word, and may have measured more. */
+    BitSet hostsCutShort(Predicate<AgentRun> mayHaveMore) {
+        BitSet hosts = (BitSet) cutShortAtClose.clone();
+        Stream.concat(parts.values().stream(), earlier.values().stream())
+                .filter(part -> part.outputs > 0 && mayHaveMore.test(new AgentRun(part.host, part.incarnation)))
+                .forEach(part -> hosts.set(part.host));
+        return hosts;
     }
 
     Measured sum(long nowMillis) {

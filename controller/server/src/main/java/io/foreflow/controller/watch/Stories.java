@@ -9,12 +9,15 @@ import io.foreflow.controller.watch.ShuffleStory.State;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -32,6 +35,9 @@ final class Stories {
         static final Planned NONE = new Planned("", 0);
     }
 
+    /** A host's latest agent, and how far back its accounts reach without a gap. */
+    private record Accounts(long incarnation, long sinceMillis) {}
+
     private record Found(String name, ShuffleTally tally, Measured sum, boolean fetching) {}
 
     /** The one that was reported longest ago comes first. */
@@ -40,6 +46,8 @@ final class Stories {
     /** By host, how far back its reports reach. */
     private final Map<Integer, Long> knownSinceMillis = new HashMap<>();
 
+    private final Map<Integer, Accounts> latestAccounts = new HashMap<>();
+    private Set<Integer> absentHosts = Set.of();
     private long heardSinceMillis = Long.MAX_VALUE;
     private Topology topology;
     private final UnaryOperator<String> names;
@@ -62,6 +70,7 @@ final class Stories {
                 .mapToLong(ShuffleReport::getFirstSeenAgeMillis)
                 .reduce(report.getKnownAgeMillis(), Math::max);
         knownSinceMillis.merge(host, nowMillis - knownAgeMillis, Math::min);
+        latestAccounts.put(host, new Accounts(report.getIncarnation(), nowMillis - knownAgeMillis));
         heardSinceMillis = Math.min(heardSinceMillis, nowMillis);
         for (ShuffleReport shuffle : report.getShufflesList()) {
             tallyOf(shuffle).take(host, report.getIncarnation(), shuffle, nowMillis);
@@ -76,6 +85,7 @@ final class Stories {
 
     /** Call it about once a second. */
     void take(PlanView view, long nowMillis) {
+        absentHosts = Set.copyOf(view.absentHosts());
         planned = IntStream.range(0, view.shuffles().size())
                 .boxed()
                 .collect(toMap(
@@ -94,7 +104,7 @@ final class Stories {
             while (parts > PARTS_MAX / 2) {
                 ShuffleTally tally = leastAlive.next();
                 parts -= tally.countParts();
-                tally.close(nowMillis);
+                tally.close(nowMillis, hostsCutShort(tally, tally.sum(nowMillis)));
             }
         }
     }
@@ -137,18 +147,31 @@ final class Stories {
     }
 
     /**
-     * Those whose part in a shuffle, if they had one, may have been told only to an earlier leader. It goes by the map
-     * output, since the fetches that are lost may be the first.
+     * Those whose part in a shuffle, if they had one, may have been told only to an earlier leader, or to none. It goes by
+     * the map output, since the fetches that are lost may be the first.
      */
-    private List<String> unheardHosts(Measured shuffle) {
-        long beganMillis = shuffle.firstSeenMillis();
-        return beganMillis >= heardSinceMillis
-                ? List.of()
-                : topology.serving()
-                        .filter(host ->
-                                knownSinceMillis.getOrDefault(host, Long.MAX_VALUE) > beganMillis - FIRST_SCAN_MILLIS)
-                        .mapToObj(host -> topology.hosts().get(host).name())
-                        .toList();
+    private List<String> unheardHosts(Found found) {
+        BitSet hosts = hostsCutShort(found.tally, found.sum);
+        long beganMillis = found.sum.firstSeenMillis();
+        if (beganMillis < heardSinceMillis) {
+            topology.serving()
+                    .filter(host ->
+                            knownSinceMillis.getOrDefault(host, Long.MAX_VALUE) > beganMillis - FIRST_SCAN_MILLIS)
+                    .forEach(hosts::set);
+        }
+        return hosts.stream()
+                .mapToObj(host -> topology.hosts().get(host).name())
+                .toList();
+    }
+
+    /** What an agent measured after its last report comes only with its return, or from a successor that has it all. */
+    private BitSet hostsCutShort(ShuffleTally tally, Measured shuffle) {
+        return tally.hostsCutShort(run -> {
+            Accounts latest = Objects.requireNonNull(latestAccounts.get(run.host()));
+            return latest.incarnation == run.incarnation()
+                    ? absentHosts.contains(run.host())
+                    : latest.sinceMillis > shuffle.firstSeenMillis();
+        });
     }
 
     private String searchable(String name) {
@@ -172,7 +195,7 @@ final class Stories {
                         .filter(rack -> found.tally.involves(host -> topology.rackOf(host) == rack))
                         .map(rack -> "rack" + rack)
                         .toList(),
-                unheardHosts(found.sum),
+                unheardHosts(found),
                 nowMillis);
         Planned plan = planOf(found.name);
         return new ShuffleStory(

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
+import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.watch.ShuffleStory.State;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.ShuffleReport;
 import io.foreflow.wire.TrafficCounts;
 import io.foreflow.wire.WaitTimes;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,6 +182,50 @@ class StoriesTest {
                 nowMillis);
 
         assertThat(text()).contains("Whatever h0 served may be missing");
+    }
+
+    /** Its last second is in no report, so it takes no failover. */
+    @ParameterizedTest
+    @CsvSource({"1, 500, true", "1, 600000, false", "0, 500, false"})
+    void namesAHostWhoseAgentEndedWithoutItsLastSaveWhileItHadOutputs(int outputs, long knownAgeMillis, boolean named) {
+        beginTerm();
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)).setOutputs(outputs));
+        assertThat(text()).doesNotContain("missing");
+
+        nowMillis += 2000;
+        AgentReport.Builder successor = AgentReport.newBuilder().setIncarnation(2);
+        stories.take(0, successor.setKnownAgeMillis(knownAgeMillis).build(), nowMillis);
+        assertThat(text().contains("Whatever h0 served may be missing")).isEqualTo(named);
+
+        stories.take(
+                0,
+                successor
+                        .addShuffles(written().setOutputs(0).setFirstSeenAgeMillis(0))
+                        .build(),
+                nowMillis);
+        assertThat(text().contains("Whatever h0 served may be missing")).isEqualTo(named);
+    }
+
+    @Test
+    void namesAHostWithOutputsWhileItsAgentIsAway() {
+        beginTerm();
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+
+        stories.take(planWithout(List.of(0, 1)), nowMillis);
+        assertThat(text()).contains("Whatever h0 served may be missing");
+
+        stories.take(planWithout(List.of(1)), nowMillis);
+        assertThat(text()).doesNotContain("missing");
+    }
+
+    /** So that the shuffle begins under this leader. */
+    private void beginTerm() {
+        report(1, 1, written().setName("other/0"));
+        nowMillis += 60_000;
+    }
+
+    private static PlanView planWithout(List<Integer> absentHosts) {
+        return new PlanView(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), absentHosts, List.of());
     }
 
     private static ShuffleReport.Builder written() {
