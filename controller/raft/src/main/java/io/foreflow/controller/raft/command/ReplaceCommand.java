@@ -119,7 +119,7 @@ final class ReplaceCommand implements Callable<Integer> {
             }
         }
         Collection<List<Address>> clusters = names.keySet().stream()
-                .filter(address -> names.get(address) != 0)
+                .filter(address -> names.getOrDefault(address, 0L) != 0)
                 .collect(groupingBy(names::get))
                 .values();
         if (clusters.size() > 1) {
