@@ -40,6 +40,8 @@ public final class PeerLinks implements Peers, AutoCloseable {
     }
 
     /**
+     * Dials each peer.
+     *
      * @param dismissed is told each generation of this replica that a peer has refused as superseded
      * @param nameArrived is told of a peer that has moved to an IP address, once its listed host name leads there too
      */
