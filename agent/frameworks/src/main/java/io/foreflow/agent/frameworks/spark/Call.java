@@ -50,10 +50,6 @@ sealed interface Call {
             return chunks.get(0).output().shuffle();
         }
 
-        HostBlocks.Written written() {
-            return new HostBlocks.Written(writer, shuffle());
-        }
-
         /** Whether its task reads more than one partition, as when adaptive execution has coalesced them. */
         boolean spansPartitions() {
             return range().end() - range().first() > 1;

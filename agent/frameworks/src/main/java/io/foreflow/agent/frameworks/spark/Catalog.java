@@ -1,6 +1,5 @@
 package io.foreflow.agent.frameworks.spark;
 
-import io.foreflow.agent.frameworks.Recent;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.agent.frameworks.files.Volume;
@@ -39,7 +38,6 @@ final class Catalog implements HostBlocks {
 
     private static final int AWAITING_SEARCH_MAX = 1024;
     private static final int STORES_MAX = 16_384;
-    private static final int UNFOUND_MAX = 4096;
 
     private record Holder(Path directory, Volume disk) {}
 
@@ -85,13 +83,6 @@ final class Catalog implements HostBlocks {
     private final Deployment deployment;
     private final Function<ExecutorId, Store> newStore;
     private final Map<ExecutorId, Store> stores = new LinkedHashMap<>(16, 0.75f, true);
-
-    /**
-     * Whether the server has ever sent a file of these that was not found. If so, they are only out of sight. If a connection
-     * ended instead, they may have been deleted unseen, and each retry would end another.
-     */
-    private final Map<Written, Boolean> unfoundWasSent = new Recent<>(UNFOUND_MAX);
-
     private boolean watching;
 
     Catalog(Deployment deployment, Function<ExecutorId, Store> newStore) {
@@ -161,11 +152,6 @@ final class Catalog implements HostBlocks {
         return output instanceof SparkOutput spark && spark.store.isDeleted(spark.id)
                 ? absenceFrom(spark.store)
                 : Absence.NONE_KNOWN;
-    }
-
-    @Override
-    public void unfoundStreamEnded(Written written, boolean sent) {
-        unfoundWasSent.merge(written, sent, Boolean::logicalOr);
     }
 
     int countOutputs() {
@@ -298,8 +284,7 @@ final class Catalog implements HostBlocks {
     private void conclude(Pending call) {
         Store store = storeOf(call.open.writer());
         if (store.listing == null || call.lacking.isEmpty()) {
-            boolean suspect = namesDeleted(call.open) || !unfoundWasSent.getOrDefault(call.open.written(), true);
-            call.answer(store.listing == null && suspect ? Absence.LIKELY : Absence.NONE_KNOWN);
+            call.answer(store.listing == null && namesDeleted(call.open) ? Absence.LIKELY : Absence.NONE_KNOWN);
             return;
         }
         ShuffleFile file = call.lacking.stream()

@@ -16,16 +16,10 @@ interface HostBlocks {
         CERTAIN
     }
 
-    /** One executor's part of a shuffle. */
-    record Written(ExecutorId writer, int shuffle) {}
-
     void registered(ExecutorId executor, List<String> directories, int subdirectories);
 
     /** Gives all of the call's blocks, or none and why, at once or after looking for their files. */
     void resolve(Call.Open open, BiConsumer<List<Block>, Absence> then);
 
     Absence absenceOf(MapOutput output);
-
-    /** Of a stream whose files were not found: the server has begun to send one, or the connection has ended before that. */
-    void unfoundStreamEnded(Written written, boolean sent);
 }

@@ -1,11 +1,9 @@
 package io.foreflow.agent.frameworks.spark;
 
 import io.foreflow.agent.frameworks.Conversation;
-import io.foreflow.agent.frameworks.Recent;
 import io.foreflow.agent.frameworks.Request;
 import io.foreflow.agent.frameworks.UnheldFetches;
 import io.foreflow.agent.frameworks.spark.HostBlocks.Absence;
-import io.foreflow.agent.frameworks.spark.HostBlocks.Written;
 import io.foreflow.common.model.Block;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -16,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +32,6 @@ final class OpenStreams {
     private static final int BLOCK_BYTES = 320;
 
     private static final int DEFERRED_OVERHEAD_BYTES = 80;
-    private static final int UNFOUND_MAX = 64;
 
     private enum State {
         LOOKING_FOR_FILES,
@@ -127,9 +123,6 @@ final class OpenStreams {
     /** A request of a stream whose files are being looked for, and every request since, so that none overtakes another. */
     private final Deque<ByteBuf> deferred = new ArrayDeque<>(2);
 
-    /** The streams whose files were not found, until the server begins to send one. */
-    private final Map<Long, Written> unfound = new Recent<>(UNFOUND_MAX);
-
     private int askedDownloads;
     private boolean gaveUp;
 
@@ -170,12 +163,7 @@ final class OpenStreams {
         }
         Stream stream = new Stream(chunks);
         byId.put(handle.stream(), stream);
-        host.resolve(open, (blocks, absence) -> {
-            if (blocks.isEmpty() && !gaveUp) {
-                unfound.put(handle.stream(), open.written());
-            }
-            resolved(handle.stream(), stream, blocks, absence);
-        });
+        host.resolve(open, (blocks, absence) -> resolved(handle.stream(), stream, blocks, absence));
     }
 
     /** Whether the request for a chunk at the reader index goes straight to the server. If so, it has been counted. */
@@ -235,19 +223,6 @@ final class OpenStreams {
         return null;
     }
 
-    /** Bytes of one of this stream's blocks have come. A reply's head is no proof, since it comes before the file is opened. */
-    void unlabelledBodyCame(long streamId) {
-        Written written = unfound.isEmpty() ? null : unfound.remove(streamId);
-        if (written != null) {
-            host.unfoundStreamEnded(written, true);
-        }
-    }
-
-    /** Perhaps because the server found no file. */
-    void connectionEnded() {
-        unfound.values().forEach(written -> host.unfoundStreamEnded(written, false));
-    }
-
     boolean awaitsLookup() {
         return !deferred.isEmpty();
     }
@@ -257,7 +232,6 @@ final class OpenStreams {
         List<ByteBuf> unsent = List.copyOf(deferred);
         gaveUp = true;
         deferred.clear();
-        unfound.clear();
         byId.clear();
         return unsent;
     }

@@ -102,7 +102,6 @@ final class SparkConversation implements Conversation {
 
     @Override
     public void close() {
-        streams.connectionEnded();
         closed = true;
         becomeOpaque();
     }
@@ -250,9 +249,6 @@ final class SparkConversation implements Conversation {
         private long payloadBytes;
         private boolean complete;
 
-        /** The stream that the latest head named, or a number that none has. */
-        private long stream;
-
         @Override
         public boolean letsPass(ByteBuf bytes) {
             UnheldFetches fetches = streams.unheldAnswer(bytes);
@@ -288,20 +284,18 @@ final class SparkConversation implements Conversation {
         public void head(ByteBuf head, long bodyBytes) {
             int type = Frame.type(head);
             unansweredRequests--;
-            stream = -1;
             switch (type) {
                 case Frame.RPC_RESPONSE -> {
                     Call call = calls.take(Frame.id(head));
                     accepted(bodyBytes == 0 ? call : null, Frame.from(head, Frame.BODY));
                 }
                 case Frame.RPC_FAILURE, Frame.MERGED_META_SUCCESS -> calls.take(Frame.id(head));
-                case Frame.CHUNK_SUCCESS, Frame.CHUNK_FAILURE -> answers(Frame.id(head), Frame.chunk(head));
+                case Frame.CHUNK_SUCCESS, Frame.CHUNK_FAILURE ->
+                    answering = streams.answered(Frame.id(head), Frame.chunk(head));
                 case Frame.STREAM_RESPONSE, Frame.STREAM_FAILURE -> {
                     ownAnswers.downloadAnswered();
                     Messages.ChunkName name = Messages.chunkName(Frame.from(head, Frame.FIELDS));
-                    if (name != null) {
-                        answers(name.stream(), name.chunk());
-                    }
+                    answering = name == null ? null : streams.answered(name.stream(), name.chunk());
                 }
                 default -> {}
             }
@@ -315,15 +309,9 @@ final class SparkConversation implements Conversation {
             }
         }
 
-        private void answers(long streamId, int itsChunk) {
-            stream = streamId;
-            answering = streams.answered(streamId, itsChunk);
-        }
-
         @Override
         public void body(ByteBuf bytes, boolean last) {
             if (answering == null) {
-                streams.unlabelledBodyCame(stream);
                 toClient(bytes);
                 return;
             }

@@ -25,7 +25,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -471,32 +470,19 @@ class SparkAdapterTest implements Observer {
         assertThat(transcript.requests).isNotEmpty();
     }
 
-    /** The server sends a reply's head, finds no file for its body, and closes the connection. */
+    /** The client goes or the server restarts, before a reply's head or after it. A server that finds no file looks the same. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 21})
-    void suspectsTheRetryOfAFileThatIsNowhereAndWasNeverSent(int headBytesThatArrived) throws Exception {
-        endFetchOfUnseen(0, Arrays.copyOf(Wire.chunk(50, 0, 100), headBytesThatArrived));
-
-        assertThat(doubtsAboutMap0()).containsExactly("perhaps gone");
-    }
-
-    /** Its executor's directories are on none of the disks, and connections are cut before and after the reply. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void suspectsNoShuffleThatIsNowhereOnceTheServerHasSentAnyOfIt(boolean toDisk) throws Exception {
-        endFetchOfUnseen(1, new byte[0]);
-        endFetchOfUnseen(1, toDisk ? Wire.streamed("50_0", 100) : Wire.chunk(50, 0, 100));
-        endFetchOfUnseen(2, new byte[0]);
+    @ValueSource(ints = {0, Frame.BODY})
+    void suspectsNoFileBecauseAConnectionEndedBeforeItCame(int bytesThatCame) throws Exception {
+        write(List.of(Files.createDirectories(root.resolve("unlisted/blockmgr-1"))), 0, 1);
+        Conversation cut = askForMap0(new Transcript());
+        loop.submit(() -> {
+                    cut.fromServer(Unpooled.wrappedBuffer(Wire.chunk(50, 0, 100), 0, bytesThatCame));
+                    cut.close();
+                })
+                .get();
 
         assertThat(doubtsAboutMap0()).isEmpty();
-    }
-
-    @Test
-    void suspectsNoFileThatItFindsAfterACut() throws Exception {
-        endFetchOfUnseen(0, new byte[0]);
-        write(directories, 0, 1);
-
-        await().until(() -> doubtsAboutMap0().isEmpty());
     }
 
     /** The files that it finds may be another application's, of the same names. Map 0's would be beside map 2's. */
@@ -670,19 +656,9 @@ class SparkAdapterTest implements Observer {
         return index;
     }
 
-    /** Empty if a request for it would be neither failed nor set aside. */
-    private void endFetchOfUnseen(long map, byte[] reply) throws Exception {
-        Conversation conversation = askFor(map, new Transcript());
-        loop.submit(() -> {
-                    conversation.fromServer(Unpooled.wrappedBuffer(reply));
-                    conversation.close();
-                })
-                .get();
-    }
-
     /** Returns once the request has been passed on. */
-    private Conversation askFor(long map, Transcript transcript) {
-        byte[] call = Wire.call(1, Wire.fetch(EXECUTOR, 0, map, false, 1));
+    private Conversation askForMap0(Transcript transcript) {
+        byte[] call = Wire.call(1, Wire.fetch(EXECUTOR, 0, 0, false, 1));
         Conversation conversation = adapter.serve(transcript);
         loop.execute(() -> {
             conversation.fromClient(Unpooled.wrappedBuffer(call));
@@ -693,9 +669,10 @@ class SparkAdapterTest implements Observer {
         return conversation;
     }
 
+    /** Empty if a request for it would be neither failed nor set aside. */
     private List<String> doubtsAboutMap0() throws Exception {
         Transcript transcript = new Transcript();
-        askFor(0, transcript);
+        askForMap0(transcript);
         return loop.submit(() -> transcript.requests.stream()
                         .filter(Request::mayCloseConnection)
                         .map(request -> request.isSurelyGone() ? "surely gone" : "perhaps gone")

@@ -57,9 +57,6 @@ class SparkConversationTest {
         }
 
         @Override
-        public void unfoundStreamEnded(Written written, boolean sent) {}
-
-        @Override
         public Absence absenceOf(MapOutput output) {
             return Absence.NONE_KNOWN;
         }
