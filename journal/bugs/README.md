@@ -290,6 +290,8 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [On a full disk, the documented update replaced the topology with a cut one](full-disk-cuts-topology.md)
 - [No documented steps led back to 32c34be](going-back-by-restart-kills-port.md)
 - [A guess at an executor's directories held a live block](guessed-layout-holds-live-block.md)
+- [After an agent's restart, a connection's end held a live block](live-fetch-set-aside-after-restart.md)
+- [The text of a failure counted as a block that was sent](chunk-failure-counts-as-sent.md)
 - [A fetch whose client closed its sending side was reset](half-closed-fetch-reset.md)
 - [Holds reached their deadline in a simulated night with no fault](holds-expire-with-no-fault.md)
 - [A repeated `--forget` missed the runs that an upgraded replica had kept](repeated-forget-misses-upgraded-replica.md)
