@@ -17,4 +17,8 @@ A relay's trunk can wait for TCP in the same way, until it is replaced after 3 s
 **Cost.** A controller that drops packets is dialled twice a second, where it was every 1.6 s. A receiver's way to it must take under 0.5 s there and back, and a lease needs under 0.16 s.
 A replica waits as long as `election_timeout`, from 0.5 s up to the 1 s that it had. A slow controller is not affected: its kernel answers the dial, and this limit ends there.
 
+With 2,400 agents behind relays, small storms and one follower cut off for 12 s, that follower was dialled 2,560 times a second, against 1,110 before. Neither run had an election or lost a fetch,
+and within 10 s of the cut's end both were back to 124 connections. They had 602 and 1,503 lapses on a crowded machine, one run each. With TLS and no relays, that many agents did not all get a lease there in 180 s;
+that run had a cut too, and none to compare it with. A distant controller was not played, since the kernel could not delay packets.
+
 **Test.** `RedialTest`, `PeerLinkTest`, and `ReceiverTest.newsOfAnElectionIsNoAnswer`. A relay's shorter wait has no test of its own.
