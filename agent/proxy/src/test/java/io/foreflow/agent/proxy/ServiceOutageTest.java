@@ -175,6 +175,8 @@ class ServiceOutageTest implements ListeningSockets {
         for (int tries = 0; tries < 3; tries++) {
             assertThat(DeafSocketTest.timesOut("127.0.0.1", address)).isTrue();
         }
+        startGateway();
+        assertThat(DeafSocketTest.timesOut("127.0.0.1", address)).isTrue();
     }
 
     /** Spark takes any failure of such a call for a failed fetch, so nothing would be gained for the wait. */

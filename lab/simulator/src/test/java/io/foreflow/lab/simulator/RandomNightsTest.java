@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,7 +49,7 @@ class RandomNightsTest {
 
     @Test
     void soDoesOneWhoseMapWritesTensOfGigabytes() {
-        check(641_177_411_905L, 1, Policy.FOREFLOW);
+        check(641_177_411_905L, 1, Policy.FOREFLOW, RandomNightsTest::outlastsHadoopsHold);
     }
 
     @Test
@@ -83,13 +84,17 @@ class RandomNightsTest {
         long first = Long.getLong("nights.first", ThreadLocalRandom.current().nextLong(1_000_000_000_000L));
         int count = Integer.getInteger("nights", 2_000);
         System.out.println("Random nights: -Dnights.first=" + first + " -Dnights=" + count);
-        check(first, count, Policy.FOREFLOW);
+        check(first, count, Policy.FOREFLOW, RandomNightsTest::outlastsHadoopsHold);
     }
 
     private static void check(long firstSeed, int count, Policy policy) {
+        check(firstSeed, count, policy, scenario -> false);
+    }
+
+    private static void check(long firstSeed, int count, Policy policy, Predicate<Scenario> mayExpire) {
         List<Failure> failures = LongStream.range(firstSeed, firstSeed + count)
                 .parallel()
-                .mapToObj(seed -> play(seed, policy))
+                .mapToObj(seed -> play(seed, policy, mayExpire))
                 .flatMap(Optional::stream)
                 .toList();
         failures.forEach(failure -> System.out.println(policy + ", seed " + failure.seed + ": " + failure.summary()));
@@ -98,17 +103,17 @@ class RandomNightsTest {
                 .isEmpty();
     }
 
-    private static Optional<Failure> play(long seed, Policy policy) {
+    private static Optional<Failure> play(long seed, Policy policy, Predicate<Scenario> mayExpire) {
         RandomNight night = new RandomNight(seed);
         try {
-            play(night, 1, policy);
+            play(night, 1, policy, mayExpire);
             return Optional.empty();
         } catch (AssertionError | RuntimeException cause) {
             return Optional.of(new Failure(seed, night, cause));
         }
     }
 
-    private static void play(RandomNight night, int divisor, Policy policy) {
+    private static void play(RandomNight night, int divisor, Policy policy, Predicate<Scenario> mayExpire) {
         Scenario scenario = night.scenario(divisor);
         Simulation simulation = new Simulation(scenario, policy, Tuning.DEFAULT);
         RunReport report = simulation.run(1);
@@ -127,8 +132,8 @@ class RandomNightsTest {
         // Timeouts and deadlines would let any hang end.
         assertThat(report.counts()).as("with no fault").containsEntry("fetch_timeouts", 0L);
         long expired = report.counts().getOrDefault("deadlines_expired", 0L).longValue();
-        if (expired > 0 && outlastsHadoopsHold(scenario)) {
-            assertThatCode(() -> play(night, 2 * divisor, policy))
+        if (expired > 0 && mayExpire.test(scenario)) {
+            assertThatCode(() -> play(night, 2 * divisor, policy, mayExpire))
                     .as("with half of the bytes")
                     .doesNotThrowAnyException();
         } else {
