@@ -426,6 +426,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A weak link with room never quite settles](weak-link-with-room-never-settles.md)
 - [Going back from a widened front left it open, or its clients waiting](widened-front-has-two-sockets.md)
 - [Reducers hung once a widened front was removed](widened-front-removed-hangs.md)
+- [A supervisor missed an agent that offered its sockets late](woken-agent-is-never-adopted.md)
 - [A `server` that named a web page could not be corrected](wrong-server-cannot-be-corrected.md)
 - [A wrong `nights.start` or `time_zone` dropped stored runs for good](wrong-start-drops-runs.md)
 - [Jobs were stored as failed after YARN's clock went back](yarn-clock-steps-back-fails-jobs.md)

@@ -11,3 +11,4 @@
 **Cost.** A first start with it exits with 2.
 
 **Test.** A row of `SettingsChangeTest.theProxyTakesNoOtherPort`, seen failing. `HandoverIT.withoutStateAnAdoptedAgentsSettingsOutliveIt` used such a file, and now has a real address, so that its supervisor still accepts the file and only the agent refuses it.
+A second, model-run reading found that test weaker for a new wait, which hid [a bug](woken-agent-is-never-adopted.md) and is gone, and gave it 20 clients, since its one had caught a misplaced front in only one run of three.

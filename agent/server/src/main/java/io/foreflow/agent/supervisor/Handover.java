@@ -20,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,6 +38,8 @@ final class Handover {
     private static final String WORKER = "foreflow-worker-";
 
     private static final long ANSWER_SECONDS = 5;
+    private static final int OFFER_LOOKS = 30;
+    private static final long OFFER_LOOK_MILLIS = 100;
     private static final OptionalInt ROOT = OptionalInt.of(0);
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
 
@@ -110,9 +113,7 @@ final class Handover {
      * an agent that answers become the last that worked, if there are none.
      */
     Optional<WorkerProcess> adopt(Consumer<FileDescriptor> sockets, LastSettings last) {
-        Optional<Peer> orphan = receive(ORPHAN, sockets)
-                .or(() -> reach(WORKER, DomainSocketReadMode.BYTES, settings -> {})
-                        .filter(worker -> !worker.answered));
+        Optional<Peer> orphan = findOrphan(sockets);
         orphan.filter(peer -> !peer.answered)
                 .flatMap(Peer::process)
                 .ifPresent(hung -> ProcessSockets.copyListenersAndVault(hung.pid(), sockets));
@@ -139,6 +140,22 @@ final class Handover {
             hung.destroyForcibly();
         });
         return spare.isPresent();
+    }
+
+    /** A worker that answers has a supervisor, or is only about to notice that it has none. */
+    private Optional<Peer> findOrphan(Consumer<FileDescriptor> sockets) {
+        for (int look = 0; look < OFFER_LOOKS; look++) {
+            Optional<Peer> orphan = receive(ORPHAN, sockets);
+            if (orphan.isPresent()) {
+                return orphan;
+            }
+            Optional<Peer> worker = reach(WORKER, DomainSocketReadMode.BYTES, settings -> {});
+            if (worker.filter(Peer::answered).isEmpty()) {
+                return worker;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(OFFER_LOOK_MILLIS));
+        }
+        return Optional.empty();
     }
 
     private void offer(String kind, OptionalInt guest, List<FileDescriptor> sockets, Runnable taken) {

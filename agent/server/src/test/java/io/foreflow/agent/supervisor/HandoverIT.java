@@ -178,6 +178,30 @@ class HandoverIT {
         }
     }
 
+    /** It answers the question that has waited for it, and only then offers its sockets. */
+    @Test
+    void anAgentThatWakesDuringTheFirstLookIsAdopted() throws Exception {
+        Process first = supervise(config);
+        awaitAgentOtherThan(0);
+        ProcessHandle agent = first.children().findFirst().orElseThrow();
+        await().atMost(PATIENCE).until(() -> !Handover.askForSettings(config).isEmpty());
+        signal("STOP", first.pid());
+        signal("STOP", agent.pid());
+        first.destroyForcibly().waitFor();
+        Handover handover =
+                new Handover(config, HostSettings.read(config).agent().gateway());
+        try (HeldSockets sockets = new HeldSockets(false)) {
+            CompletableFuture<Optional<WorkerProcess>> look = CompletableFuture.supplyAsync(
+                    () -> handover.adopt(sockets::inherit, new LastSettings(Optional.empty())));
+            Thread.sleep(1000);
+            signal("CONT", agent.pid());
+
+            assertThat(look.join().map(WorkerProcess::pid)).contains(agent.pid());
+        } finally {
+            handover.close();
+        }
+    }
+
     @Test
     void anAgentDoesNotLeaveWhileItsSupervisorIsPaused() throws Exception {
         Process supervisor = supervise(config);
@@ -325,13 +349,17 @@ class HandoverIT {
                 config,
                 Files.readString(config)
                         .replaceFirst("gateway: .*", slip.formatted(host.port, host.server.getLocalPort())));
-        killAndAwaitOrphan(first);
+        assertThat(first.destroyForcibly().waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                .isTrue();
         supervise(config);
         await().atMost(PATIENCE).until(() -> get("/api/problems").contains("last settings that worked"));
 
         adopted.forEach(ProcessHandle::destroyForcibly);
         awaitAgentOtherThan(incarnation);
-        pass();
+        // A front on the agent's socket would take only some of the clients.
+        for (int i = 0; i < 20; i++) {
+            pass();
+        }
     }
 
     @Test
