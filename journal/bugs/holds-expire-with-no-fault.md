@@ -16,3 +16,4 @@ A Spark night has no such excuse, and [one that failed](runs-hold-fetches-past-d
 **Cost.** None.
 
 **Test.** `RandomNightsTest.soDoesOneWhoseMapWritesTensOfGigabytes`.
+A second, model-run reading found the excuse sound but too wide, since it also covered the fixed nights that pass without it, and kept it for this seed and for new nights alone.

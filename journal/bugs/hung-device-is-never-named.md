@@ -15,3 +15,4 @@ Its case later failed four times in a row, since `doctor` had said nothing after
 every 50 ms, and `DiskAccess` starts its limit anew for a thread that has used 100 ms of processor time. That is the likely cause, though the thread's time was not measured.
 A first fix looked every 500 ms, which took 7.4 s where it had taken 11 s or more, but left the cause. `DiskAccess` now discounts what a thread has used whenever it finds it asleep,
 and the looks are 50 ms apart again. Without that, `DiskAccessTest.givesUpAnAccessThatOnlyPolls` was never given up.
+A second, model-run reading found that neither fix changed an earlier test's limits or assertions.

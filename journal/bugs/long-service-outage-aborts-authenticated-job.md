@@ -69,6 +69,7 @@ stay in systemd's store, where 9b87c53a would not close it. `ServiceOutageTest.t
 
 It replaces `theTasksNextAttemptCannotConnectThoughTheAgentHasRestarted`, which emptied the vault to be rid of the first login, as no supervisor does between two agents.
 `theBarrierOutlastsTheLoginThatRaisedItAndComesBackWithEachAgent` waits for that login to fail instead, and was seen to fail without the fix.
+A second, model-run reading saw that too, and since that test gives the barrier 15 s to return, put the old test's demand that it be up at once into the expected failure.
 
 **Pushes.** Spark stops pushing to a service only after a `ConnectException`, which another host never gets from a held port. It repeats each push instead. By Spark's source a failed push fails no task, so that costs only time. It was not run.
 

@@ -15,3 +15,4 @@ afterwards. If its last flow ended first, it never paid. With a tolerance of 1 Â
 and mean job time to the millisecond.
 
 **Test.** `RandomNightsTest.soDoesOneThatALinkHoldsToItsBound`, with those four seeds.
+A second, model-run reading found it as strict as the expected failure that it replaces.
