@@ -258,6 +258,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A wrong listening address closed the working port for 2 s](drain-new-listen-refuses.md)
 - [Draining a forwarder cut every kept connection](drain-of-forwarder-cuts-kept-calls.md)
 - [A drain carried a wrong `controllers` to every host](drain-rolls-out-lost-leader.md)
+- [A drain failed once `controllers` had been removed from the settings](drain-refuses-no-controllers.md)
 - [`drain` skipped a healthy host on a busy machine](drain-skips-a-slow-host.md)
 - [A drain did not look again at its last host](drain-skips-last-hosts-gap.md)
 - [A drain took a service that listened nowhere](drain-takes-deleted-listen.md)
@@ -274,6 +275,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [An expired certificate kept old settings through a supervisor's restart](expired-certificate-blocks-supervisors-restart.md)
 - [An expired certificate kept an agent on a dead server](expired-certificate-keeps-dead-server.md)
 - [`explain` did not say that it lacked what an agent of 9b87c53a served](explain-omits-older-release.md)
+- [`explain` did not say that it lacked what a killed agent had just served](explain-silent-after-busy-agent-killed.md)
 - [After a drain, `explain` listed one disk twice and blamed another](explain-ranks-each-agent-run-apart.md)
 - [`explain` printed a stack trace against a leader of 32c34be](explain-throws-at-old-leader.md)
 - [A leader's fast clock failed every job](fast-clock-fails-every-job.md)
@@ -357,6 +359,9 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A repair job that a rule matched still put the forecast ten hours off](repair-under-a-rule-delays-forecasts.md)
 - [Long transfers did not return to a repaired link](repaired-link-stays-idle.md)
 - [`replica replace` with one wrong address changed another cluster](replace-moves-another-clusters-replica.md)
+- [`replica replace` changed another cluster if it was given only that cluster's survivors](replace-moves-wrong-cluster.md)
+- [`replica replace` with an IP address overrode a host name for good](move-to-ip-pins-name.md)
+- [A failover just after a cut waited for agents to dial again](slow-redial-delays-failover.md)
 - [`replica replace` on a slow disk cost the leader its office](replace-on-slow-disk-elects.md)
 - [The steps for replacing a replica never brought its address to running agents](replace-steps-never-reach-agents.md)
 - [Replacing two of five reported success when only one had caught up](replace-waits-for-one-newcomer.md)
