@@ -11,8 +11,12 @@ import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.settings.Size;
 import io.foreflow.wire.Observation;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -171,6 +175,42 @@ class PageCachePathTest {
         host.run(2);
 
         assertThat(pulls.stream().filter(Pull::isReleased).count()).isLessThanOrEqualTo(12);
+    }
+
+    @Test
+    void hundredsOfScatteredFetchesAreHeldForUnderAMinute() {
+        assertThat(longestHoldOfScatteredFetches(0)).isLessThan(60);
+    }
+
+    @Test
+    @ExpectedToFail(value = "long blocks that came later keep most of the disk", withExceptions = AssertionError.class)
+    void soAreTheyBesideLongBlocks() {
+        assertThat(longestHoldOfScatteredFetches(2)).isLessThan(60);
+    }
+
+    /** Each of 24 reducers keeps 20 fetches open, in its own order of maps. That is under 20 s of the disk's time. */
+    private double longestHoldOfScatteredFetches(int reducersOfLongBlocks) {
+        List<MapOutput> outputs = IntStream.range(0, 200)
+                .mapToObj(map -> host.write(0, 0, 24, at -> at < reducersOfLongBlocks ? 20 * MB : 3 * MB))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Random random = new Random(1);
+        List<Iterator<MapOutput>> unasked = new ArrayList<>();
+        for (int partition = 0; partition < 24; partition++) {
+            Collections.shuffle(outputs, random);
+            unasked.add(List.copyOf(outputs).iterator());
+            host.new Reader(FAST);
+        }
+        List<Pull> pulls = new ArrayList<>();
+        while (host.nowNanos < 90 * CacheHost.SECOND) {
+            for (int partition = 0; partition < 24; partition++) {
+                Reader reader = host.readers.get(partition);
+                while (reader.openFetches() < 20 && unasked.get(partition).hasNext()) {
+                    pulls.add(reader.ask(unasked.get(partition).next(), partition));
+                }
+            }
+            host.step();
+        }
+        return pulls.stream().mapToDouble(Pull::heldSeconds).max().orElseThrow();
     }
 
     /** Each needs 38 s, and the disk 30 s for all. */

@@ -81,6 +81,10 @@ final class RunningHost extends CacheHost {
             return pull;
         }
 
+        int openFetches() {
+            return open.size();
+        }
+
         boolean isDone() {
             return open.isEmpty();
         }

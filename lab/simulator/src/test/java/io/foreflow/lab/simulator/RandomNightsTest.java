@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production scheduler and planner through whole random nights. To repeat one, run the long test with
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomNightsTest {
     private static final int FAILURES_SHOWN = 3;
     private static final int HADOOP_HOLD_SECONDS = 160;
+    private static final long SCATTERED_SEED = 710_000_010_128L;
 
     @Test
     void everyNightEndsAndLeavesNothingBehind() {
@@ -54,7 +56,15 @@ class RandomNightsTest {
 
     @Test
     void soDoesOneWithMemoryForARunBesideEachOfHundredsOfFetches() {
-        check(710_000_010_128L, 1, Policy.FOREFLOW);
+        check(SCATTERED_SEED, 1, Policy.FOREFLOW);
+    }
+
+    @Test
+    @ExpectedToFail(value = "runs are shortened only once a fetch is 60 s old", withExceptions = AssertionError.class)
+    void noneOfThoseFetchesWaitsForAMinute() {
+        Scenario scenario = new RandomNight(SCATTERED_SEED).scenario();
+        RunReport report = new Simulation(scenario, Policy.FOREFLOW, Tuning.DEFAULT).run(1);
+        assertThat(report.delivery().fetchWaitMaxS()).isLessThan(60);
     }
 
     /** A baseline that hung would flatter the product. */
