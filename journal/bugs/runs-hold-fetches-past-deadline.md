@@ -23,4 +23,30 @@ waits that long and there was no time to measure them again.
 | `waves-b`, 16 GB | 233.8 / 82.6 | 236.0 / 81.7 |
 | `knee-2`, `sim-240-12-disks`, `small-rule-table` | | The same to the millisecond |
 
-**Test.** `RandomNightsTest.soDoesOneWithMemoryForARunBesideEachOfHundredsOfFetches`.
+**Test.** `RandomNightsTest.soDoesOneWithMemoryForARunBesideEachOfHundredsOfFetches`, which fails with 37 expired holds without the fix.
+`noneOfThoseFetchesWaitsForAMinute` is an expected failure, at 85 s.
+
+## A real agent waits as long
+
+This is open. It was found by giving that night's load to the page cache's path, model-run.
+
+**How it showed.** 24 reducers each keep 20 fetches open at one disk, in their own order of 200 maps. Blocks are 3 MB, but two reducers have 20 MB, so the queue is 18 s of work.
+A real agent with 1 GB, before ext4 on an emulated spinning disk that gave 120 MB/s, let a fetch wait 87 s, and 275 of 1,899 waited over a minute. With 3 MB for all, the longest was 54 s.
+These are single runs with a bare client, on a busy machine. No fetch reached Spark's timeout.
+
+**Causes.** Runs are shortened only at 46 s, when the whole queue is still to be read. And `LongReads` begins long blocks that came later, whatever the age of the short ones at the gate.
+
+**Tried.** These are the longest holds in seconds, with the production scheduler on `RunningHost`'s model of a disk. Skewed blocks are 3.6 MB on average.
+
+| Reducers, blocks and memory | Today | Short runs once a fetch is expected to be overdue | No long block begun past a fetch of 46 s |
+|---|---|---|---|
+| 24, two with 20 MB, 1 GB | 80 | | 54 |
+| The same, 12 GB | 82 | | 64 |
+| 24, skewed, 12 GB | 79 | 78 | 57 |
+| The same, with 743 maps | 94 | 90 | 61 |
+| 48, all of 3.6 MB, 12 GB | 68 | 57 | 68 |
+
+Neither was kept, and they were not tried together. Neither holds to the minute alone. The first leaves the simulated night at 79 s, and would move the published ones. The second can stop long blocks
+behind a fetch that is itself stuck, which there was no time to test.
+
+**Tests.** `PageCachePathTest.soAreTheyBesideLongBlocks` is an expected failure, at 85 s. `hundredsOfScatteredFetchesAreHeldForUnderAMinute` is the same load without long blocks.
