@@ -120,18 +120,19 @@ final class LongReads {
     /**
      * Keeps the disk's queue filled from the blocks that have been begun, and then from those that wait for the disk.
      *
+     * @param waiting in order of arrival
      * @param blocked fetches that wait for their connections, which come last, and only while runs can stay whole
      */
     void fill(Collection<Read> waiting, Collection<Read> blocked, Predicate<Read> isLong, long nowNanos) {
         if (begun.isEmpty() && waiting.isEmpty() && blocked.isEmpty()) {
             return;
         }
-        Predicate<Read> isNew = read -> read.queuedBytes == 0 && isLong.test(read);
         begun.removeIf(read -> read.stage == Read.Stage.ENDED || read.stage == Read.Stage.CACHED);
         while (queuedBytes < DEPTH_SEEKS * seekBytes) {
             long leadBytes = leadBytes(nowNanos);
             long runBytes = Math.min(RUN_SEEKS * seekBytes, leadBytes / 2);
             Read read = furthestBehind(leadBytes - runBytes);
+            Predicate<Read> isNew = mayBegin(waiting, isLong, nowNanos);
             Read next = mostUrgent(waiting, isNew);
             if (read == null && next == null && runBytes == RUN_SEEKS * seekBytes) {
                 next = mostUrgent(
@@ -155,6 +156,18 @@ final class LongReads {
             queuedBytes += run.lengthBytes();
             actions.readOn(run);
         }
+    }
+
+    /** Long blocks leave the gate's other fetches a fifth of the disk, so none is begun past one of those that is overdue. */
+    private static Predicate<Read> mayBegin(Collection<Read> waiting, Predicate<Read> isLong, long nowNanos) {
+        Read overdue = waiting.stream()
+                .filter(isLong.negate())
+                .findFirst()
+                .filter(read -> read.overdue || nowNanos - read.arrivedNanos > Deadlines.OVERDUE_NANOS)
+                .orElse(null);
+        return read -> read.queuedBytes == 0
+                && isLong.test(read)
+                && (overdue == null || read.arrivedNanos - overdue.arrivedNanos <= 0);
     }
 
     /** The blocks that are moving, and one more, share half of the memory. */

@@ -179,30 +179,36 @@ class PageCachePathTest {
 
     @Test
     void hundredsOfScatteredFetchesAreHeldForUnderAMinute() {
-        assertThat(longestHoldOfScatteredFetches(0)).isLessThan(60);
+        assertThat(longestHoldOfScatteredFetches(24, 0)).isLessThan(60);
     }
 
     @Test
-    @ExpectedToFail(value = "long blocks that came later keep most of the disk", withExceptions = AssertionError.class)
     void soAreTheyBesideLongBlocks() {
-        assertThat(longestHoldOfScatteredFetches(2)).isLessThan(60);
+        assertThat(longestHoldOfScatteredFetches(24, 2)).isLessThan(60);
     }
 
-    /** Each of 24 reducers keeps 20 fetches open, in its own order of maps. That is under 20 s of the disk's time. */
-    private double longestHoldOfScatteredFetches(int reducersOfLongBlocks) {
+    @Test
+    @ExpectedToFail(value = "each fetch's turn reads a run of twice its block", withExceptions = AssertionError.class)
+    void soAreAThousandWithMemoryForRunsBesideThem() {
+        host.memoryBytes = 12_000 * MB;
+        assertThat(longestHoldOfScatteredFetches(48, 0)).isLessThan(60);
+    }
+
+    /** Each reducer keeps 20 fetches open, in its own order of maps. That is under 30 s of the disk's time. */
+    private double longestHoldOfScatteredFetches(int reducers, int reducersOfLongBlocks) {
         List<MapOutput> outputs = IntStream.range(0, 200)
-                .mapToObj(map -> host.write(0, 0, 24, at -> at < reducersOfLongBlocks ? 20 * MB : 3 * MB))
+                .mapToObj(map -> host.write(0, 0, reducers, at -> at < reducersOfLongBlocks ? 20 * MB : 3 * MB))
                 .collect(Collectors.toCollection(ArrayList::new));
         Random random = new Random(1);
         List<Iterator<MapOutput>> unasked = new ArrayList<>();
-        for (int partition = 0; partition < 24; partition++) {
+        for (int partition = 0; partition < reducers; partition++) {
             Collections.shuffle(outputs, random);
             unasked.add(List.copyOf(outputs).iterator());
             host.new Reader(FAST);
         }
         List<Pull> pulls = new ArrayList<>();
         while (host.nowNanos < 90 * CacheHost.SECOND) {
-            for (int partition = 0; partition < 24; partition++) {
+            for (int partition = 0; partition < reducers; partition++) {
                 Reader reader = host.readers.get(partition);
                 while (reader.openFetches() < 20 && unasked.get(partition).hasNext()) {
                     pulls.add(reader.ask(unasked.get(partition).next(), partition));

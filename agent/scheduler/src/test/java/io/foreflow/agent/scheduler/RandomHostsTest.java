@@ -42,7 +42,7 @@ class RandomHostsTest {
     static IntStream seeds() {
         // These have each found a fault.
         return IntStream.concat(
-                IntStream.of(250, 823, 1330, 2128), IntStream.range(0, Integer.getInteger("hosts", 60)));
+                IntStream.of(250, 823, 1330, 1584, 2128), IntStream.range(0, Integer.getInteger("hosts", 60)));
     }
 
     @ParameterizedTest(name = "seed {0}")

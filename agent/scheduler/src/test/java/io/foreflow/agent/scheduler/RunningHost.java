@@ -262,6 +262,7 @@ final class RunningHost extends CacheHost {
                 .isSameAs(pull);
         pull.heldNanos = nowNanos - pull.askedNanos;
         pull.reader.atServer.add(pull);
+        pull.reader.busyNanos = nowNanos;
     }
 
     @Override
