@@ -28,7 +28,7 @@ waits that long and there was no time to measure them again.
 
 ## A real agent waits as long
 
-This is open. It was found by giving that night's load to the page cache's path, model-run.
+This is mended in part. It was found by giving that night's load to the page cache's path, model-run.
 
 **How it showed.** 24 reducers each keep 20 fetches open at one disk, in their own order of 200 maps. Blocks are 3 MB, but two reducers have 20 MB, so the queue is 18 s of work.
 A real agent with 1 GB, before ext4 on an emulated spinning disk that gave 120 MB/s, let a fetch wait 87 s, and 275 of 1,899 waited over a minute. With 3 MB for all, the longest was 54 s.
@@ -46,7 +46,23 @@ These are single runs with a bare client, on a busy machine. No fetch reached Sp
 | The same, with 743 maps | 94 | 90 | 61 |
 | 48, all of 3.6 MB, 12 GB | 68 | 57 | 68 |
 
-Neither was kept, and they were not tried together. Neither holds to the minute alone. The first leaves the simulated night at 79 s, and would move the published ones. The second can stop long blocks
-behind a fetch that is itself stuck, which there was no time to test.
+**Fix.** No long block is begun past an overdue fetch of another kind that came before it. Long blocks had left those a fifth of the disk.
 
-**Tests.** `PageCachePathTest.soAreTheyBesideLongBlocks` is an expected failure, at 85 s. `hundredsOfScatteredFetchesAreHeldForUnderAMinute` is the same load without long blocks.
+**Tried as well.** Reading only the fetch's own block, once it is expected to be overdue, comes close to the promise. It was not kept, because a disk that is overloaded for good
+then needs up to 60% longer. Each cell is the longest hold / the whole shuffle in seconds, on the same model with seed 1. The model has no last limit, where a real agent sends a fetch on after 100 s.
+
+| Reducers, blocks and memory | Before | With the fix | And no run beside an overdue block |
+|---|---|---|---|
+| 24, two with 20 MB, 1 GB | 85 / 173 | 53 / 174 | 50 / 174 |
+| 24, eight with 20 MB, 1 GB | 90 / 318 | 55 / 314 | 51 / 317 |
+| 24, skewed, 743 maps, 12 GB | 126 / 517 | 62 / 520 | 55 / 525 |
+| 48, all of 3 MB, 12 GB | 76 / 225 | 76 / 225 | 56 / 232 |
+| 60, skewed, 4 GB | 205 / 527 | 89 / 523 | 71 / 536 |
+| 250, all of 1.2 MB, 12 GB | 166 / 241 | Not run | 91 / 385 |
+
+**Cost.** No shuffle of twelve such loads took over 1% longer. The simulator does not take this path.
+
+**Tests.** `PageCachePathTest.soAreTheyBesideLongBlocks`, which fails at 85 s without the fix. `soAreAThousandWithMemoryForRunsBesideThem` is the expected failure for what is left.
+
+Of 2,500 seeds of `RandomHostsTest`, 1584 failed with and without the fix, as held for 7.4 s at an idle disk. The test was wrong: it looked in the step in which the
+fetch before it in its stream had been released, and took the connection for idle. `RunningHost` now counts a connection as busy from that release on.
