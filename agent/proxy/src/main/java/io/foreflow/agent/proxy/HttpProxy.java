@@ -3,6 +3,7 @@ package io.foreflow.agent.proxy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.foreflow.common.net.HttpHeadReader;
+import io.foreflow.common.net.Network;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -71,7 +72,7 @@ final class HttpProxy extends Layer {
         this.fetches = fetches;
         InetAddress peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         this.fromThisMachine =
-                peer.isLoopbackAddress() || peer.equals(((InetSocketAddress) channel.localAddress()).getAddress());
+                peer.equals(((InetSocketAddress) channel.localAddress()).getAddress()) || Network.isOwn(peer);
     }
 
     static void serve(Channel channel, Duplex socket, Sockets sockets, List<Integer> shufflePorts, Fetches fetches) {

@@ -1,6 +1,7 @@
 package io.foreflow.agent.proxy;
 
 import io.foreflow.agent.proxy.GatewayConfig.Service;
+import io.foreflow.common.net.Network;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.FileDescriptor;
 import java.net.InetAddress;
@@ -58,7 +59,10 @@ final class Services {
         });
     }
 
-    /** Takes a client that has just been accepted, if it is on this host and can be made to outlive this process. */
+    /**
+     * Takes a client that has just been accepted, if it is on this host and can be made to outlive this process. One that
+     * connects to an interface's second address comes from its first, which the topology need not know.
+     */
     boolean keeps(EpollSocketChannel client, int clientHost, int port) {
         InetAddress from = client.remoteAddress().getAddress();
         Server target = serversByPort.get(port);
@@ -67,7 +71,7 @@ final class Services {
                 && target.shuffle()
                 && (clientHost == host
                         || from.equals(client.localAddress().getAddress())
-                        || (clientHost == Gateway.UNKNOWN_HOST && from.isLoopbackAddress()))
+                        || (clientHost == Gateway.UNKNOWN_HOST && Network.isOwn(from)))
                 && kept.get().keep(client.fd(), port);
     }
 

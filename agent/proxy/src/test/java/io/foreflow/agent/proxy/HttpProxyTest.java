@@ -108,7 +108,7 @@ class HttpProxyTest {
     @ParameterizedTest
     @CsvSource({
         "192.0.2.1, h1, true",
-        "192.0.2.2, h1, false",
+        "198.51.100.77, h1, false",
         "192.0.2.1, 169.254.0.1, false",
         "192.0.2.1, [fe80::1], false"
     })

@@ -71,11 +71,15 @@ class ServicesTest implements ListeningSockets, Gateway.Interceptor {
 
     @BeforeEach
     void start() throws IOException {
+        startAt("127.0.9.9");
+    }
+
+    private void startAt(String host) throws IOException {
         server = new ServerSocket(numbers.next(), 100, InetAddress.getLoopbackAddress());
-        address = new InetSocketAddress("127.0.9.9", numbers.next());
+        address = new InetSocketAddress(host, numbers.next());
         vault = Vault.create();
         port = Vault.create();
-        FileDescriptor listening = ListeningSockets.bind(new Address("127.0.9.9", address.getPort()));
+        FileDescriptor listening = ListeningSockets.bind(new Address(host, address.getPort()));
         port.put(0, List.of(listening));
         listening.close();
         startGateway();
@@ -310,12 +314,44 @@ class ServicesTest implements ListeningSockets, Gateway.Interceptor {
     @Test
     @Timeout(120)
     void moreClientsAreServedThanOneAddressHasPorts() throws Exception {
+        runInNamespace("echo 40000 40009 > /proc/sys/net/ipv4/ip_local_port_range", ServicesTest.class);
+    }
+
+    @Test
+    @Timeout(120)
+    void aCallToAnInterfacesSecondAddressIsAnsweredThroughTheNextGateway() throws Exception {
+        runInNamespace("ip address add 192.0.2.10/24 dev lo && ip address add 192.0.2.20/24 dev lo", Second.class);
+    }
+
+    /** Linux gives a connection to the second address of a subnet the first as its source. */
+    static final class Second {
+        private Second() {}
+
+        public static void main(String[] unused) {
+            try {
+                ServicesTest test = new ServicesTest();
+                test.startAt("192.0.2.20");
+                Pair pair = test.connect(CALL, new InetSocketAddress(0));
+                assertThat(pair.client.getLocalAddress().getHostAddress()).isEqualTo("192.0.2.10");
+                test.gateway.close();
+                pair.served.getOutputStream().write(1);
+                test.startGateway();
+                assertThat(pair.client.getInputStream().read()).isEqualTo(1);
+                System.exit(0);
+            } catch (IOException | AssertionError e) {
+                LoggerFactory.getLogger(ServicesTest.class).error("The call was cut", e);
+                System.exit(1);
+            }
+        }
+    }
+
+    private static void runInNamespace(String commands, Class<?> main) throws IOException, InterruptedException {
         List<String> unshare = List.of("unshare", "--user", "--map-root-user", "--net", "sh", "-c");
-        String setUp = "ip link set lo up && echo 40000 40009 > /proc/sys/net/ipv4/ip_local_port_range";
+        String setUp = "ip link set lo up && " + commands;
         assumeTrue(run(unshare, setUp) == 0, "needs ip, and a network namespace of its own");
 
         Path java = Path.of(System.getProperty("java.home"), "bin", "java");
-        assertThat(run(unshare, setUp + " && exec \"$0\" " + getClass().getName(), java.toString()))
+        assertThat(run(unshare, setUp + " && exec \"$0\" \"$1\"", java.toString(), main.getName()))
                 .isZero();
     }
 

@@ -1,6 +1,7 @@
 package io.foreflow.agent.doctor;
 
 import io.foreflow.agent.supervisor.Worker;
+import io.foreflow.common.net.Network;
 import io.foreflow.common.net.TcpSocket;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,7 +54,7 @@ final class DirectClients {
 
     private static boolean isWithinThisMachine(TcpSocket connection) {
         InetAddress remote = connection.remote().getAddress();
-        return remote.isLoopbackAddress() || remote.equals(connection.local().getAddress());
+        return remote.equals(connection.local().getAddress()) || Network.isOwn(remote);
     }
 
     private static Set<String> agentsSockets() {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class DirectClientsTest {
     private static final InetSocketAddress SERVER = new InetSocketAddress("192.0.2.1", 7337);
     private static final InetSocketAddress HERE = new InetSocketAddress("192.0.2.1", 40_000);
-    private static final InetSocketAddress ELSEWHERE = new InetSocketAddress("192.0.2.2", 40_000);
+    private static final InetSocketAddress ELSEWHERE = new InetSocketAddress("198.51.100.77", 40_000);
 
     @Test
     void aRepeatedRowIsOneConnection() {
