@@ -361,6 +361,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`replica replace` with one wrong address changed another cluster](replace-moves-another-clusters-replica.md)
 - [`replica replace` changed another cluster if it was given only that cluster's survivors](replace-moves-wrong-cluster.md)
 - [`replica replace` with an IP address overrode a host name for good](move-to-ip-pins-name.md)
+- [One kill aborted a job on a host that is named by a second address](second-address-not-kept.md)
 - [A failover just after a cut waited for agents to dial again](slow-redial-delays-failover.md)
 - [`replica replace` on a slow disk cost the leader its office](replace-on-slow-disk-elects.md)
 - [The steps for replacing a replica never brought its address to running agents](replace-steps-never-reach-agents.md)
