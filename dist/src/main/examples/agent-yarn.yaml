@@ -9,7 +9,7 @@ gateway:
     - {port: 13562, listen: "0.0.0.0:13572", server: 13562}
   # Reducers send their fetches to `front`.
   proxy: {front: 13573, listen: 13574, ports: [13562], agent_port: 13572}
-# It measures and changes nothing, until `foreflow mode active`.
+# It measures fetches and schedules none, until `foreflow mode active`.
 mode: observe
 controllers: [ctl0.example.com:7600, ctl1.example.com:7600, ctl2.example.com:7600]
 state: /var/lib/foreflow-agent

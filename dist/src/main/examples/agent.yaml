@@ -6,7 +6,7 @@ gateway:
   services:
     # The shuffle service keeps its port. Only jobs that set spark.shuffle.service.port=7339 come through the agent.
     - {port: 7339, listen: "0.0.0.0:7339", server: 7337}
-# It measures and changes nothing, until `foreflow mode active`.
+# It measures fetches and schedules none, until `foreflow mode active`.
 mode: observe
 controllers: [ctl0.example.com:7600, ctl1.example.com:7600, ctl2.example.com:7600]
 state: /var/lib/foreflow-agent

@@ -128,7 +128,9 @@ final class HeldRequests {
     private void sendDue() {
         for (OpenRequest due = open.takeDue(); due != null; due = open.takeDue()) {
             Request request = due.request;
-            if (due.wasHeld && request.isSurelyGone()) {
+            // A restart makes requests late in any mode. But in pass-through the agent misses registrations, so is sure
+            // of nothing new.
+            if ((due.wasHeld || dispatcher.mode() != Mode.PASS_THROUGH) && request.isSurelyGone()) {
                 // Spark does not retry after this failure, so the dead task cannot come back to another agent.
                 connection.answers.end(due, false);
                 request.fail();

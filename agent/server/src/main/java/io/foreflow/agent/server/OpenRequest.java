@@ -10,7 +10,7 @@ final class OpenRequest {
     final long arrivalNanos;
     final List<ServedFetch> fetches;
 
-    /** It came while the agent was active. Otherwise the agent has no part in its coming too late for its file. */
+    /** It came while the agent was active. Otherwise it is not set aside because its file seems to be gone. */
     boolean wasHeld;
     /** It goes to the server as soon as those before it in its stream have. */
     boolean released;

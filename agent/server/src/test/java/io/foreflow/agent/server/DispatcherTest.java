@@ -413,11 +413,31 @@ class DispatcherTest {
         assertThat(link.server.written).containsExactly("get a 500", "gone-perhaps b 500");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"gone b 10", "gone-download b 10"})
+    void observingFailsARequestForADeletedFileAloneToo(String request) {
+        dispatcher.setMode(Mode.OBSERVE);
+        Link link = new Link().ask("get a 50").ask(request).ask("get c 50");
+
+        assertThat(link.server.written).containsExactly("get a 50", "get c 50");
+        assertThat(link.client.written).containsExactly("failed");
+        assertThat(dispatcher.heldRequests()).isZero();
+    }
+
     @Test
-    void observingDelaysNoRequestForADeletedFile() {
+    void observingDelaysNoRequestOnAGuess() {
         dispatcher.setMode(Mode.OBSERVE);
 
-        assertThat(new Link().ask("get a 50").ask("gone b 10").server.written).hasSize(2);
+        assertThat(new Link().ask("get a 50").ask("gone-perhaps b 10").server.written)
+                .hasSize(2);
+    }
+
+    @Test
+    void passingThroughRefusesNothingOnAConnectionThatIsStillRead() {
+        Link link = new Link();
+        dispatcher.setMode(Mode.PASS_THROUGH);
+
+        assertThat(link.ask("get a 50").ask("gone b 10").server.written).hasSize(2);
     }
 
     @Test

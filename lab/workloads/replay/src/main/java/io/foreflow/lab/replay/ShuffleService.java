@@ -28,10 +28,11 @@ final class ShuffleService {
     }
 
     void register(ExecutorFiles files) {
-        resolver.registerExecutor(
-                files.application(),
-                files.executor(),
-                new ExecutorShuffleInfo(files.localDirs(), ExecutorFiles.SUBDIRECTORIES, MANAGER));
+        resolver.registerExecutor(files.application(), files.executor(), layoutOf(files));
+    }
+
+    static ExecutorShuffleInfo layoutOf(ExecutorFiles files) {
+        return new ExecutorShuffleInfo(files.localDirs(), ExecutorFiles.SUBDIRECTORIES, MANAGER);
     }
 
     void forget(String application) {

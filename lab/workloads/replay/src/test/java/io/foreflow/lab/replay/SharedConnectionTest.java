@@ -28,19 +28,30 @@ import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.client.ChunkReceivedCallback;
 import org.apache.spark.network.client.TransportClient;
 import org.apache.spark.network.client.TransportClientFactory;
+import org.apache.spark.network.sasl.SaslClientBootstrap;
+import org.apache.spark.network.sasl.SaslServerBootstrap;
+import org.apache.spark.network.sasl.ShuffleSecretManager;
 import org.apache.spark.network.server.NoOpRpcHandler;
+import org.apache.spark.network.server.TransportServer;
 import org.apache.spark.network.shuffle.BlockFetchingListener;
 import org.apache.spark.network.shuffle.DownloadFile;
 import org.apache.spark.network.shuffle.DownloadFileManager;
+import org.apache.spark.network.shuffle.ExternalBlockHandler;
 import org.apache.spark.network.shuffle.OneForOneBlockFetcher;
 import org.apache.spark.network.shuffle.SimpleDownloadFile;
 import org.apache.spark.network.shuffle.protocol.BlockTransferMessage;
 import org.apache.spark.network.shuffle.protocol.OpenBlocks;
+import org.apache.spark.network.shuffle.protocol.RegisterExecutor;
 import org.apache.spark.network.shuffle.protocol.StreamHandle;
 import org.apache.spark.network.util.MapConfigProvider;
 import org.apache.spark.network.util.TransportConf;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spark's own client and service, with an agent between them, and tasks that fetch over one connection. */
 class SharedConnectionTest {
@@ -60,7 +71,7 @@ class SharedConnectionTest {
         service.register(writeOutput(0, directory.resolve("managed")));
         service.register(writeOutput(1, directory.resolve("unmanaged")));
         service.listen(Address.loopback(servicePort));
-        int agentPort = startAgent(servicePort);
+        int agentPort = startAgent(servicePort, "active");
 
         try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler(), true, true);
                 TransportClientFactory factory = context.createClientFactory()) {
@@ -87,7 +98,7 @@ class SharedConnectionTest {
         service.register(files);
         service.register(writeOutput(1, directory.resolve("unmanaged")));
         service.listen(Address.loopback(servicePort));
-        int agentPort = startAgent(servicePort);
+        int agentPort = startAgent(servicePort, "active");
 
         try (TransportContext context = new TransportContext(conf, new NoOpRpcHandler(), true, true);
                 TransportClientFactory factory = context.createClientFactory()) {
@@ -101,15 +112,92 @@ class SharedConnectionTest {
             another.writeData(partition -> BlockContents.of(0, 9, partition));
             another.commit();
             awaitOutputs(2);
-            try (Stream<Path> tree = Files.walk(disk)) {
-                tree.filter(Files::isRegularFile).forEach(file -> file.toFile().delete());
-            }
+            deleteManagedFiles();
             awaitOutputs(0);
 
             assertFailsAlone(client, stream);
             // As when Spark retries.
             TransportClient second = factory.createUnmanagedClient("127.0.0.1", agentPort);
             assertFailsAlone(second, open(second, 0));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"active", "observe"})
+    void aDeletionThatTheAgentSawFailsNoOtherTasksFetch(String mode) throws Exception {
+        withRegisteredExecutors(mode, false, client -> {
+            awaitOutputs(1);
+            deleteManagedFiles();
+            awaitOutputs(0);
+            assertOpenStreamOutlivesFailure(client);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pass-through, false", "active, true"})
+    void aConnectionThatTheAgentDoesNotReadServesLiveFetches(String mode, boolean encrypted) throws Exception {
+        withRegisteredExecutors(mode, encrypted, client -> assertThat(
+                        fetch(client, open(client, 1)).get(60, TimeUnit.SECONDS))
+                .isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(value = "The agent does not read the request", withExceptions = AssertionError.class)
+    void aDeletionFailsNoOtherTasksFetchInPassThrough() throws Exception {
+        withRegisteredExecutors("pass-through", false, this::assertUnreadDeletionFailsAlone);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The agent cannot read the request", withExceptions = AssertionError.class)
+    void aDeletionFailsNoOtherTasksEncryptedFetch() throws Exception {
+        withRegisteredExecutors("active", true, this::assertUnreadDeletionFailsAlone);
+    }
+
+    private void assertUnreadDeletionFailsAlone(TransportClient client) throws Exception {
+        deleteManagedFiles();
+        assertOpenStreamOutlivesFailure(client);
+    }
+
+    private static void assertOpenStreamOutlivesFailure(TransportClient client) throws Exception {
+        long liveStream = open(client, 1);
+        assertThat(fetch(client, open(client, 0)).get(60, TimeUnit.SECONDS)).isFalse();
+        assertThat(fetch(client, liveStream).get(60, TimeUnit.SECONDS))
+                .as("the live fetch is served")
+                .isTrue();
+    }
+
+    /** Executors 0 and 1 have registered through the agent, and the service has cached the index of 0's output. */
+    private void withRegisteredExecutors(String mode, boolean encrypted, ThrowingConsumer<TransportClient> test)
+            throws Exception {
+        TransportConf sasl = new TransportConf(
+                "shuffle", new MapConfigProvider(Map.of("spark.authenticate.enableSaslEncryption", "true")));
+        ShuffleSecretManager secrets = new ShuffleSecretManager();
+        secrets.registerApp("app", "made-up");
+        List<ExecutorFiles> executors =
+                List.of(writeOutput(0, directory.resolve("managed")), writeOutput(1, directory.resolve("unmanaged")));
+        int servicePort = PORTS.next();
+        try (TransportContext service = new TransportContext(conf, new ExternalBlockHandler(conf, null));
+                TransportServer server = service.createServer(
+                        "127.0.0.1",
+                        servicePort,
+                        encrypted ? List.of(new SaslServerBootstrap(sasl, secrets)) : List.of());
+                TransportContext context = new TransportContext(conf, new NoOpRpcHandler(), true, true);
+                TransportClientFactory factory = context.createClientFactory(
+                        encrypted ? List.of(new SaslClientBootstrap(sasl, "app", secrets)) : List.of())) {
+            TransportClient client = factory.createClient("127.0.0.1", startAgent(server.getPort(), mode));
+            for (ExecutorFiles files : executors) {
+                client.sendRpcSync(
+                        new RegisterExecutor("app", files.executor(), ShuffleService.layoutOf(files)).toByteBuffer(),
+                        60_000);
+            }
+            assertThat(fetch(client, open(client, 0)).get(60, TimeUnit.SECONDS)).isTrue();
+            test.accept(client);
+        }
+    }
+
+    private void deleteManagedFiles() throws IOException {
+        try (Stream<Path> tree = Files.walk(directory.resolve("managed"))) {
+            tree.filter(Files::isRegularFile).forEach(file -> file.toFile().delete());
         }
     }
 
@@ -165,18 +253,19 @@ class SharedConnectionTest {
         return files;
     }
 
-    private int startAgent(int servicePort) throws IOException {
+    private int startAgent(int servicePort, String mode) throws IOException {
         int port = PORTS.next();
         SettingsWriter.write(
                 directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
-        Path config =
-                Files.writeString(directory.resolve("agent.yaml"), """
+        Path config = Files.writeString(
+                directory.resolve("agent.yaml"), """
                 host: 0
                 topology: topology.yaml
                 framework: {name: spark, disks: [managed]}
                 gateway: {services: [{port: %d, listen: %d, server: %d}]}
                 status: %d
-                """.formatted(port, port, servicePort, statusPort));
+                mode: %s
+                """.formatted(port, port, servicePort, statusPort, mode));
         new Agent(HostSettings.read(config)).start(ListeningSockets.OWN, new Problems());
         return port;
     }
