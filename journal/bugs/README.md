@@ -308,6 +308,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A trial successor was killed after it had begun to serve](jmx-trial-serves-and-is-killed.md)
 - [A warning of the JVM's became the first line of a topology](jvm-warning-in-printed-file.md)
 - [Fetches from an agent's own host crawled when `socket_buffer` was set](kept-connection-drops-packets.md)
+- [In `observe`, an agent's kill and a cancelled job aborted another job](kill-then-cancel-fails-other-job.md)
 - [An agent noted a lapse after more than 200 ms](lapse-noted-late.md)
 - [On a leader that was short of cores, one stall ended leases again and again](lapses-feed-on-replays.md)
 - [A few large transfers keep moving](large-transfers-keep-moving.md)
