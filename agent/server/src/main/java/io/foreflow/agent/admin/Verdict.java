@@ -43,7 +43,7 @@ final class Verdict {
         sentences.add(String.format(
                 Locale.ROOT,
                 "Fetches waited longest for the shuffle service and disks of %s: for %.1f s of the %.1f s that it was in"
-                        + " use. Each of its %d disk(s) gave %s a second meanwhile, on average.",
+                        + " use. On average they waited for up to %d disk(s) at once, and each gave %s a second or more.",
                 host,
                 disks.diskWaitS(),
                 disks.inUseS(),
@@ -72,7 +72,7 @@ final class Verdict {
                     + " or with shuffles that fit in memory.");
         } else {
             sentences.add("Verdict: try active mode, and compare the same job's time. These disks give less than a hard"
-                    + " disk that does not seek.");
+                    + " disk that does not seek, unless the service or the processors set the pace.");
         }
         return sentences;
     }

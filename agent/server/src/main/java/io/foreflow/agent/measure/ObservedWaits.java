@@ -1,5 +1,6 @@
 package io.foreflow.agent.measure;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,6 +14,8 @@ public final class ObservedWaits {
     /**
      * What {@code /api/observed} answers.
      *
+     * @param disks how many were waited for at once during {@code diskWaitS}: the average, rounded up. Older agents give
+     *     the number that the host has
      * @param inUseS from the first fetch to the last, without the gaps of over a minute
      */
     public record Summary(
@@ -20,6 +23,11 @@ public final class ObservedWaits {
 
     private final int[] waiting = new int[Wait.values().length];
     private final long[] waitedNanos = new long[waiting.length];
+    private final Int2IntOpenHashMap readersByDisk = new Int2IntOpenHashMap();
+    private int awaitedDisks;
+    /** The sum over the disks of the time that each was waited for. */
+    private long awaitedDiskNanos;
+
     private boolean observing;
     private boolean everUsed;
     private long observedBytes;
@@ -35,12 +43,14 @@ public final class ObservedWaits {
         if (isWaitedFor()) {
             advance(nowNanos);
         }
+        long readingNanos = waitedNanos[Wait.READING.ordinal()];
+        int atOnce = readingNanos == 0 ? 1 : (int) ((awaitedDiskNanos + readingNanos - 1) / readingNanos);
         return new Summary(
                 observedBytes,
                 encryptedBytes,
-                disks,
+                Math.min(disks, atOnce),
                 inUseNanos / 1e9,
-                waitedNanos[Wait.READING.ordinal()] / 1e9,
+                readingNanos / 1e9,
                 waitedNanos[Wait.SENDING.ordinal()] / 1e9);
     }
 
@@ -49,11 +59,15 @@ public final class ObservedWaits {
         observedBytes += observing ? bytes : 0;
     }
 
-    /** One more reducer, or one fewer, waits for that. */
-    void change(Wait wait, int reducers, long nowNanos) {
+    /** One more reducer, or one fewer, waits for that, with its next block on that disk. */
+    void change(Wait wait, int disk, int reducers, long nowNanos) {
         advance(nowNanos);
         everUsed = true;
         waiting[wait.ordinal()] += reducers;
+        if (wait == Wait.READING) {
+            int before = readersByDisk.addTo(disk, reducers);
+            awaitedDisks += Integer.signum(before + reducers) - Integer.signum(before);
+        }
     }
 
     private void advance(long nowNanos) {
@@ -61,6 +75,7 @@ public final class ObservedWaits {
         changedNanos = nowNanos;
         if (observing && everUsed && passedNanos > 0) {
             inUseNanos += isWaitedFor() || passedNanos < IDLE_NANOS ? passedNanos : 0;
+            awaitedDiskNanos += awaitedDisks * passedNanos;
             for (int wait = 0; wait < waiting.length; wait++) {
                 waitedNanos[wait] += waiting[wait] > 0 ? passedNanos : 0;
             }

@@ -16,6 +16,7 @@ final class WaitingReducer {
 
     private int sent;
     private Wait wait = Wait.HELD;
+    private int disk = ShuffleAccount.NO_DISK;
     private long sinceNanos;
 
     WaitingReducer(ConnectionMeter connection, ConnectionMeter.ReducerId id, ShuffleAccount account, long nowNanos) {
@@ -45,6 +46,8 @@ final class WaitingReducer {
         if (fetches.isEmpty()) {
             count(-1, nowNanos);
             connection.reducers.remove(id);
+        } else if (fetches.getFirst().disk != disk) {
+            update(nowNanos);
         }
     }
 
@@ -62,11 +65,12 @@ final class WaitingReducer {
         sinceNanos = nowNanos;
         count(-1, nowNanos);
         wait = sent == 0 && connection.pace() == Wait.READING ? Wait.HELD : connection.pace();
+        disk = fetches.getFirst().disk;
         count(1, nowNanos);
     }
 
     private void count(int change, long nowNanos) {
         account.waiting[wait.ordinal()] += change;
-        connection.host.observation().change(wait, change, nowNanos);
+        connection.host.observation().change(wait, disk, change, nowNanos);
     }
 }

@@ -9,8 +9,12 @@ import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.wire.ShuffleReport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FetchMeterTest {
     private static final long S = 1_000_000_000;
@@ -26,6 +30,41 @@ class FetchMeterTest {
         connection.arrived(block(0), false, S).ended(700, false, 8 * S);
 
         assertThat(meter.observation().summarise(0, 1, 9 * S)).isEqualTo(new ObservedWaits.Summary(100, 0, 1, 1, 1, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 5, 1", "3, 1, 3", "3, 0, 1", "24, 1, 12"})
+    void theVerdictCountsOnlyDisksThatAReducersNextBlockIsOn(int reducers, int disksApart, int waitedFor) {
+        meter.observation().setObserving(true, 0);
+        List<List<FetchTiming>> fetches = new ArrayList<>();
+        for (int reducer = 0; reducer < reducers; reducer++) {
+            ConnectionMeter own = meter.connected();
+            int firstDisk = reducer * disksApart;
+            fetches.add(IntStream.range(0, 12)
+                    .mapToObj(i -> own.arrived(block((firstDisk + i) % 12), false, 0))
+                    .toList());
+        }
+        for (int i = 0; i < 12; i++) {
+            for (List<FetchTiming> own : fetches) {
+                own.get(i).ended(100, false, (i + 1) * S);
+            }
+        }
+
+        assertThat(meter.observation().summarise(0, 12, 12 * S).disks()).isEqualTo(waitedFor);
+    }
+
+    @Test
+    void theVerdictFollowsReducersFromOneDiskToOthers() {
+        meter.observation().setObserving(true, 0);
+        List<FetchTiming> onOneDisk = new ArrayList<>();
+        for (int reducer = 0; reducer < 5; reducer++) {
+            ConnectionMeter own = meter.connected();
+            onOneDisk.add(own.arrived(block(0), false, 0));
+            own.arrived(block(reducer), false, 0);
+        }
+        onOneDisk.forEach(fetch -> fetch.ended(100, false, S));
+
+        assertThat(meter.observation().summarise(0, 12, 2 * S).disks()).isEqualTo(3);
     }
 
     @Test

@@ -11,12 +11,12 @@ class ObservedWaitsTest {
     void countsOverlappingWaitsOnceAndNeitherIdleHoursNorActiveMode() {
         ObservedWaits observation = new ObservedWaits();
         observation.setObserving(true, 0);
-        observation.change(Wait.READING, 1, 10 * S);
-        observation.change(Wait.READING, 1, 11 * S);
-        observation.change(Wait.READING, -2, 14 * S);
-        observation.change(Wait.SENDING, 1, 20 * S);
-        observation.change(Wait.SENDING, -1, 21 * S);
-        observation.change(Wait.READING, 1, 7200 * S);
+        observation.change(Wait.READING, 0, 1, 10 * S);
+        observation.change(Wait.READING, 0, 1, 11 * S);
+        observation.change(Wait.READING, 0, -2, 14 * S);
+        observation.change(Wait.SENDING, 0, 1, 20 * S);
+        observation.change(Wait.SENDING, 0, -1, 21 * S);
+        observation.change(Wait.READING, 0, 1, 7200 * S);
         observation.setObserving(false, 7202 * S);
 
         assertThat(observation.summarise(0, 1, 7300 * S)).isEqualTo(new ObservedWaits.Summary(0, 0, 1, 13, 6, 1));
