@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import net.jpountz.lz4.LZ4BlockInputStream;
+import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyError;
 import org.xerial.snappy.SnappyInputStream;
 
 /** The ways that Spark and its users pack a log. Each is told by its first bytes, since files get renamed. */
@@ -48,13 +51,31 @@ enum Codec {
         if (codec.isEmpty()) {
             return in;
         }
-        return switch (codec.get()) {
+        try {
+            return codec.get().open(in);
+        } catch (LinkageError | SnappyError e) {
+            in.close();
+            throw new IOException(
+                    "the library for " + codec.get().name().toLowerCase(Locale.ROOT) + " did not load from "
+                            + System.getProperty("java.io.tmpdir")
+                            + ", which must be writable, not full and not mounted noexec; name another directory with"
+                            + " FOREFLOW_JAVA_OPTS=-Djava.io.tmpdir=DIR, or unpack the log first (" + e + ")",
+                    e);
+        }
+    }
+
+    private InputStream open(InputStream in) throws IOException {
+        return switch (this) {
             case GZIP -> new GZIPInputStream(in);
             case ZSTD -> new ZstdInputStream(in);
             case LZ4 ->
                 LZ4BlockInputStream.newBuilder().withStopOnEmptyBlock(false).build(in);
             case LZF -> new LZFInputStream(in);
-            case SNAPPY -> new SnappyInputStream(in);
+            case SNAPPY -> {
+                // Loads the library, which the stream would do only at its first read.
+                Snappy.maxCompressedLength(0);
+                yield new SnappyInputStream(in);
+            }
             case ZIP -> throw new IOException("a zip archive; unzip it first");
         };
     }
