@@ -2,18 +2,20 @@ package io.foreflow.lab.traces;
 
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The files of one Spark event log, in order: a single file, or the pieces of a rolled log. */
 record LogFiles(List<Path> pieces) {
@@ -49,25 +51,46 @@ record LogFiles(List<Path> pieces) {
         if (isOne && given.order().isEmpty()) {
             return List.of(new LogFiles(List.of(source)));
         }
-        try (Stream<Path> files = isOne
-                ? Files.list(source.toAbsolutePath().getParent())
-                : Files.walk(source, FileVisitOption.FOLLOW_LINKS)) {
-            return files
-                    .filter(file -> Files.isRegularFile(file) && !nameOf(file).matches("(?s)(\\.|appstatus_).*"))
-                    .map(Place::of)
-                    .filter(place -> !isOne || place.log().equals(given.log()))
-                    .sorted(Comparator.comparing(Place::order))
-                    .collect(Collectors.groupingBy(
-                            Place::log, TreeMap::new, Collectors.mapping(Place::file, Collectors.toList())))
-                    .values()
+        try {
+            return (isOne ? filesIn(source.toAbsolutePath().getParent(), 1) : filesIn(source, Integer.MAX_VALUE))
                     .stream()
-                    .map(LogFiles::new)
-                    .toList();
+                            .filter(file -> !nameOf(file).matches("(?s)(\\.|appstatus_).*"))
+                            .map(Place::of)
+                            .filter(place -> !isOne || place.log().equals(given.log()))
+                            .sorted(Comparator.comparing(Place::order))
+                            .collect(Collectors.groupingBy(
+                                    Place::log, TreeMap::new, Collectors.mapping(Place::file, Collectors.toList())))
+                            .values()
+                            .stream()
+                            .map(LogFiles::new)
+                            .toList();
         } catch (IOException e) {
             throw BadInputException.ofFile(source + ": cannot be read", e);
-        } catch (UncheckedIOException e) {
-            throw BadInputException.ofFile(source + ": cannot be read", Objects.requireNonNull(e.getCause()));
         }
+    }
+
+    /** With the links and directories that cannot be followed, so that reading them says why they are left out. */
+    private static List<Path> filesIn(Path directory, int depth) throws IOException {
+        List<Path> files = new ArrayList<>();
+        Files.walkFileTree(directory, Set.of(FileVisitOption.FOLLOW_LINKS), depth, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (attributes.isRegularFile() || attributes.isSymbolicLink()) {
+                    files.add(file);
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                if (file.equals(directory)) {
+                    throw failure;
+                }
+                files.add(file);
+                return FileVisitResult.CONTINUE;
+            }
+        });
+        return files;
     }
 
     /** What messages call it. */

@@ -38,6 +38,7 @@ final class SparkApplication {
     private @Nullable String name;
     private String id;
     private long strayTasks;
+    private int rollover = -1;
     private boolean ended;
     private Optional<String> unfinished = Optional.empty();
 
@@ -135,6 +136,8 @@ final class SparkApplication {
         try {
             JsonNode event = JSON.readTree(lines.text());
             switch (event.required("Event").asText()) {
+                case "DBCEventLoggingListenerMetadata" ->
+                    pieceBegan(event.path("Rollover Number").asInt(-1), lines);
                 case "SparkListenerApplicationStart" -> started(event);
                 case "SparkListenerExecutorAdded" ->
                     executorAdded(event.required("Executor ID").asText(), event.required("Executor Info"));
@@ -152,6 +155,14 @@ final class SparkApplication {
         } catch (IllegalArgumentException e) {
             throw lines.error("not an event as Spark writes it: " + e.getMessage());
         }
+    }
+
+    /** The names of Databricks' pieces show no gap, but each one's first event counts them. */
+    private void pieceBegan(int number, Lines lines) {
+        if (rollover >= 0 && number > rollover + 1) {
+            throw lines.error("the piece before it, with rollover number " + (number - 1) + ", is missing");
+        }
+        rollover = number;
     }
 
     private void started(JsonNode event) {

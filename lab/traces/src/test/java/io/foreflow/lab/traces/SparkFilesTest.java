@@ -123,6 +123,29 @@ class SparkFilesTest {
     }
 
     @Test
+    void aDatedLogWithAGapIsRefused() throws IOException {
+        String head = "{\"Event\":\"DBCEventLoggingListenerMetadata\",\"Rollover Number\":%d}\n";
+        write("eventlog-2024-03-01--02-00", head.formatted(0) + log.text(0, 5));
+        write("eventlog", head.formatted(2) + log.text(6, log.lines.size()));
+        assertRefused(directory, "eventlog:1: the piece before it, with rollover number 1, is missing");
+
+        write("eventlog-2024-03-01--03-00", head.formatted(1) + log.text(5, 6));
+        assertThat(assertWhole(directory).warnings()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"gone", "."})
+    void aLinkThatCannotBeFollowedIsLeftOutWithAWarning(String target) throws IOException {
+        write("app", log.text());
+        Files.createSymbolicLink(directory.resolve("link"), Path.of(target));
+
+        assertThat(assertWhole(directory).warnings())
+                .singleElement()
+                .asString()
+                .contains("link: cannot be read", "left out");
+    }
+
+    @Test
     void aLogWithoutItsStartOrWithABrokenLineIsRefused() throws IOException {
         assertRefused(write("eventlog", log.text(3, log.lines.size())), "the first is missing");
         assertRefused(write("eventlog", log.text().replaceFirst("Total", "\n")), "eventlog:2: not a whole JSON event");
