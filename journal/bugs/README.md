@@ -429,6 +429,9 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [The changelog lacked a step for `export $(...)` in `spark-env.sh`](upgrade-refuses-exported-env.md)
 - [A new archive unpacked into the running release's directory](upgrade-unpacks-over-old-release.md)
 - [`verdict` said "no answer" of an agent that had answered](verdict-says-no-answer-of-old-agent.md)
+- [`verdict` took shuffles in memory for slow disks](verdict-takes-memory-for-slow-disks.md)
+- [`import` said nothing of a dangling link, or of a gap in a dated log](import-silent-about-missing-logs.md)
+- [`import` crashed on a zstd log if the temporary directory was `noexec`](import-crashes-with-noexec-tmp.md)
 - [A supervisor that woke from a pause took its live agent's marks off](waking-supervisor-unmarks-successor.md)
 - [A weak link with room never quite settles](weak-link-with-room-never-settles.md)
 - [Going back from a widened front left it open, or its clients waiting](widened-front-has-two-sockets.md)
