@@ -11,6 +11,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -52,7 +53,12 @@ record LogFiles(List<Path> pieces) {
             return List.of(new LogFiles(List.of(source)));
         }
         try {
-            return (isOne ? filesIn(source.toAbsolutePath().getParent(), 1) : filesIn(source, Integer.MAX_VALUE))
+            return (isOne
+                            ? filesIn(
+                                    Objects.requireNonNull(
+                                            source.toAbsolutePath().getParent()),
+                                    1)
+                            : filesIn(source, Integer.MAX_VALUE))
                     .stream()
                             .filter(file -> !nameOf(file).matches("(?s)(\\.|appstatus_).*"))
                             .map(Place::of)
