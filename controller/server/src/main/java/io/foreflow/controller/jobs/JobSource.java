@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,12 +74,15 @@ final class JobSource {
      * Blocks. YARN keeps thousands of old applications, and is asked to leave out those that ended before the given time. If its
      * clock goes back, that hides new ends too. So it is asked for all when a running one goes missing, and now and then.
      * It is also asked for all while the time is 0. A longer listing may time out, and the shorter ones then still count.
+     *
+     * @param soFar takes what has been read before each further request, since all of them together may take longer than a job may go unlisted
      */
-    List<JobRun> list(long endedSinceMillis) throws IOException {
+    List<JobRun> list(long endedSinceMillis, Consumer<List<JobRun>> soFar) throws IOException {
         if (!url.endsWith("/ws/v1/cluster/apps")) {
             return read(url);
         }
         List<JobRun> runs = new ArrayList<>(read(url + "?states=NEW,NEW_SAVING,SUBMITTED,ACCEPTED,RUNNING"));
+        soFar.accept(List.copyOf(runs));
         Set<String> ranBefore = runningIds;
         runningIds = idsOf(runs);
         listingCount++;
@@ -90,6 +95,7 @@ final class JobSource {
                             .filter(id -> !runningIds.contains(id))
                             .toList());
             if (isFirst || isAnyMissing || listingCount % LISTINGS_PER_FULL_ONE == 0) {
+                soFar.accept(Stream.concat(runs.stream(), ended.stream()).toList());
                 ended = endedSince(0);
             }
             areEndsFailing = false;

@@ -104,8 +104,12 @@ public final class JobWatch implements AutoCloseable {
     /** On a timer of its own, since every source may be down, or hang. */
     private void missUnlistedJobs() {
         if (leader.leads()) {
-            commitAll(() -> foresight.newsIn(List.of()));
+            store(List.of());
         }
+    }
+
+    private boolean store(List<JobRun> listed) {
+        return commitAll(() -> foresight.newsIn(listed));
     }
 
     /** This also works out the routine for the planner. Followers do it too, so that one that is elected has it ready. */
@@ -202,8 +206,8 @@ public final class JobWatch implements AutoCloseable {
                     RunLogChange saved = source.saved();
                     commitAll(() -> foresight.newsInSaved(saved));
                 } else {
-                    List<JobRun> listed = source.list(endedMillis);
-                    if (commitAll(() -> foresight.newsIn(listed))) {
+                    List<JobRun> listed = source.list(endedMillis, JobWatch.this::store);
+                    if (store(listed)) {
                         // One end that is dated far ahead must not hide those to come.
                         endedMillis = Math.min(
                                 System.currentTimeMillis(),

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,13 +100,13 @@ class FollowingSourcesTest {
         HttpServer yarn = yarnWithOneJob(endMillis);
         try {
             JobSource source = new JobSource(urlOf(yarn));
-            assertThat(source.list(HOUR_MILLIS)).hasSize(1);
+            assertThat(source.list(HOUR_MILLIS, soFar -> {})).hasSize(1);
             endMillis.set(2000);
 
-            assertThat(source.list(HOUR_MILLIS))
+            assertThat(source.list(HOUR_MILLIS, soFar -> {}))
                     .extracting(JobRun::getEndMillis)
                     .containsExactly(2000L);
-            assertThat(source.list(HOUR_MILLIS)).isEmpty();
+            assertThat(source.list(HOUR_MILLIS, soFar -> {})).isEmpty();
         } finally {
             yarn.stop(0);
         }
@@ -118,7 +119,7 @@ class FollowingSourcesTest {
             JobSource source = new JobSource(urlOf(yarn));
             int found = 0;
             for (long i = Duration.ofMinutes(5).dividedBy(Foresight.LISTING_PERIOD); i > 0; i--) {
-                found += source.list(HOUR_MILLIS).size();
+                found += source.list(HOUR_MILLIS, soFar -> {}).size();
             }
 
             assertThat(found).isOne();
@@ -133,20 +134,57 @@ class FollowingSourcesTest {
         HttpServer yarn = yarnWithOneJob(endMillis, 1);
         try {
             JobSource source = new JobSource(urlOf(yarn));
-            assertThat(source.list(0)).extracting(JobRun::getEndMillis).containsExactly(0L);
+            assertThat(source.list(0, soFar -> {}))
+                    .extracting(JobRun::getEndMillis)
+                    .containsExactly(0L);
             endMillis.set(System.currentTimeMillis());
 
-            assertThat(source.list(0)).extracting(JobRun::getEndMillis).containsExactly(endMillis.get());
+            assertThat(source.list(0, soFar -> {}))
+                    .extracting(JobRun::getEndMillis)
+                    .containsExactly(endMillis.get());
         } finally {
             yarn.stop(0);
         }
+    }
+
+    /** Each answer takes this long by the leader's clock, and the listing of all ends times out. */
+    @ParameterizedTest
+    @ValueSource(longs = {3000, 4900})
+    void aJobThatASlowYarnListsIsNeverMissed(long answerMillis) throws IOException {
+        AtomicLong millis = new AtomicLong(2000);
+        Foresight foresight = new Foresight(log, Nights.DAYS, List::of, millis::get, Foresight.Learning.AT_ONCE);
+        AtomicLong endMillis = new AtomicLong();
+        AtomicLong fullListings = new AtomicLong();
+        List<RunLogChange> missed = new CopyOnWriteArrayList<>();
+        HttpServer yarn = yarnWithOneJob(endMillis, 1, query -> {
+            boolean isFull = query.equals("finishedTimeBegin=1");
+            millis.addAndGet(isFull ? 5000 : answerMillis);
+            foresight.newsIn(List.of()).ifPresent(missed::add);
+            if (isFull && fullListings.incrementAndGet() == 2) {
+                endMillis.set(System.currentTimeMillis());
+            }
+        });
+
+        try (StatusServer status = new StatusServer()) {
+            JobWatch watch =
+                    new JobWatch(new JobSettings(List.of(urlOf(yarn)), Nights.DAYS), foresight, new Leading(), status);
+            try {
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> log.runs().stream().anyMatch(run -> run.getEndMillis() != 0 && !run.getFailed()));
+            } finally {
+                watch.close();
+                yarn.stop(0);
+            }
+        }
+        assertThat(missed).isEmpty();
     }
 
     @Test
     void aRunningJobIsFoundThoughYarnCanListNoEnds() throws IOException {
         HttpServer yarn = yarnWithOneJob(new AtomicLong(), Long.MAX_VALUE);
         try {
-            assertThat(new JobSource(urlOf(yarn)).list(HOUR_MILLIS)).hasSize(1);
+            assertThat(new JobSource(urlOf(yarn)).list(HOUR_MILLIS, soFar -> {}))
+                    .hasSize(1);
         } finally {
             yarn.stop(0);
         }
@@ -230,8 +268,14 @@ class FollowingSourcesTest {
 
     /** The job runs while its end is 0. A listing of ends fails if it reaches back to the given time. */
     private static HttpServer yarnWithOneJob(AtomicLong endMillis, long tooFarMillis) throws IOException {
+        return yarnWithOneJob(endMillis, tooFarMillis, query -> {});
+    }
+
+    private static HttpServer yarnWithOneJob(AtomicLong endMillis, long tooFarMillis, Consumer<String> onQuery)
+            throws IOException {
         HttpServer yarn = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         yarn.createContext("/", exchange -> {
+            onQuery.accept(exchange.getRequestURI().getQuery());
             String[] query = exchange.getRequestURI().getQuery().split("=", 2);
             long end = endMillis.get();
             boolean listed = query[0].equals("states") ? end == 0 : end >= Long.parseLong(query[1]);

@@ -25,7 +25,7 @@ class JobSourceTest {
 
         assertThat(new JobSource("file:///backup/runs-2027-01-07.txt").isSaved())
                 .isTrue();
-        assertThatThrownBy(() -> new JobSource(misnamed.toUri().toString()).list(0))
+        assertThatThrownBy(() -> new JobSource(misnamed.toUri().toString()).list(0, soFar -> {}))
                 .hasMessageContaining("must end in .txt");
     }
 
