@@ -49,6 +49,8 @@ public final class Main {
     /** What a shell reports of a program that SIGPIPE has ended, as before {@code | head}. */
     private static final int READER_GONE = 141;
 
+    private static final int O_NONBLOCK = 0x800;
+
     private static final List<Class<?>> COMMANDS = List.of(
             // Try it on real jobs.
             DemoCommand.class,
@@ -93,7 +95,7 @@ public final class Main {
         int status = commandLine(args).execute(args);
         // A PrintStream throws nothing, and what was printed may be a file that is about to replace a good one.
         if (status == 0 && System.out.checkError()) {
-            if (isOutputAPipe()) {
+            if (isOutputABlockingPipe()) {
                 status = READER_GONE;
             } else {
                 System.err.println("foreflow: cannot write to standard output, so what was printed is incomplete");
@@ -103,9 +105,13 @@ public final class Main {
         System.exit(status);
     }
 
-    private static boolean isOutputAPipe() {
+    /** A write to one fails only if its reader has gone. One that does not block also fails when it is full. */
+    private static boolean isOutputABlockingPipe() {
         try {
-            return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
+            return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:")
+                    && Files.readAllLines(Path.of("/proc/self/fdinfo/1")).stream()
+                            .filter(line -> line.startsWith("flags:"))
+                            .allMatch(line -> (Long.parseLong(line.replaceAll("\\D", ""), 8) & O_NONBLOCK) == 0);
         } catch (IOException e) {
             return false;
         }
