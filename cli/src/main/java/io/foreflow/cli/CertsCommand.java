@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -146,15 +147,20 @@ final class CertsCommand implements Callable<Integer> {
             Authority authority = Authority.in(directory).signingFor(Duration.ofDays(days));
             accountForEarlierShutOuts(authority, nodes);
             forEach(nodes, node -> authority.issue(node, hostNamesOf(node)));
-            Set<NodeId> admitted = Set.copyOf(authority.nodes());
-            String shutOut = nodes.stream()
-                    .filter(node -> !admitted.contains(node))
-                    .map(NodeId::toString)
-                    .collect(joining(", "));
             return "Certificates are in " + directory + ". Give each node authority.pem and its own .pem and .key.\n"
-                    + (shutOut.isEmpty() ? "" : "Still shut out: " + shutOut + ". --renew NODE lets one back in.\n")
+                    + lineOnShutOuts(nodes, authority)
                     + "Keep authority.key off the cluster.";
         }
+    }
+
+    /** Empty if none of these nodes is shut out. */
+    private static String lineOnShutOuts(Collection<NodeId> nodes, Authority authority) throws IOException {
+        Set<NodeId> admitted = Set.copyOf(authority.nodes());
+        String shutOut = nodes.stream()
+                .filter(node -> !admitted.contains(node))
+                .map(NodeId::toString)
+                .collect(joining(", "));
+        return shutOut.isEmpty() ? "" : "Still shut out: " + shutOut + ". --renew NODE lets one back in.\n";
     }
 
     private void accountForEarlierShutOuts(Authority authority, List<NodeId> nodes) throws IOException {
@@ -190,9 +196,11 @@ final class CertsCommand implements Callable<Integer> {
             }
             return "Shut out " + String.join(", ", asked.shutOut) + ". Give every other node authority.pem.";
         }
-        List<NodeId> nodes = asked.renew.equals(List.of("all")) ? authority.nodes() : parse(asked.renew);
+        boolean isAll = asked.renew.equals(List.of("all"));
+        List<NodeId> nodes = isAll ? authority.nodes() : parse(asked.renew);
         forEach(nodes, node -> authority.renew(node, hostNamesOf(node)));
-        return "Renewed " + nodes.size() + " certificate(s). Give each of those nodes its own .pem and .key.";
+        return (isAll ? lineOnShutOuts(authority.signedNodes(), authority) : "") + "Renewed " + nodes.size()
+                + " certificate(s). Give each of those nodes its own .pem and .key.";
     }
 
     private interface Step {

@@ -97,6 +97,26 @@ class CertsIT {
         assertThat(write).isGreaterThan(1);
     }
 
+    /** A renewal in a copy from before the shut-out gives what commit 9b87c53a gives after it. */
+    @Test
+    void aRenewalThatKnewOfNoShutOutIsRefusedWithTheRemedy() throws Exception {
+        run("topology.yaml");
+        Path copy = directory.resolve("copy");
+        FileTrees.copy(certs, copy);
+        run("--shut-out agent1");
+        assertThat(faultOf("agent1").orElse("")).contains("shut out").doesNotContain("--renew");
+        Authority.existing(copy).renew(new NodeId(NodeId.Role.AGENT, 1), List.of());
+        for (String file : List.of("agent1.pem", "agent1.key")) {
+            Files.copy(copy.resolve(file), certs.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        run("--renew all");
+        assertThat(faultOf("agent1").orElse("")).contains("shut out", "earlier release", "--renew");
+        assertThat(directory.resolve("said")).content().contains("Still shut out: agent1. --renew NODE");
+        run("--renew agent1");
+        assertThat(faultOf("agent1")).isEmpty();
+    }
+
     @Test
     void anAuthoritysKeyThatDoesNotFitSignsNothing() throws Exception {
         run("topology.yaml");

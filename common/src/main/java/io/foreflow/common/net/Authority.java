@@ -261,7 +261,8 @@ public final class Authority {
         return admitted;
     }
 
-    private Set<NodeId> signedNodes() throws IOException {
+    /** Those that have been given a certificate here, whether or not they are shut out. */
+    public Set<NodeId> signedNodes() throws IOException {
         Set<NodeId> nodes = new TreeSet<>(Comparator.comparing(NodeId::role).thenComparing(NodeId::index));
         for (Path folder : List.of(directory, directory.resolve(ISSUED))) {
             namesIn(folder, ".pem").forEach(name -> NodeId.parse(name).ifPresent(nodes::add));

@@ -106,7 +106,11 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
     /** Dates play no part here, since a connection that outlives its certificate stays. */
     Optional<String> objectionTo(List<X509Certificate> offered) {
         if (trust.shutOuts().refuses(offered.get(0))) {
-            return Optional.of("has been shut out by " + files.authority());
+            return Optional.of("has been shut out by " + files.authority()
+                    + (trust.shutOuts().lists(offered.get(0))
+                            ? ""
+                            : ". If an earlier release's certs was to let it back in, run this release's"
+                                    + " 'certs --renew NODE', and copy the node's new files"));
         }
         return authorityOf(offered).isPresent()
                 ? Optional.empty()

@@ -51,12 +51,16 @@ record ShutOuts(Set<BigInteger> serials, Set<BigInteger> elsewhere) {
     boolean refuses(X509Certificate certificate) {
         List<String> needed = pardonsFor(certificate.getSubjectX500Principal().getName());
         try {
-            return serials.contains(certificate.getSerialNumber())
-                    || elsewhere.contains(certificate.getSerialNumber())
+            return lists(certificate)
                     || !(needed.isEmpty() || alternativeNames(certificate).containsAll(needed));
         } catch (CertificateParsingException e) {
             return true;
         }
+    }
+
+    /** By its own serial number, and not only by its name. */
+    boolean lists(X509Certificate certificate) {
+        return serials.contains(certificate.getSerialNumber()) || elsewhere.contains(certificate.getSerialNumber());
     }
 
     /** The alternative names by which a new certificate of this subject says that it follows its shut-outs so far. */
