@@ -237,6 +237,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`check` passed a history whose end was zeros](check-passes-zeroed-history.md)
 - [A spare record that was removed was not written again while `state` was unreadable](cleaned-spare-not-written-again.md)
 - [`status | head` printed a write error](closed-pipe-prints-write-error.md)
+- [A full non-blocking pipe cut a command's output in silence](full-pipe-cuts-output-in-silence.md)
 - [A closed socket kept its mark](closed-socket-keeps-mark.md)
 - [After a cut of 35 s, a reducer waited for Spark's two minutes](cut-stalls-reducer.md)
 - [A damaged, unreadable or older record of shut-outs cost more than it had to](damaged-record-never-replaced.md)
@@ -271,6 +272,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A front that a drain had added or moved closed with the supervisor](drained-front-closes-at-restart.md)
 - [One night at an odd hour let a later run by hand hide the job](earlier-afternoon-run-hides-the-job.md)
 - [A node that commit 9b87c53a had shut out was signed again once its pair was deleted](earlier-shut-out-signed-again.md)
+- [A host that an earlier release had let back in was refused after the next upgrade](old-renewal-refused-after-upgrade.md)
 - [Applications that had ended filled the agent's heap](ended-apps-fill-heap.md)
 - [An expired certificate kept old settings through a supervisor's restart](expired-certificate-blocks-supervisors-restart.md)
 - [An expired certificate kept an agent on a dead server](expired-certificate-keeps-dead-server.md)
@@ -396,6 +398,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A leader on a slow link kept office while its agents were mostly unguided](slow-link-keeps-office.md)
 - [Agents never left a relay that was too slow for a lease](slow-relay-never-left.md)
 - [A ResourceManager that was slow to list all ends yielded no job at all](slow-yarn-yields-no-names.md)
+- [A running job was stored as failed, again and again, while YARN was slow](slow-yarn-fails-running-jobs.md)
 - [`doctor` could miscount connections that go around the agent](socket-table-repeats-and-skips.md)
 - [A node that restarted with an older `authority.pem` let a shut-out host back in](stale-authority-at-restart.md)
 - [A restart with a stale `authority.pem` in mid-change lost the later drop](stale-restart-loses-the-drop.md)

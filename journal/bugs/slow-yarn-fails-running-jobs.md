@@ -1,6 +1,6 @@
 # A running job was stored as failed, again and again, while YARN was slow
 
-**Found by** a model-run test, as a lead, against a stand-in for YARN.
+**Found by** a model-run test, as a lead, against a stand-in for YARN. It was then shown on a real controller.
 
 **How it showed.** The listing of all ends timed out, and the other requests took 2.5 s each. A running job was stored as failed for a moment in every round.
 
