@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +36,9 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final int ANSWER_SECONDS = 2;
 
     private final Map<String, Route> routes;
-    private final Optional<String> adminToken;
+    private final Supplier<Optional<String>> adminToken;
 
-    StatusHandler(Map<String, Route> routes, Optional<String> adminToken) {
+    StatusHandler(Map<String, Route> routes, Supplier<Optional<String>> adminToken) {
         this.routes = routes;
         this.adminToken = adminToken;
     }
@@ -90,6 +91,7 @@ final class StatusHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
         return Network.certified(channel)
                 .map(peer -> peer.role() == NodeId.Role.OPERATOR)
                 .orElseGet(() -> adminToken
+                        .get()
                         .filter(token ->
                                 MessageDigest.isEqual(("Bearer " + token).getBytes(UTF_8), offered.getBytes(UTF_8)))
                         .isPresent());

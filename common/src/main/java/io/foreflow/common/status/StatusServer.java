@@ -100,13 +100,23 @@ public final class StatusServer implements AutoCloseable {
 
     /** Starts serving if there is an address, and blocks until it is bound. */
     public StatusServer listen(Optional<Address> address, Network network, Optional<Path> adminToken) {
-        address.ifPresent(present -> network.listen(loop, present, prepare(network, adminToken)));
+        address.ifPresent(present -> {
+            Optional<String> token = adminToken.map(AdminToken::readOrCreate);
+            network.listen(loop, present, prepare(network, () -> token));
+        });
         return this;
     }
 
-    /** The same, on a socket that listens already, and that may outlive this process. */
+    /**
+     * The same, on a socket that listens already, and that may outlive this process.
+     *
+     * @param adminToken the secret itself, if it is known yet; asked at each action, so it must not block
+     */
     public StatusServer listen(
-            Address address, Function<Address, FileDescriptor> sockets, Network network, Optional<Path> adminToken) {
+            Address address,
+            Function<Address, FileDescriptor> sockets,
+            Network network,
+            Supplier<Optional<String>> adminToken) {
         network.requireAllowed(address);
         Consumer<Channel> setUp = prepare(network, adminToken);
         FileDescriptor socket = sockets.apply(address);
@@ -133,7 +143,7 @@ public final class StatusServer implements AutoCloseable {
         Network.stop(loop);
     }
 
-    private Consumer<Channel> prepare(Network network, Optional<Path> adminToken) {
+    private Consumer<Channel> prepare(Network network, Supplier<Optional<String>> adminToken) {
         new JvmMemoryMetrics().bindTo(metrics);
         if (network.certificateExpiry() > 0) {
             Gauge.builder("foreflow.certificate.expiry.timestamp.seconds", network::certificateExpiry)
@@ -141,13 +151,12 @@ public final class StatusServer implements AutoCloseable {
                     .register(metrics);
         }
         get("/metrics", Runnable::run, query -> new Reply(Reply.OK, "text/plain; version=0.0.4", metrics.scrape()));
-        Optional<String> token = adminToken.map(AdminToken::readOrCreate);
         return channel -> channel.pipeline()
                 .addLast(
                         new ReadTimeoutHandler(IDLE_SECONDS),
                         new HttpServerCodec(),
                         new HttpObjectAggregator(BODY_MAX_BYTES),
-                        new StatusHandler(routes, token),
+                        new StatusHandler(routes, adminToken),
                         CloseOnError.INSTANCE);
     }
 

@@ -87,7 +87,7 @@ public final class Reachability {
             FileDescriptor socket = ListeningSockets.bind(Address.loopback(0));
             Address address = Address.loopback(
                     new Socket(socket.intValue()).localAddress().getPort());
-            server.listen(address, bound -> socket, Network.PLAIN, Optional.empty());
+            server.listen(address, bound -> socket, Network.PLAIN, Optional::empty);
             Reply reply = client.get(address, "/metrics").join();
             if (reply.code() != Reply.OK) {
                 throw new IllegalStateException("a trial of the status port gave " + reply);

@@ -24,14 +24,18 @@ public record StateDirectory(Path directory) {
         return directory.resolve("shuffles");
     }
 
-    /** Returns the token's file, which can then be read. */
-    Path ensureToken() {
+    /** Returns the token, which it writes if there is none. */
+    String ensureToken() {
         try {
-            DiskAccess.inTime(() -> AdminToken.readOrCreate(adminToken()));
+            return DiskAccess.inTime(() -> {
+                // A try that was given up may still be writing, and would replace a later one's token.
+                synchronized (this) {
+                    return AdminToken.readOrCreate(adminToken());
+                }
+            });
         } catch (IOException e) {
             throw BadInputException.ofFile("cannot read " + adminToken(), e);
         }
-        return adminToken();
     }
 
     /** It gives up soon, since clients may be waiting. */

@@ -8,11 +8,11 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,10 +42,12 @@ final class StatusPort {
             ListeningSockets ports,
             HostService service,
             Problems problems) {
-        Optional<Path> token = config.state()
+        AtomicReference<Optional<String>> token = new AtomicReference<>(Optional.empty());
+        config.state()
                 .filter(directory -> config.tls().isEmpty() && config.status().isPresent())
-                .flatMap(directory -> problems.tolerate(
-                        "Operators' commands are refused", new StateDirectory(directory)::ensureToken));
+                .map(StateDirectory::new)
+                .ifPresent(state -> problems.keepTrying(
+                        "Operators' commands are refused", () -> token.getAndSet(Optional.of(state.ensureToken()))));
         server.json("/api/problems", Runnable::run, problems::list)
                 .json("/api/addresses", Runnable::run, config::describeAddresses)
                 .json("/api/controllers", Runnable::run, config::describeControllers)
@@ -68,7 +70,7 @@ final class StatusPort {
         config.status()
                 .ifPresent(address -> problems.keepTrying("There is no status port", () -> {
                     requireApart(address, config.gateway());
-                    return server.listen(address, ports::open, network.get(), token);
+                    return server.listen(address, ports::open, network.get(), token::get);
                 }));
     }
 

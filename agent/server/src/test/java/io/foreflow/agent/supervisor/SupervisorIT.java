@@ -152,6 +152,18 @@ class SupervisorIT {
     }
 
     @Test
+    void commandsWorkOnceTheAdminTokenCanBeRead() throws Exception {
+        host.write("state/admin.token", "");
+        supervised.start();
+        supervised.nextWorker("active");
+        assertThat(supervised.problems()).contains("commands are refused");
+
+        Files.delete(host.directory.resolve("state/admin.token"));
+        await().atMost(PATIENCE).until(() -> supervised.problems().equals("[]"));
+        assertThat(run(new DrainCommand(), "--config", config.toString())).isZero();
+    }
+
+    @Test
     void settingsThatNeverWorkedAreForwardedAroundUntilTheyAreMended() throws Exception {
         String good = Files.readString(host.directory.resolve("conf/spark-env.sh"));
         host.write("conf/spark-env.sh", "");
