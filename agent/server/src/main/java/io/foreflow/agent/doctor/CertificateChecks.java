@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermission;
@@ -97,6 +98,13 @@ final class CertificateChecks {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         boolean greeted =
                 tls != null && tls.handshakeFuture().awaitUninterruptibly().isSuccess();
+        if (tls != null && tls.handshakeFuture().cause() instanceof SslHandshakeTimeoutException) {
+            findings.add(
+                    Level.WARN,
+                    controller + " at " + address + " takes connections, but does not answer a handshake",
+                    "see whether it is paused or overloaded, and restart it if it stays so");
+            return;
+        }
         if (channel.closeFuture().awaitUninterruptibly(REFUSAL_MILLIS) || !greeted) {
             findings.add(
                     Level.FAIL,

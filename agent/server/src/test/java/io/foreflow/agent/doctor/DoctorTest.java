@@ -152,6 +152,21 @@ class DoctorTest {
     }
 
     @Test
+    void doesNotBlameCertificatesForAPausedController() throws IOException {
+        Authority.in(host.directory.resolve("certs")).issue(new NodeId(NodeId.Role.AGENT, 0));
+        try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            assertThat(
+                            problems(
+                                    "controllers: [" + paused.getLocalPort() + "]\n"
+                                            + "tls: {authority: certs/authority.pem, certificate: certs/agent0.pem, key: certs/agent0.key}"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("WARN controller0")
+                    .contains("does not answer");
+        }
+    }
+
+    @Test
     void acceptsACanaryAndNotesWhoGoesAroundIt() throws IOException {
         host.write(
                 "conf/spark-defaults.conf",
