@@ -51,7 +51,7 @@ public final class DrainCommand implements Callable<Integer> {
                     "The pause after each of several agents, for retries to finish and problems to show (default: ${DEFAULT-VALUE}).")
     private Duration gap;
 
-    private boolean anyCut;
+    private boolean mayHaveCut;
 
     /** What an agent was like before its drain. */
     private record Drained(RemoteAgent agent, HostHealth before) {
@@ -114,7 +114,7 @@ public final class DrainCommand implements Callable<Integer> {
         if (!skipped.isEmpty()) {
             System.err.println("foreflow: not restarted: " + String.join(", ", skipped));
         }
-        return anyCut || !skipped.isEmpty() ? 1 : 0;
+        return mayHaveCut || !skipped.isEmpty() ? 1 : 0;
     }
 
     /** One late answer, as to a command that has just started on a busy host, should not leave a host out. */
@@ -153,6 +153,8 @@ public final class DrainCommand implements Callable<Integer> {
         }
         // The release that is being upgraded from answers at once, and shows its count only as it leaves.
         boolean hasLeft = outcome.isObject();
+        // An agent of 32c34be, which gives no version, keeps no count at all.
+        boolean isCounted = hasLeft || drained.before.status().has("version");
         int cut = outcome.path("cut_connections").asInt();
         long deadlineNanos = System.nanoTime()
                 + RETURN_LIMIT.plus(hasLeft ? Duration.ZERO : limit).toNanos();
@@ -163,12 +165,14 @@ public final class DrainCommand implements Callable<Integer> {
                 cut = Math.max(
                         cut, agent.get("/api/cut").join().path("connections").asInt());
             }
-            anyCut |= cut > 0;
+            mayHaveCut |= cut > 0 || !isCounted;
             HostHealth now = asked.join();
             if (now.status().path("linked").asBoolean() && now.incarnation() != drained.before.incarnation()) {
                 // The first answers may have come from different agents.
                 HostHealth again = healthOf(agent);
-                return drained.judge(describe(cut, drained.before, now), again) && drained.isGuidedAgain(again);
+                String said = describe(cut, drained.before, now)
+                        + (isCounted ? "" : "; the old agent keeps no count, and may have cut fetches");
+                return drained.judge(said, again) && drained.isGuidedAgain(again);
             }
         }
         return agent.report(Reply.text(503, "did not come back; is it running under 'foreflow supervisor'?"));

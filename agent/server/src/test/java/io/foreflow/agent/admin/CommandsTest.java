@@ -80,6 +80,20 @@ class CommandsTest {
         assertThat(drain()).isOne();
     }
 
+    /** An agent of 32c34be answers at once, and gives neither a version nor a count. */
+    @Test
+    @StdIo
+    void aDrainGoesOnButIsNotCleanIfAnAgentCannotCountItsCuts(StdOut said) {
+        agent.action("/api/drain", Runnable::run, query -> {
+            drains.incrementAndGet();
+            return Reply.text(Reply.OK, "draining");
+        });
+        listen();
+        assertThat(drain("--config", config.toString(), "--gap", "0s")).isOne();
+        assertThat(drains).hasValue(2);
+        assertThat(said.capturedString()).contains("may have cut fetches");
+    }
+
     @Test
     void aDrainStopsAtAHostWhoseServiceIsNowDead() {
         listen();
