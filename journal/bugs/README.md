@@ -245,6 +245,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A dead path that no reporter named stalled its connections again and again](dead-path-stalls-again-and-again.md)
 - [A dead reporter kept another spine's repaired link weak](dead-reporter-keeps-link-weak.md)
 - [A fetch to disk of a deleted shuffle failed other tasks' fetches](deleted-download-fails-live-fetch.md)
+- [`doctor` blamed the certificates for a paused controller](doctor-blames-certificates-for-paused-controller.md)
 - [`doctor` failed a healthy agent of 32c34be](doctor-fails-healthy-old-agent.md)
 - [`doctor` passed the reducers' options under the maps' key](doctor-passes-options-under-wrong-key.md)
 - [`doctor` passed an agent that did not know a new disk](doctor-passes-other-disks.md)
@@ -338,6 +339,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`null` in a settings file was read as a name](null-read-as-text.md)
 - [One retry under a new number made a job unknown for five nights](numbered-retry-hides-the-job.md)
 - [An agent of 9b87c53a does not hear that its drain was called off](old-agent-never-hears-called-off.md)
+- [A drain of an agent of 32c34be cut a fetch, and exited with 0](old-drain-cut-exits-0.md)
 - [A controller of 9b87c53a can still keep an election on slow disks from ending](old-candidate-outruns-slow-voter.md)
 - [A `runs.txt` from a leader of 9b87c53a could not be restored](old-leaders-backup-cannot-be-restored.md)
 - [Deleting the old release failed running reducers](old-release-deleted-fails-reducers.md)
@@ -428,6 +430,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A node that could not read its record forgot a shut-out at a restart](unreadable-state-forgets-shut-out.md)
 - [An unrelated service was refused as a replacement](unrelated-service-refused-as-replacement.md)
 - [`mode` confirmed a change that had nowhere to be saved](unsaved-mode-confirmed.md)
+- [An agent that started on a hung `state` disk refused commands for good](token-never-read-again.md)
 - [The changelog had `doctor` look for a jar that was not installed yet](upgrade-doctor-before-jar.md)
 - [The changelog lacked a step for `export $(...)` in `spark-env.sh`](upgrade-refuses-exported-env.md)
 - [A new archive unpacked into the running release's directory](upgrade-unpacks-over-old-release.md)
