@@ -20,7 +20,7 @@ final class Frames {
 
     static void install(Channel channel, ChannelHandler... handlers) {
         channel.pipeline()
-                .addLast(new MessageReader(Hello.parser(), FRAME_MAX_BYTES))
+                .addLast(new ByteCounts(), new MessageReader(Hello.parser(), FRAME_MAX_BYTES))
                 .addLast(handlers)
                 .addLast(CloseOnError.INSTANCE);
     }

@@ -172,6 +172,20 @@ final class PeerLink {
             if (hello.getSuperseded() != 0) {
                 dismissed.accept(hello.getSuperseded());
             }
+            if (hello.getReadBytes() != 0) {
+                leaveIfStuck(context, hello.getReadBytes());
+            }
+        }
+
+        /** Small keepalives may pass where large packets are lost, and TCP then waits ever longer to send those again. */
+        private void leaveIfStuck(ChannelHandlerContext context, long arrivedBytes) {
+            long stuckNanos = context.pipeline().get(ByteCounts.class).stuckNanos(arrivedBytes, System.nanoTime());
+            if (stuckNanos >= TimeUnit.MILLISECONDS.toNanos(SILENCE_MAX_MILLIS)) {
+                LOG.warn(
+                        "Replica {} is heard, but does not get what is sent to it. Check the MTU of the path", replica);
+                // From the pipeline's head, because TLS would first wait to say goodbye.
+                context.pipeline().firstContext().close();
+            }
         }
 
         @Override

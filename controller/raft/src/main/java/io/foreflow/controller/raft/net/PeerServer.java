@@ -122,7 +122,10 @@ public final class PeerServer implements AutoCloseable {
                 return;
             }
             if (replica != NOBODY && context.channel().isWritable()) {
-                MessageWriter.send(context.channel(), own);
+                long readBytes = context.pipeline().get(ByteCounts.class).readBytes();
+                MessageWriter.send(
+                        context.channel(),
+                        own.toBuilder().setReadBytes(readBytes).build());
             } else if (replica != NOBODY || ++ungreetedKeepalives > UNGREETED_KEEPALIVES_MAX) {
                 context.close();
             }
