@@ -206,6 +206,10 @@ final class SegmentLog implements Closeable {
     }
 
     private FileChannel awaitNext() throws IOException {
+        // That failure may be hours old, and the disk may have room again.
+        if (next != null && next.isCompletedExceptionally()) {
+            next = null;
+        }
         try {
             return prepareNext().join();
         } catch (CompletionException e) {

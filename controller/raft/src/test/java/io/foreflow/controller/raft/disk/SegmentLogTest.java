@@ -74,6 +74,33 @@ class SegmentLogTest {
     }
 
     @Test
+    void aFileThatCouldNotBePreparedIsTriedAgainWhenItIsNeeded() throws IOException {
+        try (SegmentLog log = open()) {
+            Path obstacle = Files.createDirectory(path.resolve("log-2"));
+            log.write(entries(1, 1));
+            assertThat(log.prepareNext()).isCompletedExceptionally();
+            Files.delete(obstacle);
+
+            log.write(entries(2, 39));
+        }
+
+        open().close();
+        assertThat(recovered).isEqualTo(entries(1, 40));
+    }
+
+    @Test
+    void aFileThatStillCannotBePreparedFailsTheWrite() throws IOException {
+        try (SegmentLog log = open()) {
+            Files.createDirectory(path.resolve("log-2"));
+            log.write(entries(1, 1));
+
+            assertThatThrownBy(() -> log.write(entries(2, 39)))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("log-2");
+        }
+    }
+
+    @Test
     void refusesDamageThatNoPowerCutExplains() throws IOException {
         try (SegmentLog log = open()) {
             log.write(entries(1, 40));
