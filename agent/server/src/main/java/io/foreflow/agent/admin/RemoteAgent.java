@@ -24,6 +24,8 @@ record RemoteAgent(String name, int host, Address address, Optional<Path> adminT
     /** Handshakes share one thread, and each request has only a few seconds. */
     private static final int AT_ONCE = 100;
 
+    record Answer(JsonNode page, Optional<String> failure) {}
+
     RemoteAgent {
         client = client.onlyTo(new NodeId(NodeId.Role.AGENT, host));
     }
@@ -40,13 +42,13 @@ record RemoteAgent(String name, int host, Address address, Optional<Path> adminT
 
     /** Never fails: the answer of an agent that cannot be reached, or that is another host's, is a missing node. */
     CompletableFuture<JsonNode> get(String uri) {
-        return ask(uri).thenApply(answer -> answer.orElse(MissingNode.getInstance()));
+        return ask(uri).thenApply(Answer::page);
     }
 
-    /** The same, but empty for such an agent. A missing node is then a page that the agent does not have. */
-    CompletableFuture<Optional<JsonNode>> ask(String uri) {
-        return status().thenCombine(read(uri), (status, answer) -> Optional.of(answer))
-                .exceptionally(failure -> Optional.empty());
+    /** The same, with the reason for such an agent. Without one, a missing node is a page that it does not have. */
+    CompletableFuture<Answer> ask(String uri) {
+        return status().thenCombine(read(uri), (status, page) -> new Answer(page, Optional.empty()))
+                .exceptionally(failure -> new Answer(MissingNode.getInstance(), Optional.of(describe(failure))));
     }
 
     /** Never fails. */

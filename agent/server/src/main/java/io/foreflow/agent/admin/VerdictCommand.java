@@ -1,6 +1,5 @@
 package io.foreflow.agent.admin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.agent.measure.ObservedWaits;
 import io.foreflow.common.Json;
 import io.foreflow.common.status.Reply;
@@ -8,7 +7,6 @@ import io.foreflow.common.status.StatusClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,17 +21,17 @@ public final class VerdictCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         try (StatusClient client = targets.newClient()) {
             List<RemoteAgent> agents = targets.resolve(client);
-            List<Optional<JsonNode>> answers = RemoteAgent.askEach(agents, agent -> agent.ask("/api/observed"));
+            List<RemoteAgent.Answer> answers = RemoteAgent.askEach(agents, agent -> agent.ask("/api/observed"));
             Map<String, ObservedWaits.Summary> byHost = new LinkedHashMap<>();
             for (int i = 0; i < agents.size(); i++) {
-                Optional<JsonNode> answer = answers.get(i);
-                if (answer.filter(JsonNode::isObject).isPresent()) {
+                RemoteAgent.Answer answer = answers.get(i);
+                if (answer.page().isObject()) {
                     byHost.put(
-                            agents.get(i).name(), Json.MAPPER.convertValue(answer.get(), ObservedWaits.Summary.class));
+                            agents.get(i).name(), Json.MAPPER.convertValue(answer.page(), ObservedWaits.Summary.class));
                 } else {
-                    String why = answer.isEmpty()
-                            ? "no answer"
-                            : "it measures nothing, as when it only forwards or is too old";
+                    String why = answer.failure()
+                            .map(failure -> "no answer (" + failure + ")")
+                            .orElse("it measures nothing, as when it only forwards or is too old");
                     agents.get(i).report(Reply.text(503, why + ", so it is left out"));
                 }
             }

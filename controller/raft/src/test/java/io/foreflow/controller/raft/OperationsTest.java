@@ -74,6 +74,26 @@ class OperationsTest {
         }
     }
 
+    @Test
+    void listGivesEachReplicaItsOwnNumberWhateverTheOrderOfPeers() {
+        try (LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
+            List<Address> peers = cluster.addresses();
+
+            replica("list", option(List.of(peers.get(2), peers.get(0), peers.get(1))));
+
+            assertThat(printed.toString())
+                    .contains("0  " + peers.get(0), "1  " + peers.get(1), "2  " + peers.get(2))
+                    .contains("--peers has it in place 0");
+        }
+    }
+
+    @Test
+    void listSaysWhyAReplicaDoesNotAnswer() {
+        assertThat(replica("list", option(List.of(LocalCluster.freeAddress())))).isOne();
+
+        assertThat(printed.toString()).contains("no answer: Connection refused", "give --certs");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void replaceRefusesAListThatNamesAnotherClustersReplica(int mistyped) {

@@ -29,6 +29,10 @@ final class ClusterOptions {
         return peers;
     }
 
+    boolean hasCertificates() {
+        return certificates != null;
+    }
+
     OperatorClient connect() {
         return new OperatorClient(Network.asOperator(Optional.ofNullable(certificates)));
     }

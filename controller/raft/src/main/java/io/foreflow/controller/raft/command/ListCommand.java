@@ -3,6 +3,9 @@ package io.foreflow.controller.raft.command;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.raft.net.OperatorClient;
 import io.foreflow.wire.replica.Hello;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -33,15 +36,24 @@ final class ListCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        boolean led = false;
+        PrintWriter out = spec.commandLine().getOut();
+        List<Hello> answers = new ArrayList<>();
         try (OperatorClient client = cluster.connect()) {
-            for (int replica = 0; replica < cluster.peers().size(); replica++) {
-                Address address = cluster.peers().get(replica);
-                Optional<Hello> answer = client.ask(address);
-                led |= answer.filter(ListCommand::leads).isPresent();
-                spec.commandLine().getOut().println(replica + "  " + address + "  " + describe(answer));
+            for (int place = 0; place < cluster.peers().size(); place++) {
+                Address address = cluster.peers().get(place);
+                StringBuilder remark = new StringBuilder();
+                Optional<Hello> answer = client.ask(address, why -> remark.append(": " + why));
+                int replica = answer.map(Hello::getReplica).orElse(place);
+                if (replica != place) {
+                    remark.append(" (--peers has it in place " + place + ")");
+                }
+                answer.ifPresent(answers::add);
+                out.println(replica + "  " + address + "  " + describe(answer) + remark);
             }
         }
-        return led ? 0 : 1;
+        if (answers.isEmpty() && !cluster.hasCertificates()) {
+            spec.commandLine().getErr().println("If the cluster uses TLS, give --certs.");
+        }
+        return answers.stream().anyMatch(ListCommand::leads) ? 0 : 1;
     }
 }

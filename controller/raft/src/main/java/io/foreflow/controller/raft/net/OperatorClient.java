@@ -3,14 +3,18 @@ package io.foreflow.controller.raft.net;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.StatusClient;
 import io.foreflow.wire.replica.Hello;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** An operator's calls to replicas. Each returns the replica's answer, or nothing if it is unreachable or refuses. */
 public final class OperatorClient implements AutoCloseable {
@@ -24,7 +28,12 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public Optional<Hello> ask(Address replica) {
-        return call(replica, Hello.newBuilder());
+        return ask(replica, why -> {});
+    }
+
+    /** The same, and tells {@code whyNot} the reason if there is no answer. */
+    public Optional<Hello> ask(Address replica, Consumer<String> whyNot) {
+        return call(replica, Hello.newBuilder(), whyNot);
     }
 
     /** The replica has stored the move by the time that it answers. */
@@ -32,7 +41,8 @@ public final class OperatorClient implements AutoCloseable {
         return call(
                 replica,
                 Hello.newBuilder()
-                        .setMove(Hello.Move.newBuilder().setReplica(moved).setAddress(to.toString())));
+                        .setMove(Hello.Move.newBuilder().setReplica(moved).setAddress(to.toString())),
+                why -> {});
     }
 
     @Override
@@ -40,17 +50,24 @@ public final class OperatorClient implements AutoCloseable {
         Network.stop(loop);
     }
 
-    private Optional<Hello> call(Address replica, Hello.Builder request) {
-        CompletableFuture<Optional<Hello>> answer = new CompletableFuture<>();
+    private Optional<Hello> call(Address replica, Hello.Builder request, Consumer<String> whyNot) {
+        CompletableFuture<Hello> answer = new CompletableFuture<>();
         ChannelFuture connecting = network.connect(
                 loop,
                 replica,
                 channel -> Frames.install(
                         channel, new Call(request.setVersion(Frames.VERSION).build(), answer)));
-        connecting.channel().closeFuture().addListener(closed -> answer.complete(Optional.empty()));
+        connecting.addListener(connected -> {
+            if (!connected.isSuccess()) {
+                answer.completeExceptionally(connected.cause());
+            }
+        });
         try {
-            return answer.completeOnTimeout(Optional.empty(), ANSWER_SECONDS, TimeUnit.SECONDS)
-                    .join();
+            return Optional.of(
+                    answer.orTimeout(ANSWER_SECONDS, TimeUnit.SECONDS).join());
+        } catch (CompletionException e) {
+            whyNot.accept(StatusClient.describe(e));
+            return Optional.empty();
         } finally {
             connecting.channel().close();
         }
@@ -58,9 +75,9 @@ public final class OperatorClient implements AutoCloseable {
 
     private static final class Call extends SimpleChannelInboundHandler<Hello> {
         private final Hello request;
-        private final CompletableFuture<Optional<Hello>> answer;
+        private final CompletableFuture<Hello> answer;
 
-        Call(Hello request, CompletableFuture<Optional<Hello>> answer) {
+        Call(Hello request, CompletableFuture<Hello> answer) {
             this.request = request;
             this.answer = answer;
         }
@@ -73,7 +90,18 @@ public final class OperatorClient implements AutoCloseable {
         @Override
         protected void channelRead0(ChannelHandlerContext context, Hello hello) {
             Frames.requireReplica(context.channel(), hello, hello.getReplicaCount());
-            answer.complete(Optional.of(hello));
+            answer.complete(hello);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            answer.completeExceptionally(cause);
+            context.fireExceptionCaught(cause);
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            answer.completeExceptionally(new IOException("it hung up, as on a certificate that is missing or refused"));
         }
     }
 }
