@@ -23,6 +23,9 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [After a moment without file descriptors an agent never dialled again](redial-no-descriptors-agent.md)
 - [The steps for going to five replicas left agents unable to reach two](grown-cluster-unreachable.md)
 - [A woken follower said ready while it was 12 s behind](woken-follower-says-ready.md)
+- [A link that had lost large packets delayed a later failover](stuck-link-delays-failover.md)
+- [A disk that had been full stopped its replica long after it was cleared](cleared-disk-kills-replicas-later.md)
+- [`replica list` gave wrong numbers, and no reason for silence](replica-list-misleads.md)
 
 ## The leader and the topology
 
