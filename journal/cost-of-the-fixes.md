@@ -65,5 +65,7 @@ With that mended, it took 50.6, 48.1, 48.8 and 58.3 s. The other two are level. 
 
 Storms on 10,000 hosts were not run again.
 
+At 0f096123, `demo --policy foreflow` took 12.5, 12.6 and 12.3 s, against 12.9, 12.3 and 12.8 s at 9b87c53a.
+
 Storms are in [the entry for the large failover](bugs/k11-large-failover-takes-seconds.md), and the simulated figures in [the manual](../docs/performance.md). The benchmark on
 real kernels needs separate machines, and was not run again, though the scheduler's policy for the page cache has changed.

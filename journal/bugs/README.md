@@ -303,6 +303,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A fetch whose client closed its sending side was reset](half-closed-fetch-reset.md)
 - [Holds reached their deadline in a simulated night with no fault](holds-expire-with-no-fault.md)
 - [A repeated `--forget` missed the runs that an upgraded replica had kept](repeated-forget-misses-upgraded-replica.md)
+- [After a restore, a `--forget` that was asked again dropped another job's runs](restore-drops-orders-to-forget.md)
 - [Runs of read-ahead held fetches until their deadline](runs-hold-fetches-past-deadline.md)
 - [A hung configuration directory kept a ready standby from serving](hung-conf-blocks-replacement.md)
 - [A hung disk of `history` left a host forwarding](hung-history-leaves-forwarder.md)

@@ -9,7 +9,6 @@
 
 **Fix.** While an order stands that left the numbered jobs out, the same pattern leaves them out again.
 
-**Cost.** The job that is left is then listed as `load #`, but goes only by `'load 1'` or `'load *'`. An order stands until 1,000 others follow it.
-A restore into an empty log takes over only those orders that still have a run to drop.
+**Cost.** The job that is left is then listed as `load #`, but goes only by `'load 1'` or `'load *'`. An order stands until 1,000 others follow it. [A restore](restore-drops-orders-to-forget.md) keeps that meaning.
 
 **Test.** `StoredRunsTest.askingAgainKeepsThemToo`, seen failing.

@@ -112,8 +112,7 @@ final class JobNames {
      * @param earlier the standing orders of this pattern. One that left "load 1" out has dropped what told that job apart
      */
     String toStored(String pattern, List<JobRun> runs, List<Forgetting> earlier) {
-        boolean didNumbersCount =
-                earlier.stream().anyMatch(order -> order.getPattern().startsWith(NUMBERS_COUNT));
+        boolean didNumbersCount = earlier.stream().anyMatch(JobNames::leavesNumberedOut);
         if (didNumbersCount || (ambiguous.contains(pattern) && !pattern.endsWith("*"))) {
             return NUMBERS_COUNT + pattern;
         }
@@ -123,6 +122,10 @@ final class JobNames {
                         .anyMatch(run -> !matches(pattern, run)
                                 && Stream.of(start, listedId(start)).anyMatch(run.getId()::startsWith));
         return isReadWidely ? NARROW + pattern : pattern;
+    }
+
+    static boolean leavesNumberedOut(Forgetting order) {
+        return order.getPattern().startsWith(NUMBERS_COUNT);
     }
 
     static String fromStored(String stored) {

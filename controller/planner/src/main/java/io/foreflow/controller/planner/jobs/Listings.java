@@ -81,7 +81,7 @@ final class Listings {
     Optional<RunLogChange> newsInSaved(RunLogChange saved, long nowMillis) {
         List<JobRun> held = log.runs();
         List<Forgetting> orders = saved.getForgettingsList().stream()
-                .flatMap(order -> renewed(order, held, nowMillis).stream())
+                .flatMap(order -> renewed(order, held, nowMillis).or(() -> meaningOf(order)).stream())
                 .toList();
         if (!orders.isEmpty()) {
             return Optional.of(
@@ -102,6 +102,14 @@ final class Listings {
         return covered.stream()
                 .findFirst()
                 .map(first -> isExact(order, first, nowMillis) ? order : RunLog.order(order.getPattern(), 0, covered));
+    }
+
+    /** An order that drops nothing, and tells a repeat what the saved one left out. Only that one knows it any more. */
+    private Optional<Forgetting> meaningOf(Forgetting order) {
+        boolean isNews = JobNames.leavesNumberedOut(order)
+                && log.ordersOf(JobNames.fromStored(order.getPattern())).stream()
+                        .noneMatch(JobNames::leavesNumberedOut);
+        return isNews ? Optional.of(RunLog.order(order.getPattern(), 0, List.of())) : Optional.empty();
     }
 
     /** A run that is still dated far ahead cannot be one that the job has made since the order. */

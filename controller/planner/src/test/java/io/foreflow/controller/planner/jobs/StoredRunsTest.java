@@ -402,6 +402,29 @@ class StoredRunsTest {
         assertThat(log.runs()).hasSize(nights).allMatch(run -> run.getName().equals("load 1"));
     }
 
+    @Test
+    void evenAfterARestoreThatFindsNothingLeftToDrop() {
+        for (int back = 1; back <= 3; back++) {
+            add("load 2027-01-0" + back, TONIGHT - back * DAY);
+            add("load 1", TONIGHT - back * DAY + HOUR);
+        }
+        poll();
+        log.apply(foresight.forgetting("load #"));
+        RunLogChange saved = log.snapshot();
+        listed.clear();
+        log.restore(RunLogChange.getDefaultInstance());
+        foresight = leaderWith(Duration.ofDays(1));
+        for (int look = 0; look < 2; look++) {
+            foresight.newsInSaved(saved).ifPresent(log::apply);
+        }
+        assertThat(log.runs()).hasSize(3);
+        assertThat(foresight.newsInSaved(saved)).isEmpty();
+
+        log.apply(foresight.forgetting("load #"));
+
+        assertThat(log.runs()).hasSize(3);
+    }
+
     /** Its snapshot from before the upgrade holds both the order and the runs. */
     @ParameterizedTest
     @CsvSource({"app-*, 0, false", "app-usage, 101, false", "app-usage, 101, true", "app-*, 101, true"})
