@@ -42,16 +42,23 @@ final class FrontKeeper implements AutoCloseable {
         config.proxy().ifPresent(proxy -> {
             latest = proxy;
             fronts.values().forEach(front -> front.proxy.follow(proxy));
-            proxy.front()
-                    .filter(wanted::add)
-                    .ifPresent(address -> problems.keepTrying(
-                            "This host's reducers have no proxy at " + address, () -> open(config, address)));
+            proxy.front().ifPresent(address -> want(config, address));
         });
     }
 
     @Override
     public synchronized void close() {
         fronts.values().forEach(front -> front.proxy.close());
+    }
+
+    private void want(GatewayConfig config, Address address) {
+        String loss = "This host's reducers have no proxy at " + address;
+        if (wanted.add(address)) {
+            problems.keepTrying(loss, () -> open(config, address));
+        } else if (fronts.values().stream().noneMatch(front -> front.address.equals(address))) {
+            // Its socket may have been inherited since the last try, and would be closed as unused before the next.
+            problems.tolerate(loss, () -> open(config, address));
+        }
     }
 
     private synchronized Address open(GatewayConfig config, Address address) {

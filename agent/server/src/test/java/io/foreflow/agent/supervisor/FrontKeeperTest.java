@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foreflow.agent.proxy.GatewayConfig;
+import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsFile;
+import io.netty.channel.unix.FileDescriptor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -45,6 +47,30 @@ class FrontKeeperTest {
                 assertThatThrownBy(() -> reducer.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
 
                 keeper.follow(fronted);
+                reducer.setSoTimeout(30_000);
+                assertThat(reducer.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 400");
+            }
+        }
+    }
+
+    @Test
+    void servesAFrontWhoseSocketIsInheritedAfterItCouldNotBeBound() throws IOException {
+        HeldSockets sockets = new HeldSockets(false);
+        try (FrontKeeper keeper = new FrontKeeper(sockets)) {
+            Address front = Address.loopback(PORTS.next());
+            GatewayConfig config = SettingsFile.parse(
+                    "proxy: {front: %d, listen: %d, ports: [1], agent_port: 2}".formatted(front.port(), PORTS.next()),
+                    GatewayConfig.class);
+            FileDescriptor predecessors = ListeningSockets.bind(front);
+            keeper.follow(config);
+            assertThat(sockets.isOwn(front)).isFalse();
+
+            sockets.inherit(predecessors);
+            keeper.follow(config);
+            sockets.workerServes();
+
+            try (Socket reducer = new Socket(InetAddress.getLoopbackAddress(), front.port())) {
+                reducer.getOutputStream().write("no request\r\n\r\n".getBytes(UTF_8));
                 reducer.setSoTimeout(30_000);
                 assertThat(reducer.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 400");
             }
