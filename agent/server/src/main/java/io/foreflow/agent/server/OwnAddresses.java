@@ -45,6 +45,13 @@ public final class OwnAddresses {
         return frontOf(gateway).filter(front -> listensAt(other, front)).isPresent();
     }
 
+    /** Whether their fronts differ, and only one of the two can be bound. */
+    public static boolean frontsClash(GatewayConfig gateway, GatewayConfig other) {
+        return frontOf(gateway)
+                .flatMap(front -> frontOf(other).filter(others -> !others.equals(front) && clash(front, others)))
+                .isPresent();
+    }
+
     /** Whether the agent itself takes clients of that address. */
     public static boolean listensAt(GatewayConfig gateway, Address address) {
         return gateway.addresses().anyMatch(listen -> clash(address, listen));

@@ -79,9 +79,15 @@ public final class SupervisorCommand implements Callable<Integer> {
         if (worked.filter(before -> OwnAddresses.frontDisplaces(wanted, before)).isPresent()) {
             return Optional.empty();
         }
-        return OwnAddresses.frontOf(wanted).filter(sockets::excludes).isPresent()
-                ? worked.or(() -> Optional.of(wanted))
-                : Optional.of(wanted);
+        if (OwnAddresses.frontOf(wanted).filter(sockets::excludes).isPresent()) {
+            return worked.or(() -> Optional.of(wanted));
+        }
+        // The agent may yet refuse the file, and then needs the last settings' front.
+        boolean waitsForAgent =
+                OwnAddresses.frontOf(wanted).filter(sockets::has).isEmpty()
+                        && worked.filter(before -> OwnAddresses.frontsClash(wanted, before))
+                                .isPresent();
+        return waitsForAgent ? Optional.empty() : Optional.of(wanted);
     }
 
     private static void follow(HostSettings settings, RelayKeeper relay, FrontKeeper fronts) {

@@ -426,8 +426,37 @@ class HandoverIT {
         supervise(config);
         awaitAgentOtherThan(incarnation);
         assertThat(get("/api/problems")).isEqualTo("[]");
+        expectFrontAt(to);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1, 0.0.0.0", "0.0.0.0, 127.0.0.1"})
+    void aFileThatIsRefusedAtAStartNeitherWidensNorNarrowsTheFront(String from, String to) throws Exception {
+        String settings = settingsWithProxy();
+        Files.writeString(config, settings.formatted("front: '%s:%d', ".formatted(from, host.port)));
+        Process first = supervise(config);
+        long incarnation = awaitAgentOtherThan(0);
+        await().atMost(PATIENCE).until(() -> new LastSettings(Optional.of(host.directory.resolve("state")))
+                .parse()
+                .isPresent());
+        stopWhole(first);
+
+        Files.writeString(
+                config,
+                settings.formatted("front: '%s:%d', ".formatted(to, host.port))
+                        .replaceFirst("listen: \\d+", "listen: " + host.server.getLocalPort()));
+        supervise(config);
+        awaitAgentOtherThan(incarnation);
+        assertThat(get("/api/problems")).contains("last settings that worked");
+        expectFrontAt(from);
+    }
+
+    /** At that address and no other. An agent may answer just before its supervisor opens the front. */
+    private void expectFrontAt(String address) throws IOException {
+        await().atMost(PATIENCE).ignoreException(ConnectException.class).untilAsserted(() -> connect()
+                .close());
         expectProxyAt("127.0.0.1");
-        if (to.equals("0.0.0.0")) {
+        if (address.equals("0.0.0.0")) {
             expectProxyAt("127.0.9.14");
         } else {
             assertThatThrownBy(() -> new Socket("127.0.9.14", host.port).close())
