@@ -319,6 +319,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [An agent noted a lapse after more than 200 ms](lapse-noted-late.md)
 - [On a leader that was short of cores, one stall ended leases again and again](lapses-feed-on-replays.md)
 - [A few large transfers keep moving](large-transfers-keep-moving.md)
+- [The front hung after a supervisor had adopted an agent late](late-adoption-hangs-front.md)
 - [A comment saved as Latin-1 ended a restarted supervisor](latin1-comment-stops-supervisor.md)
 - [A proxy's port that had become the front closed with the supervisor](listen-becomes-front.md)
 - [A long outage of the shuffle service aborted a job with authentication](long-service-outage-aborts-authenticated-job.md)
@@ -362,6 +363,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A node that could not write its record forgot a shut-out at a restart](read-only-folder-forgets-shut-out.md)
 - [Two recoveries from a copy that was ahead of the clock gave the same term](recoveries-ahead-of-the-clock.md)
 - [A refused change of settings wasted the standby](refused-change-discards-standby.md)
+- [A file that was refused at a start still widened or narrowed the front](refused-file-sets-front.md)
 - [An agent that had refused a new server stayed with the dead one](refused-server-never-retried.md)
 - [After a disk was mounted again, the agent refused live blocks](remounted-disk-refuses-live-blocks.md)
 - [A repair that followed a long job still put the forecast four hours off](repair-after-long-job-delays-forecasts.md)
