@@ -10,7 +10,7 @@
 For every shuffle, the leader names a host whose agent had outputs at its last report, and is away or has a successor that does not vouch for that time.
 
 **Cost.** One field in the file, and one more write at a start. `explain` also names a host that lacks nothing: one whose agent was killed, or restarted without `state`, while the shuffle's files lay idle.
-A shuffle that the killed agent had never reported is doubted only after a failover.
+A shuffle that the killed agent had never reported was [at first](explain-silent-about-cut-off-host.md) doubted only after a failover.
 
 **Test.** In `AccountArchiveTest`, `aKilledAgentsAccountsAreToldButNotClaimedToBeComplete` and `anAgentThatIsKilledBeforeItsFirstSaveLeavesAGapToo`. In `StoriesTest`,
 `namesAHostWhoseAgentEndedWithoutItsLastSaveWhileItHadOutputs` and `namesAHostWithOutputsWhileItsAgentIsAway`. Each was seen to fail without the fix.

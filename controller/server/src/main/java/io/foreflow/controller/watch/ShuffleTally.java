@@ -52,7 +52,7 @@ final class ShuffleTally {
     private final Map<AgentRun, Part> earlier = new LinkedHashMap<>();
 
     private final IntFunction<String> hostNames;
-    private BitSet cutShortAtClose = new BitSet();
+    private final BitSet cutShortForGood = new BitSet();
     private boolean passedThrough;
     private long firstSeenMillis = Long.MAX_VALUE;
     private long firstReducerMillis;
@@ -133,7 +133,7 @@ final class ShuffleTally {
 
     /** Keeps the sums and frees the rest. Later reports are ignored. */
     void close(long nowMillis, BitSet cutShort) {
-        cutShortAtClose = cutShort;
+        cutShortForGood.or(cutShort);
         sum = add(nowMillis + OPEN_MILLIS);
         closed = true;
         parts.clear();
@@ -149,9 +149,14 @@ final class ShuffleTally {
         return parts.keySet().intStream().anyMatch(hosts);
     }
 
-    /** The hosts at which an agent still had outputs to serve at its last word, and may have measured more. */
+    /** No report will bring what the host may have served. */
+    void doubt(int host) {
+        cutShortForGood.set(host);
+    }
+
+    /** The hosts that are doubted, and those at which an agent still had outputs to serve at its last word, and may have measured more. */
     BitSet hostsCutShort(Predicate<AgentRun> mayHaveMore) {
-        BitSet hosts = (BitSet) cutShortAtClose.clone();
+        BitSet hosts = (BitSet) cutShortForGood.clone();
         Stream.concat(parts.values().stream(), earlier.values().stream())
                 .filter(part -> part.outputs > 0 && mayHaveMore.test(new AgentRun(part.host, part.incarnation)))
                 .forEach(part -> hosts.set(part.host));

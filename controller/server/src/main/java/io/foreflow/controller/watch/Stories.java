@@ -6,6 +6,7 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Topology;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.watch.ShuffleStory.State;
+import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.ShuffleReport;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -31,12 +32,20 @@ final class Stories {
     /** What an agent sees this soon after its start may have been there before. */
     private static final long FIRST_SCAN_MILLIS = 10_000;
 
+    /** From an agent's last report to the first plan without it: a report's period, a session's silence and a plan's period. */
+    private static final long UNNOTICED_MILLIS = 2000 + 2 * Protocol.LEASE_NANOS / 1_000_000;
+
     private record Planned(String tenant, int place) {
         static final Planned NONE = new Planned("", 0);
     }
 
-    /** A host's latest agent, and how far back its accounts reach without a gap. */
-    private record Accounts(long incarnation, long sinceMillis) {}
+    /** A host's latest agent, how far back its accounts reach without a gap, and until when the one before had reported. */
+    private record Accounts(long incarnation, long sinceMillis, long toldBeforeMillis) {
+        boolean haveGapDuring(Measured shuffle) {
+            return Math.max(toldBeforeMillis, shuffle.firstSeenMillis())
+                    < Math.min(sinceMillis, shuffle.activeMillis() + 1);
+        }
+    }
 
     private record Found(String name, ShuffleTally tally, Measured sum, boolean fetching) {}
 
@@ -47,6 +56,10 @@ final class Stories {
     private final Map<Integer, Long> knownSinceMillis = new HashMap<>();
 
     private final Map<Integer, Accounts> latestAccounts = new HashMap<>();
+
+    /** By host, when its agent was first missed, unless one has reported since. */
+    private final Map<Integer, Long> missedMillis = new HashMap<>();
+
     private Set<Integer> absentHosts = Set.of();
     private long heardSinceMillis = Long.MAX_VALUE;
     private Topology topology;
@@ -70,7 +83,7 @@ final class Stories {
                 .mapToLong(ShuffleReport::getFirstSeenAgeMillis)
                 .reduce(report.getKnownAgeMillis(), Math::max);
         knownSinceMillis.merge(host, nowMillis - knownAgeMillis, Math::min);
-        latestAccounts.put(host, new Accounts(report.getIncarnation(), nowMillis - knownAgeMillis));
+        noteAccounts(host, report.getIncarnation(), nowMillis - knownAgeMillis, nowMillis);
         heardSinceMillis = Math.min(heardSinceMillis, nowMillis);
         for (ShuffleReport shuffle : report.getShufflesList()) {
             tallyOf(shuffle).take(host, report.getIncarnation(), shuffle, nowMillis);
@@ -86,6 +99,7 @@ final class Stories {
     /** Call it about once a second. */
     void take(PlanView view, long nowMillis) {
         absentHosts = Set.copyOf(view.absentHosts());
+        absentHosts.forEach(host -> missedMillis.putIfAbsent(host, nowMillis));
         planned = IntStream.range(0, view.shuffles().size())
                 .boxed()
                 .collect(toMap(
@@ -137,6 +151,24 @@ final class Stories {
                 .toList();
     }
 
+    private void noteAccounts(int host, long incarnation, long sinceMillis, long nowMillis) {
+        Accounts before = latestAccounts.get(host);
+        long toldBeforeMillis = toldUntilMillis(host, nowMillis);
+        if (before != null && before.incarnation == incarnation) {
+            toldBeforeMillis = before.toldBeforeMillis;
+        } else if (before != null) {
+            tallies.values().stream()
+                    .filter(tally -> before.haveGapDuring(tally.sum(nowMillis)))
+                    .forEach(tally -> tally.doubt(host));
+        }
+        latestAccounts.put(host, new Accounts(incarnation, sinceMillis, toldBeforeMillis));
+        missedMillis.remove(host);
+    }
+
+    private long toldUntilMillis(int host, long nowMillis) {
+        return missedMillis.getOrDefault(host, nowMillis) - UNNOTICED_MILLIS;
+    }
+
     private ShuffleTally tallyOf(ShuffleReport shuffle) {
         ShuffleTally tally = tallies.getAndMoveToLast(shuffle.getName());
         if (tally == null) {
@@ -150,8 +182,11 @@ final class Stories {
      * Those whose part in a shuffle, if they had one, may have been told only to an earlier leader, or to none. It goes by
      * the map output, since the fetches that are lost may be the first.
      */
-    private List<String> unheardHosts(Found found) {
+    private List<String> unheardHosts(Found found, long nowMillis) {
         BitSet hosts = hostsCutShort(found.tally, found.sum);
+        topology.serving()
+                .filter(host -> wasUnheardDuring(host, found.sum, nowMillis))
+                .forEach(hosts::set);
         long beganMillis = found.sum.firstSeenMillis();
         if (beganMillis < heardSinceMillis) {
             topology.serving()
@@ -162,6 +197,13 @@ final class Stories {
         return hosts.stream()
                 .mapToObj(host -> topology.hosts().get(host).name())
                 .toList();
+    }
+
+    /** Such a host may have a part of which it never told. */
+    private boolean wasUnheardDuring(int host, Measured shuffle, long nowMillis) {
+        Accounts latest = latestAccounts.get(host);
+        return (absentHosts.contains(host) && toldUntilMillis(host, nowMillis) <= shuffle.activeMillis())
+                || (latest != null && latest.haveGapDuring(shuffle));
     }
 
     /** What an agent measured after its last report comes only with its return, or from a successor that has it all. */
@@ -195,7 +237,7 @@ final class Stories {
                         .filter(rack -> found.tally.involves(host -> topology.rackOf(host) == rack))
                         .map(rack -> "rack" + rack)
                         .toList(),
-                unheardHosts(found),
+                unheardHosts(found, nowMillis),
                 nowMillis);
         Planned plan = planOf(found.name);
         return new ShuffleStory(

@@ -218,6 +218,43 @@ class StoriesTest {
         assertThat(text()).doesNotContain("missing");
     }
 
+    @Test
+    void namesAHostThatWasCutOffBeforeItToldOfItsOutputsUntilItIsBack() {
+        fetchWhileHostOneIsAway();
+        assertThat(text()).contains("Whatever h1 served may be missing");
+
+        report(1, 1, written());
+        stories.take(planWithout(List.of()), nowMillis);
+        assertThat(text()).doesNotContain("missing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, true", "600000, false"})
+    void namesAHostWhoseAgentEndedWhileCutOffUnlessItsSuccessorHasItAll(long knownAgeMillis, boolean named) {
+        fetchWhileHostOneIsAway();
+
+        stories.take(planWithout(List.of()), nowMillis);
+        for (int incarnation = 2; incarnation <= 3; incarnation++) {
+            AgentReport.Builder successor = AgentReport.newBuilder().setIncarnation(incarnation);
+            stories.take(1, successor.setKnownAgeMillis(knownAgeMillis).build(), nowMillis);
+            assertThat(text().contains("Whatever h1 served may be missing")).isEqualTo(named);
+            nowMillis += 60_000;
+        }
+
+        report(0, 1, written().setName("later/0"));
+        assertThat(stories.matching("later/0", 1, nowMillis).get(0).explanation())
+                .noneMatch(sentence -> sentence.contains("missing"));
+    }
+
+    private void fetchWhileHostOneIsAway() {
+        beginTerm();
+        stories.take(planWithout(List.of(1)), nowMillis);
+        nowMillis += 60_000;
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+        nowMillis += 60_000;
+        stories.take(planWithout(List.of(1)), nowMillis);
+    }
+
     /** So that the shuffle begins under this leader. */
     private void beginTerm() {
         report(1, 1, written().setName("other/0"));
