@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.raft.LocalCluster.Member;
+import io.foreflow.controller.raft.command.ReplicaCommand;
 import io.foreflow.controller.raft.net.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** A new machine takes over the host name of one that still runs. Only a JVM of its own can be given other names. */
 class NameTakeoverTest {
@@ -28,6 +30,11 @@ class NameTakeoverTest {
     @Test
     void aMoveToAnIpAddressDoesNotOutliveTheNamesArrivalThere(@TempDir Path root) throws Exception {
         play(root, AfterAMove.class);
+    }
+
+    @Test
+    void replacePassesOverANameOfTheNewcomersThatTheOperatorCannotLookUp(@TempDir Path root) throws Exception {
+        play(root, WithAnUnknownName.class);
     }
 
     private static void play(Path root, Class<?> story) throws Exception {
@@ -103,6 +110,28 @@ class NameTakeoverTest {
                 List.of(0, 1).forEach(id -> cluster.start(id, peers));
                 Member next = cluster.start(2, peers);
                 soon().until(() -> next.notebook().numbers().contains(1));
+            }
+        }
+    }
+
+    /** The name is withdrawn once the replicas have started, and the operator gives IP addresses. */
+    static final class WithAnUnknownName {
+        public static void main(String[] arguments) throws IOException {
+            Path root = Path.of(arguments[0]);
+            try (LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN)) {
+                List<Address> peers = startWithName(cluster);
+                cluster.loseDisk(1);
+                peers.set(1, LocalCluster.freeAddress());
+                cluster.start(1, peers);
+                Files.writeString(root.resolve("hosts"), "127.0.0.1 localhost\n");
+                String typed = peers.get(0) + "," + peers.get(1) + ","
+                        + cluster.addresses().get(2);
+
+                new CommandLine(new ReplicaCommand())
+                        .registerConverter(Address.class, Address::parse)
+                        .execute("replace", "1", "--wait=0", "--peers", typed);
+
+                assertThat(root.resolve("output")).content().contains("The others now reach replica 1");
             }
         }
     }

@@ -111,8 +111,10 @@ class OperationsTest {
         }
     }
 
-    @Test
-    void replaceRefusesSurvivorsOfAnotherClusterThanTheNewcomerWasStartedFor() {
+    /** Every newcomer is moved, whichever number is given. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "2"})
+    void replaceRefusesSurvivorsOfAnotherClusterThanTheNewcomerWasStartedFor(String number) {
         try (LocalCluster other = new LocalCluster(root.resolve("other"), 3, id -> Network.PLAIN).startAll();
                 LocalCluster cluster = new LocalCluster(root, 3, id -> Network.PLAIN).startAll()) {
             List.of(other, cluster).forEach(OperationsTest::awaitNames);
@@ -123,7 +125,7 @@ class OperationsTest {
             List<Address> mistaken = new ArrayList<>(other.addresses());
             mistaken.set(2, intended.get(2));
 
-            replica("replace", "2", "--wait=0", option(mistaken));
+            replica("replace", number, "--wait=0", option(mistaken));
 
             assertThat(printed.toString())
                     .contains("belong to different clusters")

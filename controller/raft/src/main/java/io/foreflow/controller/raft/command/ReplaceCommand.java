@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -110,14 +111,14 @@ final class ReplaceCommand implements Callable<Integer> {
             names.put(cluster.peers().get(place), standings.get(place).getCluster());
         }
         // A newcomer has no cluster's name yet, so the replicas that it was started for stand in for it.
-        List<String> intended = standings.get(replaced).getPeersList();
-        for (int place = 0; place < intended.size(); place++) {
-            if (place != replaced && standings.get(replaced).getCluster() == 0) {
-                names.computeIfAbsent(Address.parse(intended.get(place)), address -> client.ask(address)
+        IntStream.range(0, standings.size())
+                .filter(place -> standings.get(place).getCluster() == 0)
+                .boxed()
+                .flatMap(place -> othersListedBy(standings.get(place), place))
+                .filter(client::mayAsk)
+                .forEach(peer -> names.computeIfAbsent(peer, address -> client.ask(address)
                         .map(answer -> answer.getStanding().getCluster())
-                        .orElse(0L));
-            }
-        }
+                        .orElse(0L)));
         Collection<List<Address>> clusters = names.keySet().stream()
                 .filter(address -> names.getOrDefault(address, 0L) != 0)
                 .collect(groupingBy(names::get))
@@ -128,6 +129,12 @@ final class ReplaceCommand implements Callable<Integer> {
                             + " belong to different clusters, so nothing was changed. Check --peers, the newcomer's 'replica.peers',"
                             + " and that it started with an empty directory");
         }
+    }
+
+    private static Stream<Address> othersListedBy(Hello.Standing standing, int ownPlace) {
+        return IntStream.range(0, standing.getPeersCount())
+                .filter(place -> place != ownPlace)
+                .mapToObj(place -> Address.parse(standing.getPeers(place)));
     }
 
     /** A process that took part before its successor did lacks what that one has promised. */

@@ -27,6 +27,11 @@ public final class OperatorClient implements AutoCloseable {
         this.network = network;
     }
 
+    /** Without certificates, only an address that is known to be loopback may be called. Any other call throws. */
+    public boolean mayAsk(Address replica) {
+        return network.allows(replica);
+    }
+
     public Optional<Hello> ask(Address replica) {
         return ask(replica, why -> {});
     }
