@@ -282,6 +282,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [An expired certificate kept an agent on a dead server](expired-certificate-keeps-dead-server.md)
 - [`explain` did not say that it lacked what an agent of 9b87c53a served](explain-omits-older-release.md)
 - [`explain` did not say that it lacked what a killed agent had just served](explain-silent-after-busy-agent-killed.md)
+- [`explain` named no host if one was cut off before it had told of a shuffle](explain-silent-about-cut-off-host.md)
 - [After a drain, `explain` listed one disk twice and blamed another](explain-ranks-each-agent-run-apart.md)
 - [`explain` printed a stack trace against a leader of 32c34be](explain-throws-at-old-leader.md)
 - [A leader's fast clock failed every job](fast-clock-fails-every-job.md)
@@ -371,6 +372,8 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [Long transfers did not return to a repaired link](repaired-link-stays-idle.md)
 - [`replica replace` with one wrong address changed another cluster](replace-moves-another-clusters-replica.md)
 - [`replica replace` changed another cluster if it was given only that cluster's survivors](replace-moves-wrong-cluster.md)
+- [`replica replace` with a wrong number still changed another cluster](replace-wrong-number-moves-other-cluster.md)
+- [Without TLS, `replica replace` failed on a name that only the newcomer knew](replace-fails-on-newcomers-unknown-name.md)
 - [`replica replace` with an IP address overrode a host name for good](move-to-ip-pins-name.md)
 - [One kill aborted a job on a host that is named by a second address](second-address-not-kept.md)
 - [A failover just after a cut waited for agents to dial again](slow-redial-delays-failover.md)
