@@ -98,6 +98,8 @@ public final class Agent implements HostService {
     private Optional<SocketMarks> marks = Optional.empty();
 
     private Consumer<Topology> topologyListener = topology -> {};
+    private volatile Optional<Mode> inheritedMode = Optional.empty();
+    private volatile Runnable onModeSaved = () -> {};
 
     /** Of the lease that chunks are being steered under. */
     private long term;
@@ -166,6 +168,12 @@ public final class Agent implements HostService {
     }
 
     @Override
+    public void inheritMode(Mode mode, Runnable onSaved) {
+        inheritedMode = Optional.of(mode);
+        onModeSaved = onSaved;
+    }
+
+    @Override
     public void start(ListeningSockets ports, Problems problems) {
         problems.keepTrying("The saved mode is ignored", this::restoreMode);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
@@ -207,7 +215,7 @@ public final class Agent implements HostService {
     }
 
     private Optional<Mode> restoreMode() {
-        Optional<Mode> saved = state.flatMap(StateDirectory::loadMode);
+        Optional<Mode> saved = state.flatMap(StateDirectory::loadMode).or(() -> inheritedMode);
         saved.ifPresent(mode -> loop.execute(() -> {
             if (!modeChosen) {
                 chooseMode(mode);
@@ -294,6 +302,7 @@ public final class Agent implements HostService {
         state.orElseThrow(() -> new BadInputException(
                         "the mode is set, but will not outlast a restart: the settings have no 'state'"))
                 .saveMode(mode);
+        onModeSaved.run();
     }
 
     private void chooseMode(Mode mode) {

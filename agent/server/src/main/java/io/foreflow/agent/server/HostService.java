@@ -14,6 +14,9 @@ public interface HostService {
     /** Call it before {@link #start}. The listener may block. */
     default void onTopologyChange(Consumer<Topology> listener) {}
 
+    /** Call it before {@link #start}, with an operator's mode that {@code state} lacks. The listener hears when it has one. */
+    default void inheritMode(Mode mode, Runnable onSaved) {}
+
     /** Blocks until every address is served. */
     void start(ListeningSockets ports, Problems problems);
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,21 +57,29 @@ public record StateDirectory(Path directory) {
 
     /**
      * So that an operator's mode outlasts a change of {@code state}. One that is here already stays, since it may be the later.
-     * Clients may be waiting, so a disk that fails costs the mode.
+     * Clients may be waiting, so a disk that cannot be read costs the mode.
+     *
+     * @return the mode, if it was read but could not be saved here
      */
-    public void takeModeFrom(Path earlier) {
+    public Optional<Mode> takeModeFrom(Path earlier) {
         if (earlier.equals(directory)) {
-            return;
+            return Optional.empty();
         }
+        AtomicReference<Mode> found = new AtomicReference<>();
         try {
             DiskAccess.within(1, () -> {
                 if (loadMode().isEmpty()) {
-                    new StateDirectory(earlier).loadMode().ifPresent(this::saveMode);
+                    new StateDirectory(earlier).loadMode().ifPresent(mode -> {
+                        found.set(mode);
+                        saveMode(mode);
+                    });
                 }
                 return this;
             });
+            return Optional.empty();
         } catch (IOException | BadInputException e) {
             LOG.warn("Cannot copy the saved mode from {} to {}: {}", earlier, directory, e.getMessage());
+            return Optional.ofNullable(found.get());
         }
     }
 

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Says which {@code state} an agent last served with under a settings file. The last settings say so too, but they may be
- * kept in that very directory, and are then not found once the file names another.
+ * kept in that very directory, and are then not found once the file names another. It stays with an earlier directory
+ * whose mode could not be copied.
  */
 record StateNote(SpareFolder folder, Path settingsFile) {
     private static final Logger LOG = LoggerFactory.getLogger(StateNote.class);

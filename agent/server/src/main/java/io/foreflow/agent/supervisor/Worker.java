@@ -6,6 +6,7 @@ import io.foreflow.agent.server.FallbackForwarder;
 import io.foreflow.agent.server.HostClaim;
 import io.foreflow.agent.server.HostService;
 import io.foreflow.agent.server.HostSettings;
+import io.foreflow.agent.server.Mode;
 import io.foreflow.agent.server.OwnAddresses;
 import io.foreflow.agent.server.Problems;
 import io.foreflow.agent.server.Reachability;
@@ -123,15 +124,28 @@ public final class Worker {
         } else {
             wanted.join();
         }
-        settings.agent().state().ifPresent(state -> carryModeTo(state, last, noted));
-        serve(settings.equals(prepared) ? service : serviceFor(settings), settings, wanted);
+        HostService chosen = settings.equals(prepared) ? service : serviceFor(settings);
+        settings.agent().state().ifPresent(state -> carryModeTo(state, chosen, last, noted));
+        serve(chosen, settings, wanted);
     }
 
-    /** The last settings may be those of an earlier stay in this very directory, so the note counts too. */
-    private void carryModeTo(Path state, Optional<Parsed> last, Optional<Path> noted) {
-        Stream.concat(last.flatMap(before -> before.settings().agent().state()).stream(), noted.stream())
-                .distinct()
-                .forEach(new StateDirectory(state)::takeModeFrom);
+    /** The note comes first, since the last settings may be those of an earlier stay in this very directory. */
+    private void carryModeTo(Path state, HostService service, Optional<Parsed> last, Optional<Path> noted) {
+        Optional<Path> lastState =
+                last.flatMap(before -> before.settings().agent().state());
+        for (Path earlier :
+                Stream.concat(noted.stream(), lastState.stream()).distinct().toList()) {
+            Optional<Mode> unsaved = new StateDirectory(state).takeModeFrom(earlier);
+            if (unsaved.isPresent()) {
+                service.inheritMode(unsaved.get(), () -> noteInBackground(state));
+                noteInBackground(earlier);
+                return;
+            }
+        }
+        noteInBackground(state);
+    }
+
+    private void noteInBackground(Path state) {
         runInBackground("state-note", () -> note.write(state));
     }
 
