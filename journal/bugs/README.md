@@ -240,6 +240,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [`check` passed a history whose end was zeros](check-passes-zeroed-history.md)
 - [A spare record that was removed was not written again while `state` was unreadable](cleaned-spare-not-written-again.md)
 - [`status | head` printed a write error](closed-pipe-prints-write-error.md)
+- [Without TLS, commands fail once the file names a new `state`](drain-cannot-move-state.md)
 - [A full non-blocking pipe cut a command's output in silence](full-pipe-cuts-output-in-silence.md)
 - [A closed socket kept its mark](closed-socket-keeps-mark.md)
 - [After a cut of 35 s, a reducer waited for Spark's two minutes](cut-stalls-reducer.md)
@@ -412,6 +413,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A running job was stored as failed, again and again, while YARN was slow](slow-yarn-fails-running-jobs.md)
 - [`doctor` could miscount connections that go around the agent](socket-table-repeats-and-skips.md)
 - [A node that restarted with an older `authority.pem` let a shut-out host back in](stale-authority-at-restart.md)
+- [A return to an earlier `state` brought back an earlier mode](stale-last-settings-beat-note.md)
 - [A restart with a stale `authority.pem` in mid-change lost the later drop](stale-restart-loses-the-drop.md)
 - [A standby took a server that the agent had refused](standby-adopts-refused-server.md)
 - [`status --all` with TLS called healthy hosts silent](status-all-times-out-with-tls.md)
@@ -440,6 +442,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [An unrelated service was refused as a replacement](unrelated-service-refused-as-replacement.md)
 - [`mode` confirmed a change that had nowhere to be saved](unsaved-mode-confirmed.md)
 - [An agent that started on a hung `state` disk refused commands for good](token-never-read-again.md)
+- [A new `state` that could not be written yet dropped the operator's mode](unwritable-new-state-drops-mode.md)
 - [The changelog had `doctor` look for a jar that was not installed yet](upgrade-doctor-before-jar.md)
 - [The changelog lacked a step for `export $(...)` in `spark-env.sh`](upgrade-refuses-exported-env.md)
 - [A new archive unpacked into the running release's directory](upgrade-unpacks-over-old-release.md)
