@@ -11,7 +11,10 @@ the address that it had connected to, or a loopback address. So the connection w
 **Fix.** A client that the topology does not know is kept if the machine has its address. Hadoop's proxy and `doctor`'s search for direct clients made the same assumption, and ask the same now.
 An executor in a container with its own network is still another host to the agent. That was not run.
 
-**Cost.** A look at the interfaces, about 50 µs here, for each connection from an address that is not in the topology.
+**Tried.** The first fix, ff45d61d, listed the machine's addresses for each such client, which took 50 µs on a host with few. The test of that fix, model-run, gave a host 3,000,
+as Kubernetes' IPVS mode does. Each look then held the event loop for 0.3 s, and 100 connections delayed another host's fetch by 31 s. The agent now asks the kernel which source it would use to reach the client.
 
-**Test.** `ServicesTest.aCallToAnInterfacesSecondAddressIsAnsweredThroughTheNextGateway`, which is reset without the fix. `HttpProxyTest` and `DirectClientsTest` pretend
-another foreign address now, since the machine that ran them really had theirs.
+**Cost.** One socket and one route lookup for each connection from an address that is not in the topology. A client that itself binds to a second address, other than the one that it connects to, is not recognised.
+
+**Test.** `ServicesTest.aCallToAnInterfacesSecondAddressIsAnsweredThroughTheNextGateway`, which is reset without the fix, and too slow with the first. `HttpProxyTest` and `DirectClientsTest` pretend
+another foreign address now, since the machine that ran them really had theirs. A second, model-run reading found both as strict.

@@ -31,11 +31,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketAddress;
 import java.net.SocketException;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -160,6 +162,22 @@ public final class Network {
                     || address.isLoopbackAddress()
                     || NetworkInterface.getByInetAddress(address) != null;
         } catch (SocketException e) {
+            return false;
+        }
+    }
+
+    /**
+     * Whether a connection from this address comes from this machine. It asks the kernel for one route and sends nothing,
+     * since {@link #isOwn} lists all addresses, which is too slow for an event loop.
+     */
+    public static boolean isOwnSource(InetAddress peer) {
+        if (peer.isLoopbackAddress()) {
+            return true;
+        }
+        try (DatagramChannel route = DatagramChannel.open()) {
+            route.connect(new InetSocketAddress(peer, 1));
+            return ((InetSocketAddress) route.getLocalAddress()).getAddress().equals(peer);
+        } catch (IOException noRoute) {
             return false;
         }
     }

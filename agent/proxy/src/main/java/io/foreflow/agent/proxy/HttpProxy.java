@@ -72,7 +72,7 @@ final class HttpProxy extends Layer {
         this.fetches = fetches;
         InetAddress peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         this.fromThisMachine =
-                peer.equals(((InetSocketAddress) channel.localAddress()).getAddress()) || Network.isOwn(peer);
+                peer.equals(((InetSocketAddress) channel.localAddress()).getAddress()) || Network.isOwnSource(peer);
     }
 
     static void serve(Channel channel, Duplex socket, Sockets sockets, List<Integer> shufflePorts, Fetches fetches) {

@@ -71,7 +71,7 @@ final class Services {
                 && target.shuffle()
                 && (clientHost == host
                         || from.equals(client.localAddress().getAddress())
-                        || (clientHost == Gateway.UNKNOWN_HOST && Network.isOwn(from)))
+                        || (clientHost == Gateway.UNKNOWN_HOST && Network.isOwnSource(from)))
                 && kept.get().keep(client.fd(), port);
     }
 

@@ -320,10 +320,13 @@ class ServicesTest implements ListeningSockets, Gateway.Interceptor {
     @Test
     @Timeout(120)
     void aCallToAnInterfacesSecondAddressIsAnsweredThroughTheNextGateway() throws Exception {
-        runInNamespace("ip address add 192.0.2.10/24 dev lo && ip address add 192.0.2.20/24 dev lo", Second.class);
+        runInNamespace(
+                "ip address add 192.0.2.10/24 dev lo && ip address add 192.0.2.20/24 dev lo && seq 3000"
+                        + " | while read n; do echo address add 10.1.$((n / 250)).$((n % 250 + 1))/32 dev lo; done | ip -batch -",
+                Second.class);
     }
 
-    /** Linux gives a connection to the second address of a subnet the first as its source. */
+    /** Linux gives a connection to the second address of a subnet the first as its source. The host has thousands more. */
     static final class Second {
         private Second() {}
 
@@ -337,9 +340,14 @@ class ServicesTest implements ListeningSockets, Gateway.Interceptor {
                 pair.served.getOutputStream().write(1);
                 test.startGateway();
                 assertThat(pair.client.getInputStream().read()).isEqualTo(1);
+                long startedNanos = System.nanoTime();
+                for (int client = 0; client < 100; client++) {
+                    test.connect(CALL, new InetSocketAddress(0));
+                }
+                assertThat(System.nanoTime() - startedNanos).isLessThan(TimeUnit.SECONDS.toNanos(10));
                 System.exit(0);
             } catch (IOException | AssertionError e) {
-                LoggerFactory.getLogger(ServicesTest.class).error("The call was cut", e);
+                LoggerFactory.getLogger(ServicesTest.class).error("A call was cut or held up", e);
                 System.exit(1);
             }
         }

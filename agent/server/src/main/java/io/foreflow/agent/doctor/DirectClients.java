@@ -54,7 +54,7 @@ final class DirectClients {
 
     private static boolean isWithinThisMachine(TcpSocket connection) {
         InetAddress remote = connection.remote().getAddress();
-        return remote.equals(connection.local().getAddress()) || Network.isOwn(remote);
+        return remote.equals(connection.local().getAddress()) || Network.isOwnSource(remote);
     }
 
     private static Set<String> agentsSockets() {
