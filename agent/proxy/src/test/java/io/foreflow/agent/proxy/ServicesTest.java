@@ -341,7 +341,7 @@ class ServicesTest implements ListeningSockets, Gateway.Interceptor {
                 test.startGateway();
                 assertThat(pair.client.getInputStream().read()).isEqualTo(1);
                 long startedNanos = System.nanoTime();
-                for (int client = 0; client < 100; client++) {
+                for (int client = 0; client < 300; client++) {
                     test.connect(CALL, new InetSocketAddress(0));
                 }
                 assertThat(System.nanoTime() - startedNanos).isLessThan(TimeUnit.SECONDS.toNanos(10));

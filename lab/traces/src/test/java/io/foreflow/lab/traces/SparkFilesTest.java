@@ -123,6 +123,14 @@ class SparkFilesTest {
     }
 
     @Test
+    void anEmptyPieceBeforeTheLastIsRefused() throws IOException {
+        write("events_1_app", log.text(0, 5));
+        write("events_2_app", "");
+        write("events_3_app", log.text(6, log.lines.size()));
+        assertRefused(directory, "events_2_app: this piece is empty");
+    }
+
+    @Test
     void aDatedLogWithAGapIsRefused() throws IOException {
         String head = "{\"Event\":\"DBCEventLoggingListenerMetadata\",\"Rollover Number\":%d}\n";
         write("eventlog-2024-03-01--02-00", head.formatted(0) + log.text(0, 5));
