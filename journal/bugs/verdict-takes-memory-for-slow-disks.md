@@ -13,6 +13,8 @@ The same load now gives 306 MB/s for each of 2 disks, and 24 connections gave 13
 
 **What remains.** If enough reducers queue for a busy service that every disk is waited for, the timings are those of slow disks.
 The verdict is then a trial of `active`, and names that other cause. Telling them apart needs the disks' own busy time, which was not tried.
+The test of this fix, model-run, showed it with less: 16 tasks on one connection counted as 7 disks, so 421 to 635 MB/s from memory got "try active". Counting one disk for
+each connection should mend that, and there was no time to try it. `FetchMeterTest.tasksThatShareAConnectionWaitForOneDiskAtATime` is its expected failure.
 
 **Cost.** Two updates of a small map each time that a reducer's wait is booked. It was not measured.
 

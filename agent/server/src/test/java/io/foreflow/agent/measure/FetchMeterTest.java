@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FetchMeterTest {
     private static final long S = 1_000_000_000;
@@ -51,6 +52,24 @@ class FetchMeterTest {
         }
 
         assertThat(meter.observation().summarise(0, 12, 12 * S).disks()).isEqualTo(waitedFor);
+    }
+
+    /** The service sends one connection's replies in turn. */
+    @Test
+    @ExpectedToFail(value = "a disk counts for each task's next block", withExceptions = AssertionError.class)
+    void tasksThatShareAConnectionWaitForOneDiskAtATime() {
+        meter.observation().setObserving(true, 0);
+        ConnectionMeter shared = meter.connected();
+        List<FetchTiming> fetches = IntStream.range(0, 12)
+                .mapToObj(task -> new Block(
+                        new ListedOutput(Shuffle.of("app", 0), task, task, 12, partition -> 100), task, task + 1))
+                .map(block -> shared.arrived(block, false, 0))
+                .toList();
+        for (int i = 0; i < 12; i++) {
+            fetches.get(i).ended(100, false, (i + 1) * S);
+        }
+
+        assertThat(meter.observation().summarise(0, 12, 12 * S).disks()).isEqualTo(1);
     }
 
     @Test

@@ -119,8 +119,20 @@ record LogFiles(List<Path> pieces) {
                     throw new BadInputException(piece + ": the piece before it, events_" + (number - 1) + "_"
                             + numbered.group(2) + ", is missing");
                 }
+                // Spark begins another piece only when one is full.
+                if (!piece.equals(pieces.get(pieces.size() - 1)) && isEmpty(piece)) {
+                    throw new BadInputException(piece + ": this piece is empty, though it is not the last");
+                }
                 reached = number;
             }
+        }
+    }
+
+    private static boolean isEmpty(Path piece) {
+        try {
+            return Files.size(piece) == 0;
+        } catch (IOException e) {
+            throw BadInputException.ofFile(piece + ": cannot be read", e);
         }
     }
 
