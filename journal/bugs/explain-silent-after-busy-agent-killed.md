@@ -15,3 +15,4 @@ A shuffle that the killed agent had never reported was [at first](explain-silent
 **Test.** In `AccountArchiveTest`, `aKilledAgentsAccountsAreToldButNotClaimedToBeComplete` and `anAgentThatIsKilledBeforeItsFirstSaveLeavesAGapToo`. In `StoriesTest`,
 `namesAHostWhoseAgentEndedWithoutItsLastSaveWhileItHadOutputs` and `namesAHostWithOutputsWhileItsAgentIsAway`. Each was seen to fail without the fix.
 The earlier agents in `AccountArchiveTest` had only made a routine save, and were expected to be vouched for, which is this bug. They now stop.
+A second, model-run reading found that test as strict as before.

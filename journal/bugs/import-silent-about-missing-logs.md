@@ -16,3 +16,4 @@ The script that showed the gap wrote pieces without that first event, and nothin
 
 **Test.** `SparkFilesTest.aLinkThatCannotBeFollowedIsLeftOutWithAWarning` and `aDatedLogWithAGapIsRefused`. A link that loops stands in for
 the unreadable directory, which root could read.
+The script that showed the gap wrote pieces with no rollover number, and still fails. A copy whose pieces have it passes, and a second, model-run reading found it as strict.

@@ -20,3 +20,4 @@ In `observe`, a deletion that the new agent did not see is not guarded against e
 
 **Tests.** `SharedConnectionTest.aDeletionThatTheAgentSawFailsNoOtherTasksFetch` and `DispatcherTest.observingFailsARequestForADeletedFileAloneToo`.
 The second replaces `observingDelaysNoRequestForADeletedFile`, which demanded that such a request reach the service. `observingDelaysNoRequestOnAGuess` keeps that demand for a file that only seems gone.
+A second, model-run reading found that change right for the new behaviour, and no equal of the old test, since it narrows what `observe` promises.

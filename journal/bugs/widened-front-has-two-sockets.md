@@ -11,3 +11,4 @@
 **Cost.** Widening and narrowing take a stop and a start. Under systemd a restart used to do, though in 9b87c53a it closed the front's socket first.
 
 **Test.** `HandoverIT.aFrontIsWidenedOrNarrowedOnlyByAStopAndAStart`, seen failing both ways. It replaces `aFrontIsWidenedAcrossARestartAndRefusesNobody`, and still lets the restart refuse nobody.
+A second, model-run reading found it as strict for the new rule.
