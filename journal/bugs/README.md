@@ -278,6 +278,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [One night at an odd hour let a later run by hand hide the job](earlier-afternoon-run-hides-the-job.md)
 - [A node that commit 9b87c53a had shut out was signed again once its pair was deleted](earlier-shut-out-signed-again.md)
 - [`import` passed over an empty piece of a rolled log](import-silent-about-empty-piece.md)
+- [A `state` that was mended under a running agent never got its mode](mended-state-never-gets-mode.md)
 - [A host that an earlier release had let back in was refused after the next upgrade](old-renewal-refused-after-upgrade.md)
 - [Applications that had ended filled the agent's heap](ended-apps-fill-heap.md)
 - [An expired certificate kept old settings through a supervisor's restart](expired-certificate-blocks-supervisors-restart.md)

@@ -67,6 +67,19 @@ class MovedStateIT {
     }
 
     @Test
+    @ExpectedToFail(value = "The copy of the mode is tried only at a start", withExceptions = AssertionError.class)
+    void aStateThatIsMendedGetsTheInheritedMode() throws Exception {
+        long agent = startOnUnwritableState();
+        Files.delete(host.directory.resolve("other/mode"));
+        Files.delete(host.directory.resolve("state"));
+        await().atMost(PATIENCE).until(() -> supervised.problems().equals("[]"));
+
+        signal("KILL", agent);
+        awaitNoteOf("state");
+        assertThat(host.directory.resolve("state/mode")).hasContent("pass-through");
+    }
+
+    @Test
     void theNotedStateIsLaterThanThatOfTheLastSettings() throws Exception {
         host.write("state/mode", "observe");
         supervised.start();
