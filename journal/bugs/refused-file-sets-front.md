@@ -11,3 +11,4 @@
 **Cost.** At the one start that widens or narrows `front`, the port stays closed until the agent serves. If that start refuses the file, the mended file needs another stop and start, and `drain` says so.
 
 **Test.** `HandoverIT.aFileThatIsRefusedAtAStartNeitherWidensNorNarrowsTheFront`, seen failing both ways. `aFrontIsWidenedOrNarrowedOnlyByAStopAndAStart` shares its last check, and so now waits for the port to open after the stop and the start. It still lets the restart refuse nobody.
+A second, model-run reading found the changed test as strict about the address, and looser in time by that cost.
