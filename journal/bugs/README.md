@@ -241,6 +241,7 @@ The [README](../../README.md#known-issues) lists those that are still open, and 
 - [A spare record that was removed was not written again while `state` was unreadable](cleaned-spare-not-written-again.md)
 - [`status | head` printed a write error](closed-pipe-prints-write-error.md)
 - [Without TLS, commands fail once the file names a new `state`](drain-cannot-move-state.md)
+- [`explain` did not name a host that was cut off late in a shuffle](explain-silent-about-late-cut-off-host.md)
 - [A full non-blocking pipe cut a command's output in silence](full-pipe-cuts-output-in-silence.md)
 - [A closed socket kept its mark](closed-socket-keeps-mark.md)
 - [After a cut of 35 s, a reducer waited for Spark's two minutes](cut-stalls-reducer.md)

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoriesTest {
     private long nowMillis = 1_000_000;
@@ -244,6 +245,21 @@ class StoriesTest {
         report(0, 1, written().setName("later/0"));
         assertThat(stories.matching("later/0", 1, nowMillis).get(0).explanation())
                 .noneMatch(sentence -> sentence.contains("missing"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a host that left before the last fetch is named",
+            withExceptions = AssertionError.class)
+    void namesAHostThatWasCutOffAfterTheLastKnownFetch() {
+        beginTerm();
+        report(0, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(600)));
+        nowMillis += 10_000;
+        stories.take(planWithout(List.of(1)), nowMillis);
+        nowMillis += 20_000;
+        stories.take(planWithout(List.of(1)), nowMillis);
+
+        assertThat(text()).contains("Whatever h1 served may be missing");
     }
 
     private void fetchWhileHostOneIsAway() {
