@@ -103,7 +103,7 @@ class UpIT {
         assertThat(results.get(0).path("problem").asText("missing")).isEmpty();
     }
 
-    /** Freezes the first host's agent, briefly enough for its supervisor, while more events pile up than Linux keeps. */
+    /** Freezes the first host's agent while more events pile up than Linux keeps. */
     private static void overflowWatcherInMidJob(Path sandbox) throws IOException {
         Path index = await().atMost(Duration.ofMinutes(3))
                 .ignoreExceptions()
@@ -121,8 +121,6 @@ class UpIT {
                         .commandLine()
                         .filter(command -> command.contains(sandbox.toString()) && command.contains("agent0.yaml"))
                         .isPresent())
-                // That finds only the supervisor, since Java cuts the agent's long command line short.
-                .flatMap(supervisor -> Stream.concat(Stream.of(supervisor), supervisor.descendants()))
                 .toList();
         Path[] names = {Files.createFile(index.resolveSibling("temp_a")), index.resolveSibling("temp_b")};
         int eventsKept = Integer.parseInt(Files.readAllLines(Path.of("/proc/sys/fs/inotify/max_queued_events"))

@@ -279,10 +279,7 @@ public final class Blueprint {
         List<Integer> ports = IntStream.range(0, hardware.hosts())
                 .mapToObj(to -> layout.mapReduceServer(to).port())
                 .toList();
-        // Stock has no supervisor.
-        return policy == Policy.STOCK
-                ? Map.of("listen", layout.proxy(host), "ports", ports)
-                : Map.of("front", layout.proxy(host), "listen", local(host, "proxy"), "ports", ports);
+        return Map.of("listen", layout.proxy(host), "ports", ports);
     }
 
     private Address mapReduceDisks(int host) {

@@ -19,7 +19,7 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
         HEDERA("hedera"),
         DISKS("disks"),
         FORWARDER("forwarder"),
-        AGENT("supervisor");
+        AGENT("agent");
 
         private final String command;
 
@@ -28,10 +28,7 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
         }
 
         public Jvm jvm(Path config) {
-            if (this == AGENT) {
-                // Dozens of hosts share this machine, and each would take its spare memory for its own.
-                return Jvm.asShippedAgent(command, "--no-standby", "--config", config);
-            } else if (this == FORWARDER) {
+            if (this == AGENT || this == FORWARDER) {
                 return Jvm.asShippedAgent(command, "--config", config);
             }
             Jvm jvm = Jvm.foreflow(command, "--config", config).options("-XX:MaxDirectMemorySize=2g");

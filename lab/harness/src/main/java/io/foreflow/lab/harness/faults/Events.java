@@ -41,6 +41,9 @@ public final class Events implements AutoCloseable {
 
     private static final Duration SLOW_RUNNING = Duration.ofMillis(25);
 
+    /** Less than a relay takes to start. */
+    private static final Duration RELAY_WATCH = Duration.ofMillis(150);
+
     private final LabCluster cluster;
     private final int firstDrawn;
     private final List<Child> hosts;
@@ -121,10 +124,7 @@ public final class Events implements AutoCloseable {
         if (fault.kind() == Fault.Kind.REWIND) {
             timeline.at(event.at().minus(BACKUP_AGE), () -> disks.backUp(victims.controllers(), "before" + number));
         }
-        timeline.add(
-                event.at(),
-                event.lasting(),
-                () -> begin(number, withinLimits(number, fault), event.lasting().isPresent()));
+        timeline.add(event.at(), event.lasting(), () -> begin(number, withinLimits(number, fault)));
     }
 
     /** On a slow machine a replica can take minutes to recover, and no promise covers the loss of a majority's disks. */
@@ -134,7 +134,7 @@ public final class Events implements AutoCloseable {
         return tooSoon ? new Fault(Fault.Kind.KILL, fault.target()) : fault;
     }
 
-    private Runnable begin(int number, Fault fault, boolean lasts) {
+    private Runnable begin(int number, Fault fault) {
         Optional<Leader> leader = victims.leaderFor(fault.target());
         List<NodeId> nodes = victims.of(fault.target(), leader);
         if (nodes.isEmpty()) {
@@ -147,7 +147,7 @@ public final class Events implements AutoCloseable {
         boolean together = CUTS.contains(fault.kind()) && nodes.size() > 1;
         List<NodeId> quiet = sudden && !together ? nodes : List.of();
         silenced.take(quiet);
-        Strike strike = prepare(number, fault, lasts, nodes);
+        Strike strike = prepare(number, fault, nodes);
         Instant began = Instant.now();
         Runnable undo = strike.begin();
         history.record(
@@ -197,7 +197,7 @@ public final class Events implements AutoCloseable {
         Runnable begin();
     }
 
-    private Strike prepare(int number, Fault fault, boolean lasts, List<NodeId> nodes) {
+    private Strike prepare(int number, Fault fault, List<NodeId> nodes) {
         if (cluster.isKernelRouter(nodes.get(0))) {
             // It has no process to strike, so it falls silent.
             return () -> partitions.cut(Fault.Kind.ISOLATE, nodes);
@@ -207,11 +207,10 @@ public final class Events implements AutoCloseable {
         List<ProcessHandle> family = children.stream()
                 .flatMap(child -> struckOf(child, fault.target().kind()))
                 .toList();
-        boolean agentAlone =
-                fault.target().kind() == Target.Kind.AGENT || fault.target().kind() == Target.Kind.RELAY;
+        boolean relayAlone = fault.target().kind() == Target.Kind.RELAY;
         return switch (fault.kind()) {
-            case KILL -> () -> agentAlone ? killAgent(family, lasts) : processes.kill(children, family);
-            case PAUSE -> () -> processes.freeze(agentAlone ? family.subList(1, family.size()) : family);
+            case KILL -> () -> relayAlone ? killRelay(children.get(0)) : processes.kill(children, family);
+            case PAUSE -> () -> processes.freeze(family);
             case ISOLATE, MUTE, DEAFEN -> () -> partitions.cut(fault.kind(), nodes);
             case WIPE -> () -> killAndDamage(children, family, nodes, disks::wipe);
             case REWIND -> () -> killAndDamage(children, family, nodes, node -> disks.rewind(node, "before" + number));
@@ -221,12 +220,11 @@ public final class Events implements AutoCloseable {
         };
     }
 
-    /** The child's own process, and those beneath it that the target means. */
+    /** Those of the child's processes that the target means. */
     private static Stream<ProcessHandle> struckOf(Child child, Target.Kind kind) {
-        List<ProcessHandle> family = child.family();
-        return family.stream().filter(process -> switch (kind) {
+        return child.family().stream().filter(process -> switch (kind) {
             case AGENT -> !isRelay(process);
-            case RELAY -> isRelay(process) || process.equals(family.get(0));
+            case RELAY -> isRelay(process);
             default -> true;
         });
     }
@@ -246,11 +244,18 @@ public final class Events implements AutoCloseable {
                 : Stream.of(own);
     }
 
-    /** The first of the family is the supervisor. It would replace the agent at once, so it is held for a given time. */
-    private Runnable killAgent(List<ProcessHandle> family, boolean lasts) {
-        Runnable thaw = processes.freeze(lasts ? family.subList(0, 1) : List.of());
-        family.stream().skip(1).forEach(ProcessHandle::destroyForcibly);
-        return thaw;
+    /** Its agent starts another within seconds, so that is killed too while the fault lasts. */
+    private Runnable killRelay(Child agent) {
+        AtomicBoolean over = new AtomicBoolean();
+        keepKillingRelay(agent, over);
+        return () -> over.set(true);
+    }
+
+    private void keepKillingRelay(Child agent, AtomicBoolean over) {
+        if (!over.get()) {
+            struckOf(agent, Target.Kind.RELAY).forEach(ProcessHandle::destroyForcibly);
+            timeline.after(RELAY_WATCH, () -> keepKillingRelay(agent, over));
+        }
     }
 
     private Runnable killAndDamage(

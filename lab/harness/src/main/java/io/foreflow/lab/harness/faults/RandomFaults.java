@@ -16,8 +16,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Draws faults from a scenario's seed, for a soak. They overlap freely, but for two limits past which the product stops
- * on purpose: only one controller's disk is damaged at a time, and no agent fails so often that its supervisor gives up.
+ * Draws faults from a scenario's seed, for a soak. They overlap freely, but only one controller's disk is damaged at
+ * a time, since the product would otherwise stop on purpose.
  */
 public final class RandomFaults {
     private static final long DRAWS_KEY = -1;
@@ -28,7 +28,7 @@ public final class RandomFaults {
     /** For a controller to start and catch up, after its own fault has ended. */
     private static final long RECOVERY_MILLIS = 4000;
 
-    /** A supervisor gives up at the third failure in 30 s. */
+    /** Spark retries a fetch for 15 s, and outages of one host that follow closer may rightly fail it. */
     private static final long AGENT_REST_MILLIS = 16_000;
 
     private static final List<Fault.Kind> ANY_NODE =
