@@ -11,11 +11,13 @@
   <artifactId>foreflow-cli</artifactId>
   <description>The foreflow command.</description>
 
+  <!-- The lab's modules are optional, which keeps them and their libraries out of the archive. -->
   <dependencies>
     <dependency>
       <groupId>io.foreflow</groupId>
       <artifactId>foreflow-traces</artifactId>
       <version>${project.version}</version>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
@@ -31,16 +33,19 @@
       <groupId>io.foreflow</groupId>
       <artifactId>foreflow-emulator</artifactId>
       <version>${project.version}</version>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
       <artifactId>foreflow-simulator</artifactId>
       <version>${project.version}</version>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
       <artifactId>foreflow-harness</artifactId>
       <version>${project.version}</version>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <!-- Only so that its jar is built. It belongs on a shuffle server's class path, and not on this one. -->

@@ -39,11 +39,8 @@
         <include>CHANGELOG.md</include>
         <include>agent</include>
         <include>controller</include>
-        <include>lab</include>
         <include>*/jvm.options</include>
-        <include>lab/*.options</include>
         <include>docs/**</include>
-        <include>scenarios/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -11,7 +11,6 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
-import io.foreflow.lab.harness.framework.LabDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,7 +69,7 @@ final class LeaderOptions {
     private @Nullable Path certificates;
 
     @Mixin
-    private LabDirectory lab;
+    private Lab lab;
 
     <T> T get(String uri, TypeReference<T> type) throws IOException, InterruptedException {
         String answer = ask((client, address) -> client.get(address, uri));

@@ -14,24 +14,15 @@ import io.foreflow.controller.raft.command.ReplicaCommand;
 import io.foreflow.controller.server.ControllerCommand;
 import io.foreflow.controller.switches.ReporterCommand;
 import io.foreflow.controller.switches.RulesCommand;
-import io.foreflow.lab.checker.CheckCommand;
-import io.foreflow.lab.emulator.disk.DisksCommand;
-import io.foreflow.lab.emulator.forwarder.ForwarderCommand;
-import io.foreflow.lab.emulator.switches.SwitchCommand;
-import io.foreflow.lab.harness.framework.DemoCommand;
-import io.foreflow.lab.harness.framework.DownCommand;
-import io.foreflow.lab.harness.framework.UpCommand;
-import io.foreflow.lab.harness.hedera.HederaCommand;
-import io.foreflow.lab.harness.run.RunCommand;
-import io.foreflow.lab.harness.scatter.ScatterCommand;
-import io.foreflow.lab.simulator.SimulateCommand;
-import io.foreflow.lab.traces.ImportCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -52,19 +43,7 @@ public final class Main {
     private static final int O_NONBLOCK = 0x800;
 
     private static final List<Class<?>> COMMANDS = List.of(
-            // Try it on real jobs.
-            DemoCommand.class,
-            UpCommand.class,
             StatusCommand.class,
-            DownCommand.class,
-            // Compare policies on a scenario.
-            SimulateCommand.class,
-            RunCommand.class,
-            ScatterCommand.class,
-            ImportCommand.class,
-            CheckCommand.class,
-            BenchCommand.class,
-            // Operate a cluster.
             SettingsCommand.class,
             TopologyCommand.class,
             CertsCommand.class,
@@ -83,11 +62,6 @@ public final class Main {
             ForecastCommand.class,
             NightCommand.class,
             JobsCommand.class,
-            // The lab's own nodes.
-            SwitchCommand.class,
-            ForwarderCommand.class,
-            DisksCommand.class,
-            HederaCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}
@@ -120,20 +94,27 @@ public final class Main {
 
     static CommandLine commandLine(String... args) {
         CommandLine root = new CommandLine(new Main());
+        List<Class<?>> all = new ArrayList<>(Lab.commands());
+        all.addAll(COMMANDS);
         // Building a subcommand takes reflection, and a lab starts dozens of processes that each need only one.
-        List<Class<?>> named = COMMANDS.stream()
+        List<Class<?>> named = all.stream()
                 .filter(command -> args.length > 0
                         && command.getAnnotation(Command.class).name().equals(args[0]))
                 .filter(command -> command != CommandLine.HelpCommand.class)
                 .toList();
-        (named.isEmpty() ? COMMANDS : named).forEach(root::addSubcommand);
+        (named.isEmpty() ? all : named).forEach(root::addSubcommand);
         return root.registerConverter(Duration.class, converter(Durations::parse))
                 .registerConverter(Address.class, converter(Address::parse))
                 .registerConverter(Size.class, converter(Size::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((exception, arguments) -> {
-                    // The whole usage would push the cause off the screen.
                     CommandLine command = exception.getCommandLine();
+                    Optional<String> absence = Stream.of(arguments).findFirst().flatMap(Main::whyAbsent);
+                    if (absence.isPresent()) {
+                        command.getErr().println("foreflow: " + absence.get());
+                        return BAD_INPUT;
+                    }
+                    // The whole usage would push the cause off the screen.
                     command.getErr().println("foreflow: " + exception.getMessage());
                     CommandLine.UnmatchedArgumentException.printSuggestions(exception, command.getErr());
                     command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
@@ -146,6 +127,14 @@ public final class Main {
                     command.getErr().println("foreflow: " + exception.getMessage());
                     return refusal.exitStatus();
                 });
+    }
+
+    private static Optional<String> whyAbsent(String command) {
+        if (!Lab.IS_PRESENT && Lab.COMMAND_NAMES.contains(command)) {
+            return Optional.of("'" + command
+                    + "' belongs to the lab, which the archive does not hold. Run ./foreflow in a checkout");
+        }
+        return Optional.empty();
     }
 
     private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parser) {

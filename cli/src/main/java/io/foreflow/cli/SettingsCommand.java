@@ -5,8 +5,6 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Reference;
 import io.foreflow.controller.server.ControllerConfig;
 import io.foreflow.controller.switches.ReporterConfig;
-import io.foreflow.lab.emulator.switches.SwitchConfig;
-import io.foreflow.lab.scenario.Scenario;
 import picocli.CommandLine.Command;
 
 /** {@code foreflow settings}, which also writes docs/settings.md. */
@@ -24,11 +22,10 @@ final class SettingsCommand implements Runnable {
                 + section("Agent", AgentConfig.class)
                 + section("Controller", ControllerConfig.class)
                 + section("Reporter", ReporterConfig.class)
-                + section("Switch", SwitchConfig.class)
-                + section("Scenario", Scenario.class);
+                + Lab.settings();
     }
 
-    private static String section(String title, Class<? extends Record> file) {
+    static String section(String title, Class<? extends Record> file) {
         return "\n## " + title + "\n\n" + Reference.table(file);
     }
 }

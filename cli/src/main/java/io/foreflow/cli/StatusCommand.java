@@ -2,8 +2,6 @@ package io.foreflow.cli;
 
 import io.foreflow.agent.admin.FleetStatus;
 import io.foreflow.agent.admin.Targets;
-import io.foreflow.lab.harness.framework.LabDirectory;
-import io.foreflow.lab.harness.framework.LabStatus;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +19,10 @@ final class StatusCommand implements Callable<Integer> {
     private @Nullable Targets agents;
 
     @Mixin
-    private LabDirectory lab;
+    private Lab lab;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        return (agents == null ? LabStatus.show(lab) : FleetStatus.show(agents)) ? 0 : 1;
+        return (agents == null ? lab.showStatus() : FleetStatus.show(agents)) ? 0 : 1;
     }
 }

@@ -75,11 +75,13 @@ class ArchiveIT {
     }
 
     @Test
-    void carriesNoFrameworkJar() throws IOException {
+    void carriesNoFrameworkAndNothingOfTheLab() throws IOException {
         try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
             assertThat(jars.map(jar -> jar.getFileName().toString()))
                     .anyMatch(name -> name.startsWith("foreflow-agent"))
-                    .noneMatch(name -> name.matches("(spark|hadoop|scala).*"));
+                    .noneMatch(
+                            name -> name.matches(
+                                    "(spark|hadoop|scala|foreflow-(emulator|harness|simulator|scenario|checker|traces|baselines)).*"));
         }
     }
 
@@ -132,15 +134,25 @@ class ArchiveIT {
     }
 
     @Test
+    void everyCommandThatItListsLoadsAndTheLabsAreExplained() throws Exception {
+        assertThat(run(0, "--help")).contains("doctor", "forecast").doesNotContain("simulate");
+        assertThat(run(0, "settings")).contains("## Agent").doesNotContain("## Scenario");
+        assertThat(run(2, "simulate", "night.yaml")).contains("in a checkout");
+        assertThat(run(2, "status")).contains("--config");
+        assertThat(run(2, "forecast")).contains("--controllers");
+    }
+
+    @Test
     void badInputExitsWithTwo() throws Exception {
-        Files.writeString(etc.resolve("night.yaml"), "jobs:\n  - {name: a, maps: 1, reducers: 1, shuffle: 10Gb}\n");
-        assertThat(run(2, "simulate", "night.yaml")).contains("night.yaml:2: shuffle: '10Gb' could mean bits or bytes");
+        Files.writeString(etc.resolve("agent.yaml"), "host: 0\nscheduler: {memory: 10Gb}\ntopology: t\n");
+        assertThat(run(2, "agent", "--config", "agent.yaml"))
+                .contains("agent.yaml:2: memory: '10Gb' could mean bits or bytes");
     }
 
     @Test
     void lettersBeyondAsciiSurviveWithNoLocale() throws Exception {
-        Files.writeString(etc.resolve("night.yaml"), "été: 1\n");
-        assertThat(run(2, "simulate", "night.yaml")).contains("unknown key 'été'");
+        Files.writeString(etc.resolve("agent.yaml"), "été: 1\n");
+        assertThat(run(2, "agent", "--config", "agent.yaml")).contains("unknown key 'été'");
     }
 
     @Test
@@ -166,17 +178,11 @@ class ArchiveIT {
                         .replace("/opt/spark/conf", ".")
                         .replace("/run/foreflow", "hook")
                         .replace("/var/lib/", ""));
-        start("switch", """
-                {tier: spine, index: 0, topology: topology.yaml, listen: 0.0.0.0:7700, status: 0.0.0.0:7702,
-                 controllers: [ctl0.example.com:7600, ctl1.example.com:7600, ctl2.example.com:7600],
-                 tls: {authority: authority.pem, certificate: spine0.pem, key: spine0.key}}
-                """);
 
         try (StatusClient client = new StatusClient(Network.asOperator(Optional.of(etc)))) {
             StringBuilder metrics = new StringBuilder();
             Map.of(
                             "0.0.0.0:7612", "foreflow_lease_held 1",
-                            "0.0.0.0:7702", "foreflow_lease_held 1",
                             "ctl0.example.com:7602", "foreflow_controller_ready 1")
                     .forEach((node, readiness) -> metrics.append(await().atMost(Duration.ofMinutes(2))
                             .ignoreExceptions()

@@ -36,6 +36,12 @@ public final class LabDirectory {
                     "Where the running cluster is noted. Give each cluster its own. Default: .lab in the checkout.")
     private @Nullable Path chosen;
 
+    public static LabDirectory at(@Nullable Path chosen) {
+        LabDirectory directory = new LabDirectory();
+        directory.chosen = chosen;
+        return directory;
+    }
+
     Path path() {
         return chosen == null ? Jvm.home().resolve(".lab") : chosen.toAbsolutePath();
     }
