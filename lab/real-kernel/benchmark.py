@@ -31,6 +31,7 @@ def parse_options():
     add("--spindles", type=int, help="emulated spinning disks for each worker (default: 1 with --hosts, or else 0)")
     add("--spindle-mb", type=int, default=10000, help="the size of a worker's spindles in all (default: 10000)")
     add("--firmware", action="append", default=[], metavar="SETTING=NUMBER", help="a setting of the spindles")
+    add("--attribute", action="store_true", help="say which kinds of file the spindles' time goes to")
     add("--another-user", action="store_true", help="run the agents as another user than Spark's")
     add("--tables", type=Path, default=Path("/var/tmp/night"), help="where the master keeps nights' tables and answers")
     add("--scale", type=float, default=8, help="the size of a night's tables, as TPC-DS's scale factor (default: 8)")

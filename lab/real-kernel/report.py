@@ -6,7 +6,7 @@ import json
 import sys
 from collections import defaultdict
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 from measures import activities, is_night, measure, seconds_of, total
 
@@ -19,10 +19,18 @@ HOSTS = """
 {needed_written_gb:.1f}; disks busy {disks_busy:.0%} (at most {busiest_disk:.0%}), seeking {seeking_s:.0f} s
   cores busy {cpu:.0%} ({stolen:.0%} stolen); memory {given_mb:.0f} MB, cache {cache_mb:.0f}, agent {own_mb:.0f} and \
 {own_cpu_s:.1f} s"""
+SEEK_FIGURES = ("bytes", "seeks", "seek_s")
 
 
 def name_shares(shares):
     return ", ".join(f"{name.replace('_', ' ')} {share:.0%}" for name, share in shares.items() if share >= 0.01)
+
+
+def list_seeks(hosts):
+    """Each line is the mean of the workers."""
+    for kind in sorted({kind for host in hosts for kind in host.get("seeks", {})}):
+        size, seeks, seek_s = (mean(host["seeks"].get(kind, {}).get(key, 0) for host in hosts) for key in SEEK_FIGURES)
+        yield f"\n  {kind}: {size / 1e6:.0f} MB, {seeks:.0f} seeks in {seek_s:.1f} s"
 
 
 def describe(record):
@@ -30,8 +38,9 @@ def describe(record):
     text = (NIGHT if is_night(record) else SHUFFLE) + HOSTS
     known = f" (knows {record['nights_known']} nights)" if record["nights_known"] else ""
     faults = f"\n  FAULTS: {figures['faults']}" if figures["faults"] else ""
+    seeks = "".join(list_seeks(record["hosts"]))
     doing = name_shares(figures.get("activities", {}))
-    return f"{record['work']} {record['contender']}{known}: {text.format(doing=doing, **figures)}{faults}"
+    return f"{record['work']} {record['contender']}{known}: {text.format(doing=doing, **figures)}{seeks}{faults}"
 
 
 def list_jobs(record):

@@ -13,6 +13,7 @@ from meeting import Member
 from memory import Ballast
 from programs import Programs, await_true
 from samples import Sampler
+from seeks import Attribution
 from spark import Spark
 from wire import Wiretap
 
@@ -77,6 +78,7 @@ def take_part(run, programs, disks, ballast, master, running):
         ballast.hold(run.work.memory_mb * len(options.agents_mb))
         await_true(lambda: ballast.is_settled, "the memory to be taken")
     sampler.samples = []
+    attribution = running.enter_context(Attribution(disks.spindles if options.attribute else []))
     before = disks.counters()
     master.meet("ready")
     if run.work.kill_after_s is not None:
@@ -87,11 +89,12 @@ def take_part(run, programs, disks, ballast, master, running):
     master.meet("over")
 
     spindles = {name: count - before[name] for name, count in disks.counters().items()}
+    seeks = attribution.finish()
     time.sleep(0.3)
     samples = list(sampler.samples)
     agent = json.loads(agents.status("/api/status") or "null")
     if ballast:
         ballast.let_go(ROOM_BETWEEN_RUNS_MB * len(options.agents_mb))
     measured = {"name": options.name, "samples": samples, "spindles": spindles, "wire": wire, "agent": agent}
-    master.meet("measured", measured)
+    master.meet("measured", measured | {"seeks": seeks})
     master.meet("checked")
