@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>foreflow-agent</artifactId>
-  <description>The host agent and its supervisor.</description>
+  <description>The host agent.</description>
 
   <dependencies>
     <dependency>

@@ -1,11 +1,9 @@
 package io.foreflow.cli;
 
-import io.foreflow.agent.admin.DrainCommand;
 import io.foreflow.agent.admin.ModeCommand;
 import io.foreflow.agent.admin.VerdictCommand;
 import io.foreflow.agent.doctor.DoctorCommand;
 import io.foreflow.agent.server.AgentCommand;
-import io.foreflow.agent.supervisor.SupervisorCommand;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Durations;
@@ -20,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,6 +41,15 @@ public final class Main {
 
     private static final int O_NONBLOCK = 0x800;
 
+    /** What to do in place of a command of 0.2.0, which a unit or a script may still name. */
+    private static final Map<String, String> RETIRED = Map.of(
+            "supervisor",
+            "there is no supervisor since 0.3.0, and no proxy. Once no job uses the proxy's port, install this release's"
+                    + " systemd/foreflow-agent.service, or run 'foreflow agent'. See \"Upgrading from 0.2.0\" in docs/operations.md",
+            "drain",
+            "there is no drain since 0.3.0. An agent carries no connections, so restart it at any time:"
+                    + " 'systemctl restart foreflow-agent'. For an agent of 0.2.0, first see \"Upgrading from 0.2.0\" in docs/operations.md");
+
     private static final List<Class<?>> COMMANDS = List.of(
             StatusCommand.class,
             SettingsCommand.class,
@@ -51,12 +59,10 @@ public final class Main {
             ControllerCommand.class,
             AgentCommand.class,
             HookCommand.class,
-            SupervisorCommand.class,
             ReporterCommand.class,
             RulesCommand.class,
             VerdictCommand.class,
             ModeCommand.class,
-            DrainCommand.class,
             ReplicaCommand.class,
             ExplainCommand.class,
             ForecastCommand.class,
@@ -134,7 +140,7 @@ public final class Main {
             return Optional.of("'" + command
                     + "' belongs to the lab, which the archive does not hold. Run ./foreflow in a checkout");
         }
-        return Optional.empty();
+        return Optional.ofNullable(RETIRED.get(command));
     }
 
     private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parser) {

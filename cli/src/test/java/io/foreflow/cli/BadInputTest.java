@@ -23,6 +23,8 @@ class BadInputTest {
             certs DIR/file --out DIR/new --controllers 0  | --controllers must be at least 1
             bench emulation --each 0s                     | --each must be at least 1ms
             down --state DIR/file                         | is not a directory
+            supervisor --config DIR/file                  | install this release's systemd/foreflow-agent.service
+            drain --all --config DIR/file                 | systemctl restart foreflow-agent
             """)
     void endsWithOneLineThatNamesTheCause(String line, String cause, @TempDir Path directory) throws IOException {
         Files.writeString(

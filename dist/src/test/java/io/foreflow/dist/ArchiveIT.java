@@ -14,8 +14,6 @@ import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,8 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -96,9 +92,9 @@ class ArchiveIT {
         assertThat(jar).isRegularFile();
     }
 
-    /** So that a supervisor finds the release and the Java that they name by the time of a drain. */
+    /** A node opens some of its jars long after it has started, by when the link may have moved. */
     @Test
-    void theCommandKeepsTheLinksThatAnUpgradeMoves() throws Exception {
+    void theCommandRunsFromItsOwnReleaseAndKnowsTheLinkToIt() throws Exception {
         Path installed = Files.createSymbolicLink(etc.resolve("installed"), home);
         Path bin = Files.createDirectory(etc.resolve("bin"));
         Path java = Files.writeString(bin.resolve("java"), "#!/bin/sh\necho \"$@\"\n");
@@ -109,7 +105,7 @@ class ArchiveIT {
                     Files.createSymbolicLink(bin.resolve("foreflow"), target).toString());
             command.environment().put("JAVA_HOME", etc.toString());
             assertThat(new String(command.start().getInputStream().readAllBytes(), UTF_8))
-                    .contains("-Dforeflow.home=" + installed + " ", "-Dforeflow.java=" + java + " ");
+                    .contains("-Dforeflow.home=" + installed + " ", "-Djava.library.path=" + home + "/");
         }
     }
 
@@ -205,39 +201,6 @@ class ArchiveIT {
                 .containsPattern("host 0 +active")
                 .contains("1 of 1 agents are healthy");
         assertThat(run(0, "verdict", "--config", "3.yaml", "--certs", ".")).contains("Verdict: none yet");
-    }
-
-    @Test
-    void theHealthScriptReportsOnlyAPortThatNothingAcceptsOn() throws Exception {
-        ServerSocket listener = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
-        String port = Integer.toString(listener.getLocalPort());
-        // YARN splits its setting at commas only, and quotes stay.
-        List<String> settings = List.of(port, port + " 127.0.0.1:" + port, " " + port + ",'" + port + "' -v 99999");
-        ExecutorService thread = Executors.newSingleThreadExecutor();
-        try (listener) {
-            assertThat(checkHealth(port)).as("its process is paused").startsWith("ERROR");
-            // The paused check's own connection.
-            listener.accept().close();
-            thread.submit(() -> {
-                while (true) {
-                    listener.accept().close();
-                }
-            });
-            for (String setting : settings) {
-                assertThat(checkHealth(setting)).as(setting).doesNotContain("ERROR");
-            }
-        }
-        thread.shutdown();
-        for (String setting : settings) {
-            assertThat(checkHealth(setting)).as(setting).startsWith("ERROR");
-        }
-    }
-
-    private String checkHealth(String setting) throws IOException {
-        ProcessBuilder script =
-                new ProcessBuilder(home.resolve("yarn/node-health.sh").toString(), setting);
-        script.environment().put("FOREFLOW_HEALTH_SECONDS", "0");
-        return new String(script.start().getInputStream().readAllBytes(), UTF_8);
     }
 
     private Reply get(StatusClient client, String exampleAddress, String path) {

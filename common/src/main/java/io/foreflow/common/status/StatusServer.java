@@ -8,13 +8,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.unix.FileDescriptor;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.ReadTimeoutHandler;
@@ -24,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -40,16 +34,7 @@ public final class StatusServer implements AutoCloseable {
 
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final EventLoopGroup loop;
-
-    public StatusServer() {
-        this(Network.eventLoops("status", 1));
-    }
-
-    /** Takes a thread of its own, which must be a {@link Network#nativeLoop} if it is to serve a lent socket. */
-    public StatusServer(EventLoopGroup loop) {
-        this.loop = loop;
-    }
+    private final EventLoopGroup loop = Network.eventLoops("status", 1);
 
     /** Gauges are read on the server's thread, so give them values that are safe to read there. */
     public MeterRegistry metrics() {
@@ -102,40 +87,15 @@ public final class StatusServer implements AutoCloseable {
     public StatusServer listen(Optional<Address> address, Network network, Optional<Path> adminToken) {
         address.ifPresent(present -> {
             Optional<String> token = adminToken.map(AdminToken::readOrCreate);
-            network.listen(loop, present, prepare(network, () -> token));
+            listen(present, network, () -> token);
         });
         return this;
     }
 
-    /**
-     * The same, on a socket that listens already, and that may outlive this process.
-     *
-     * @param adminToken the secret itself, if it is known yet; asked at each action, so it must not block
-     */
-    public StatusServer listen(
-            Address address,
-            Function<Address, FileDescriptor> sockets,
-            Network network,
-            Supplier<Optional<String>> adminToken) {
-        network.requireAllowed(address);
-        Consumer<Channel> setUp = prepare(network, adminToken);
-        FileDescriptor socket = sockets.apply(address);
-        ChannelFactory<ServerChannel> adopt = () -> new EpollServerSocketChannel(socket.intValue());
-        new ServerBootstrap()
-                .group(loop)
-                .channelFactory(adopt)
-                .childHandler(Network.initializer(channel -> {
-                    network.secure(channel, true);
-                    setUp.accept(channel);
-                }))
-                .register()
-                .syncUninterruptibly();
+    /** @param adminToken the secret itself, if it is known yet; asked at each action, so it must not block */
+    public StatusServer listen(Address address, Network network, Supplier<Optional<String>> adminToken) {
+        network.listen(loop, address, prepare(network, adminToken));
         return this;
-    }
-
-    /** Blocks until the answers that are ready have been written, or for a second. */
-    public void flush() {
-        loop.submit(() -> {}).awaitUninterruptibly(1, TimeUnit.SECONDS);
     }
 
     @Override

@@ -1,11 +1,13 @@
 package io.foreflow.hook.door;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.foreflow.hook.protocol.Door;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -25,13 +27,21 @@ record Claim(Path door, FileChannel lock, Object lockKey) implements Closeable {
         own(door, 0755);
         own(door.resolve(Door.PIPES), 0711);
         own(door.resolve(Door.KNOCKS), 01733);
-        FileChannel lock = FileChannel.open(door.resolve(LOCK), CREATE, WRITE);
+        FileChannel lock = FileChannel.open(door.resolve(LOCK), CREATE, READ, WRITE);
         try {
             // Whoever can open a file can lock it.
             Files.setAttribute(door.resolve(LOCK), "unix:mode", 0600);
+            ByteBuffer holder = ByteBuffer.allocate(Long.BYTES);
             if (!takes(lock)) {
-                throw new IOException("another agent is using " + directory);
+                lock.read(holder, 0);
+                if (!ProcessState.isZombie(holder.getLong(0))) {
+                    throw new IOException("another agent is using " + directory);
+                }
+                lock.close();
+                Files.delete(door.resolve(LOCK));
+                return on(directory);
             }
+            lock.write(holder.putLong(0, ProcessHandle.current().pid()), 0);
             // Most of these were left by processes that have ended. A hook that is alive knocks again.
             sweep(door.resolve(Door.PIPES));
             sweep(door.resolve(Door.KNOCKS));

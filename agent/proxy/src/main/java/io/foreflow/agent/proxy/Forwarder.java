@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /** A gateway on its own: no parsing, no gate and no controller. */
 public final class Forwarder implements AutoCloseable {
     private final EventLoop loop = Network.nativeLoop("forwarder");
-    private final StatusServer status = new StatusServer(Network.nativeLoop("status"));
+    private final StatusServer status = new StatusServer();
     private final long incarnation = ThreadLocalRandom.current().nextLong(1L << 53);
     private final Network network;
     private final Gateway gateway;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Whether a host serves, as {@code status}, {@code drain} and {@code doctor} all judge it.
+ * Whether a host serves, as {@code status} and {@code doctor} both judge it.
  *
  * @param status the agent's {@code /api/status}, or a missing node if it has not answered everything
  * @param problems why its {@code /health} fails, and what it is doing without; or else why nothing is known
@@ -25,19 +25,6 @@ public record HostHealth(JsonNode status, List<String> problems) {
 
     static HostHealth unknown(String why) {
         return new HostHealth(MissingNode.getInstance(), List.of(why));
-    }
-
-    boolean isKnown() {
-        return !status.isMissingNode();
-    }
-
-    boolean isGuided() {
-        return status.at("/control/session/leased").asBoolean();
-    }
-
-    /** It differs after each restart. */
-    long incarnation() {
-        return status.path("incarnation").asLong();
     }
 
     /** Empty if all is well. */

@@ -11,7 +11,6 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,22 +29,13 @@ record RemoteAgent(String name, int host, Address address, Optional<Path> adminT
         client = client.onlyTo(new NodeId(NodeId.Role.AGENT, host));
     }
 
-    RemoteAgent waiting(Duration longer) {
-        return new RemoteAgent(name, host, address, adminToken, client.waiting(longer));
-    }
-
     /** Takes a path with a query. Never fails: an agent that cannot be reached answers 503. */
     CompletableFuture<Reply> post(String uri) {
         return client.post(address, uri + "&host=" + host, adminToken)
                 .exceptionally(failure -> Reply.text(503, "no answer: " + describe(failure)));
     }
 
-    /** Never fails: the answer of an agent that cannot be reached, or that is another host's, is a missing node. */
-    CompletableFuture<JsonNode> get(String uri) {
-        return ask(uri).thenApply(Answer::page);
-    }
-
-    /** The same, with the reason for such an agent. Without one, a missing node is a page that it does not have. */
+    /** Never fails, but gives the reason if the agent cannot be reached or is another host's. A page that it lacks is a missing node. */
     CompletableFuture<Answer> ask(String uri) {
         return status().thenCombine(read(uri), (status, page) -> new Answer(page, Optional.empty()))
                 .exceptionally(failure -> new Answer(MissingNode.getInstance(), Optional.of(describe(failure))));
@@ -78,7 +68,7 @@ record RemoteAgent(String name, int host, Address address, Optional<Path> adminT
     }
 
     /** A missing node, unless it is JSON. */
-    static JsonNode parse(Reply reply) {
+    private static JsonNode parse(Reply reply) {
         try {
             return Json.MAPPER.readTree(reply.body());
         } catch (JsonProcessingException e) {

@@ -2,7 +2,6 @@ package io.foreflow.agent.admin;
 
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.StateDirectory;
-import io.foreflow.agent.supervisor.BorrowedPorts;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
@@ -73,17 +72,6 @@ public final class Targets {
             }
         }
         return agents;
-    }
-
-    /** For as long as that agent is being replaced. It borrows nothing unless the agent is on this machine. */
-    Optional<BorrowedPorts> borrowPortsOf(RemoteAgent agent) {
-        for (Path file : files) {
-            AgentConfig config = SettingsFile.read(file, AgentConfig.class).value();
-            if (config.host() == agent.host()) {
-                return Optional.of(new BorrowedPorts(file, config.gateway()));
-            }
-        }
-        return Optional.empty();
     }
 
     private List<Integer> chosen(List<Topology.Host> hosts, Path topologyFile) {

@@ -1,6 +1,5 @@
 package io.foreflow.agent.doctor;
 
-import io.foreflow.agent.supervisor.Worker;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.TcpSocket;
 import java.io.IOException;
@@ -64,7 +63,7 @@ final class DirectClients {
                 .forEach(process -> {
                     try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(process.resolve("fd"))) {
                         String command = Files.readString(process.resolve("cmdline"), StandardCharsets.ISO_8859_1);
-                        if (command.contains(Worker.class.getName()) || command.contains("io.foreflow.cli.Main")) {
+                        if (command.contains("io.foreflow.cli.Main")) {
                             descriptors.forEach(descriptor -> sockets.add(targetOf(descriptor)));
                         }
                     } catch (IOException | DirectoryIteratorException e) {

@@ -32,7 +32,7 @@ final class RunningAgent {
         this.findings = findings;
     }
 
-    /** Returns whether an agent, or a forwarder in its place, answers. */
+    /** Returns whether an agent answers. */
     boolean check() {
         JsonNode status = ask("/api/status");
         if (!status.has("mode")) {
@@ -56,11 +56,12 @@ final class RunningAgent {
         }
         HostHealth.of(status, problems)
                 .problems()
-                .forEach(problem -> findings.add(Level.FAIL, problem, "mend that and, if it remains, " + restart()));
+                .forEach(problem ->
+                        findings.add(Level.FAIL, problem, "mend that and, if it remains, restart the agent"));
         compare("addresses", config.describeAddresses(), Level.FAIL);
         compare("disks", AgentConfig.describeDisks(config.findFramework()), Level.WARN);
         compare("controllers", config.describeControllers(), Level.FAIL);
-        if (!mode.equals("forwarding") && !config.controllers().isEmpty()) {
+        if (!config.controllers().isEmpty()) {
             checkLease();
         }
         return true;
@@ -73,13 +74,8 @@ final class RunningAgent {
             findings.add(
                     level,
                     "the running agent has other " + subject + " than its files: " + String.join(", ", inForce),
-                    restart());
+                    "restart the agent");
         }
-    }
-
-    /** Only a proxy has connections to lose. */
-    private String restart() {
-        return config.gateway().isInUse() ? "run 'foreflow drain'" : "restart the agent";
     }
 
     private void checkLease() {

@@ -2,12 +2,12 @@ package io.foreflow.agent.process;
 
 import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** Starts JVMs like this one, by default from the release that is installed by now. */
+/** Starts JVMs like this one. */
 public final class ChildJvm {
     /** Options that often open a port, which a second process could not have. */
     private static final Pattern MONITORING =
@@ -21,16 +21,13 @@ public final class ChildJvm {
     private ChildJvm() {}
 
     public static ProcessBuilder running(Class<?> main, List<String> moreOptions, String... arguments) {
-        return running(Release.installed(), main, moreOptions, arguments);
-    }
-
-    public static ProcessBuilder running(
-            Release release, Class<?> main, List<String> moreOptions, String... arguments) {
         List<String> command = new ArrayList<>();
-        command.add(release.java().toString());
-        ownOptions().filter(ChildJvm::mayShare).map(release::adapt).forEach(command::add);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(ChildJvm::mayShare)
+                .forEach(command::add);
         command.addAll(moreOptions);
-        command.addAll(List.of("-cp", release.classPath(), main.getName()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
         command.addAll(List.of(arguments));
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         // Java does not start in a directory that has been deleted.
@@ -41,21 +38,7 @@ public final class ChildJvm {
         return builder;
     }
 
-    /** Whether some of this JVM's options are not passed on. */
-    public static boolean isMonitored() {
-        return !ownOptions().allMatch(ChildJvm::mayShare);
-    }
-
-    public static boolean mayShare(String option) {
+    static boolean mayShare(String option) {
         return !MONITORING.matcher(option).lookingAt();
-    }
-
-    /** An installation's jars are looked up afresh, because an upgrade changes their names. */
-    public static String classPath() {
-        return Release.installed().classPath();
-    }
-
-    private static Stream<String> ownOptions() {
-        return ManagementFactory.getRuntimeMXBean().getInputArguments().stream();
     }
 }

@@ -1,10 +1,9 @@
 package io.foreflow.agent.process;
 
 import io.foreflow.agent.server.AgentConfig;
-import io.foreflow.agent.server.HostSettings;
-import io.foreflow.agent.supervisor.RelayProcess;
 import io.foreflow.common.Chores;
 import io.foreflow.common.Processes;
+import io.foreflow.common.model.Topology;
 import io.foreflow.protocol.relay.RackRelay;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -39,10 +38,10 @@ public final class RelayKeeper {
                 TimeUnit.SECONDS);
     }
 
-    /** A relay whose addresses are unchanged runs on, so that restarting an agent costs its rack nothing. */
-    public void follow(HostSettings settings) {
+    /** A relay whose addresses are unchanged runs on, so that a new topology costs its rack nothing. */
+    public void follow(AgentConfig agent, Topology topology) {
         thread.execute(() -> {
-            List<String> wanted = argumentsFor(settings);
+            List<String> wanted = argumentsFor(agent, topology);
             if (!wanted.equals(arguments)) {
                 arguments = wanted;
                 if (process != null) {
@@ -54,11 +53,10 @@ public final class RelayKeeper {
         });
     }
 
-    private static List<String> argumentsFor(HostSettings settings) {
-        AgentConfig agent = settings.agent();
+    private static List<String> argumentsFor(AgentConfig agent, Topology topology) {
         return agent
                 .relay()
-                .listenAddress(settings.topology(), agent.host())
+                .listenAddress(topology, agent.host())
                 // Without TLS, a relay beyond loopback would open the controllers to anyone.
                 .filter(listen -> !agent.controllers().isEmpty() && (agent.tls().isPresent() || listen.isLoopback()))
                 .stream()

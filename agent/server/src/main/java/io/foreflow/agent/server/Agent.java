@@ -10,6 +10,7 @@ import io.foreflow.agent.hooks.Paths;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.measure.AccountArchive;
 import io.foreflow.agent.measure.Observation;
+import io.foreflow.agent.process.RelayKeeper;
 import io.foreflow.agent.proxied.Interception;
 import io.foreflow.agent.proxy.Fabric;
 import io.foreflow.agent.proxy.Gateway;
@@ -38,7 +39,6 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.settings.Size;
-import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
@@ -58,12 +58,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One host's agent: its hooks, gateway, adapter, scheduler and link to the controllers, all on one event loop. It ends with its process. */
-public final class Agent implements HostService {
+final class Agent {
     private static final long METRICS_NANOS = 1_000_000_000;
     private static final long ARCHIVE_NANOS = 5_000_000_000L;
     /** The next agent waits for this one's end. */
@@ -77,7 +76,7 @@ public final class Agent implements HostService {
     private final EventLoop loop = Network.nativeLoop("agent");
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Timers timers = Timers.of(loop, stopped::completeExceptionally);
-    private final StatusServer statusServer = StatusPort.newServer();
+    private final StatusServer statusServer = new StatusServer();
     private final AgentConfig config;
     private final Optional<StateDirectory> state;
     private final FrameworkSettings framework;
@@ -98,22 +97,19 @@ public final class Agent implements HostService {
     private final CompletableFuture<Void> archived;
     private final LeaderReports leaderReports;
     private final Observation observation;
-    private final Drain drain;
     private final GuidedActs steered = new GuidedActs("steered");
     private final TopologyWatch topologyWatch;
+    private final Topology firstTopology;
+    private final RelayKeeper relay = new RelayKeeper();
 
     private final Executor stateDisk = Executors.newSingleThreadExecutor(new DefaultThreadFactory("state", true));
     /** Empty until a topology has asked for marks. */
     private Optional<SocketMarks> marks = Optional.empty();
 
-    private Consumer<Topology> topologyListener = topology -> {};
-
     /** Of the lease that chunks are being steered under. */
     private long term;
 
-    public Agent(HostSettings settings) {
-        AgentConfig config = settings.agent();
-        Topology topology = settings.topology();
+    Agent(AgentConfig config, Topology topology) {
         if (config.host() >= topology.hosts().size()) {
             throw new BadInputException("host " + config.host() + " is not in the topology, which has hosts 0 to "
                     + (topology.hosts().size() - 1));
@@ -121,9 +117,10 @@ public final class Agent implements HostService {
         // Java reads its network settings at their first use, which would otherwise be on the loop.
         ProxySelector.getDefault();
         this.config = config;
+        this.firstTopology = topology;
         this.topologyWatch = new TopologyWatch(config.topology(), topology, new AcceptedTopology(config.state()));
         this.state = config.state().map(StateDirectory::new);
-        this.framework = settings.framework().orElseGet(config::findFramework);
+        this.framework = config.findFramework();
         this.network = Network.of(config.tls(), new NodeId(NodeId.Role.AGENT, config.host()), config.state());
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
@@ -164,7 +161,6 @@ public final class Agent implements HostService {
                 control::isLeased);
         this.gateway =
                 new Gateway(config.gateway(), topology, config.host(), LeafLink.over(network), loop, interception);
-        this.drain = Drain.of(gateway, timers, stopped);
         this.looks = new ConnectionHistory(history, session);
         this.service = new ServiceHealth(loop, timers, config.gateway());
         this.archive = new AccountArchive(state.map(StateDirectory::accounts), session.meter(), incarnation, stateDisk);
@@ -174,32 +170,17 @@ public final class Agent implements HostService {
         this.observation = new Observation(session.meter(), framework.disks(), loop, timers::nanoTime);
     }
 
-    @Override
-    public void warmUp() {
-        network.warmUp(loop);
-        Reply.json(Traffic.of(AgentReport.getDefaultInstance().getTraffic()));
-    }
-
-    @Override
-    public void onTopologyChange(Consumer<Topology> listener) {
-        topologyListener = listener;
-    }
-
-    @Override
-    public void inheritMode(Mode mode, Runnable onSaved) {
-        operatorMode.inherit(mode, onSaved);
-    }
-
-    @Override
-    public void start(ListeningSockets ports, Problems problems) {
+    void start() {
+        Problems problems = new Problems();
         problems.keepTrying("The saved mode is ignored", operatorMode::restore);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
-        gateway.start(ports);
+        gateway.start(ListeningSockets.OWN);
         config.hookDirectory()
                 .ifPresent(directory -> problems.keepTrying(
                         "No hook can reach the agent", () -> hooks.open(directory, framework.disks(), stopped)));
         problems.watch("A hook has stood aside", hooks::problem);
         problems.watch("The agent cannot read private shuffle files", () -> hooks.unreadableTo(user));
+        relay.follow(config, firstTopology);
         topologyWatch.start(this::follow);
         problems.watch("The topology file is ignored", topologyWatch::refusal);
         problems.watch(HostScheduler.FAILURE, session.scheduler()::problem);
@@ -214,7 +195,7 @@ public final class Agent implements HostService {
                             StatusPort.parameter(query, "mode", Mode.class),
                             Trial.parse(query.getOrDefault("applications", "")));
                 });
-        StatusPort.open(statusServer, config, () -> network, ports, this, problems);
+        StatusPort.open(statusServer, config, network, problems);
         LOG.info(
                 "Serving host {}: {} on {} disk(s), mode {}",
                 config.host(),
@@ -223,8 +204,8 @@ public final class Agent implements HostService {
                 Scalars.format(mode));
     }
 
-    @Override
-    public CompletableFuture<Void> stopped() {
+    /** Completes exceptionally if the agent can no longer be trusted to carry on. */
+    CompletableFuture<Void> stopped() {
         return archived;
     }
 
@@ -236,13 +217,7 @@ public final class Agent implements HostService {
                 .join();
     }
 
-    @Override
-    public Drain drain() {
-        return drain;
-    }
-
-    @Override
-    public EventLoop loop() {
+    EventLoop loop() {
         return loop;
     }
 
@@ -284,7 +259,7 @@ public final class Agent implements HostService {
             control.topologyChanged(summary);
             control.relaysChanged(relays);
         });
-        topologyListener.accept(topology);
+        relay.follow(config, topology);
     }
 
     private Optional<SocketMarks> marksFor(Topology topology) {

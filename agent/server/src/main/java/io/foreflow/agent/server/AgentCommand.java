@@ -1,11 +1,11 @@
 package io.foreflow.agent.server;
 
-import io.foreflow.agent.process.RelayKeeper;
 import io.foreflow.agent.process.Watchdog;
-import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.common.Spool;
+import io.foreflow.common.model.AcceptedTopology;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.SettingsFile;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,20 +19,13 @@ public final class AgentCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Spool.installForLog();
-        ProgramFiles.keepCached(() -> System.getProperty("java.class.path"));
-        HostSettings settings = HostSettings.read(file);
-        Agent agent = new Agent(settings);
-        HostClaim.take(settings.agent());
-        agent.drain()
-                .refuseIf(
-                        () -> Optional.of(
-                                settings.agent().gateway().isInUse()
-                                        ? "it was not started by 'foreflow supervisor'"
-                                        : "it carries no connections, so simply restart it, as by 'systemctl restart foreflow-agent'"));
-        RelayKeeper relay = new RelayKeeper();
-        agent.onTopologyChange(topology -> relay.follow(settings.with(topology)));
-        agent.start(ListeningSockets.OWN, new Problems());
-        relay.follow(settings);
+        ProgramFiles.keepCached();
+        AgentConfig config =
+                SettingsFile.read(file.toAbsolutePath(), AgentConfig.class).value();
+        Topology topology = new AcceptedTopology(config.state()).startWith(config.topology());
+        Agent agent = new Agent(config, topology);
+        HostClaim.take(config);
+        agent.start();
         Watchdog.feed(agent.loop(), System.getenv());
         Runtime.getRuntime().addShutdownHook(new Thread(agent::stop));
         agent.stopped().join();

@@ -23,9 +23,6 @@ final class OperatorMode {
     private final Executor stateDisk;
     private final BiConsumer<Mode, Trial> apply;
 
-    private volatile Optional<Mode> inherited = Optional.empty();
-    private volatile Runnable onSaved = () -> {};
-
     /** The loop's. */
     private boolean chosen;
 
@@ -37,15 +34,9 @@ final class OperatorMode {
         this.apply = apply;
     }
 
-    /** See {@link HostService#inheritMode}. */
-    void inherit(Mode mode, Runnable whenSaved) {
-        inherited = Optional.of(mode);
-        onSaved = whenSaved;
-    }
-
     /** It blocks, and throws if the saved mode cannot be read. */
     Optional<Mode> restore() {
-        Optional<Mode> saved = state.flatMap(StateDirectory::loadMode).or(() -> inherited);
+        Optional<Mode> saved = state.flatMap(StateDirectory::loadMode);
         Trial trial = state.map(StateDirectory::loadTrial).orElse(Trial.ALL);
         saved.ifPresent(mode -> loop.execute(() -> {
             if (!chosen) {
@@ -82,7 +73,6 @@ final class OperatorMode {
         state.orElseThrow(() -> new BadInputException(
                         "the mode is set, but will not outlast a restart: the settings have no 'state'"))
                 .saveMode(mode, trial);
-        onSaved.run();
     }
 
     private void choose(Mode mode, Trial trial) {

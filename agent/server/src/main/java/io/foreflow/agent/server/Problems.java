@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a process is doing without, since none of it is a reason to stop carrying traffic. Safe from any thread. */
+/** What a process is doing without, since none of it is a reason to stop. Safe from any thread. */
 public final class Problems {
     private static final long RETRY_SECONDS = 5;
     private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
@@ -21,7 +21,7 @@ public final class Problems {
     private final Map<String, String> causesByLoss = new ConcurrentSkipListMap<>();
     private final Map<String, Supplier<Optional<String>>> watched = new ConcurrentHashMap<>();
 
-    public void add(String loss, String cause) {
+    private void add(String loss, String cause) {
         if (!cause.equals(causesByLoss.put(loss, cause))) {
             LOG.error("{}: {}", loss, cause);
         }
@@ -33,7 +33,7 @@ public final class Problems {
     }
 
     /** Empty if the step refuses its input. */
-    public <T> Optional<T> tolerate(String loss, Supplier<T> step) {
+    private <T> Optional<T> tolerate(String loss, Supplier<T> step) {
         try {
             T result = step.get();
             if (causesByLoss.remove(loss) != null) {

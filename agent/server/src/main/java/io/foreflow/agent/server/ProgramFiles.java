@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,48 +21,39 @@ import org.slf4j.LoggerFactory;
  * waits for the disk whenever it first needs a class, and so does a restart. Java cannot lock pages, so this uses them
  * often instead: it sends each file to {@code /dev/null}, which copies nothing.
  */
-public final class ProgramFiles {
+final class ProgramFiles {
     private static final long PERIOD_SECONDS = 5;
     private static final Logger LOG = LoggerFactory.getLogger(ProgramFiles.class);
 
     private ProgramFiles() {}
 
-    /** From now until the process ends. The class path is asked for each time, since an upgrade changes it. */
-    public static void keepCached(Supplier<String> classPath) {
+    /** From now until the process ends. */
+    static void keepCached() {
         Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("program-files", true))
                 .scheduleWithFixedDelay(
-                        Chores.guarded("Caching the program's files", () -> touchAll(classPath.get())),
+                        Chores.guarded("Caching the program's files", ProgramFiles::touchAll),
                         0,
                         PERIOD_SECONDS,
                         TimeUnit.SECONDS);
     }
 
     /** The jars, and whatever this process has mapped from Java's home: the machine's code and the JDK's classes. */
-    static List<Path> list(String classPath) throws IOException {
+    static List<Path> list() throws IOException {
         Path javaHome = Path.of(System.getProperty("java.home")).toRealPath();
         Stream<Path> mapped = Files.readAllLines(Path.of("/proc/self/maps")).stream()
                 .filter(line -> line.contains(javaHome + "/"))
                 .map(line -> Path.of(line.substring(line.indexOf('/'))));
-        Stream<Path> jars = Arrays.stream(classPath.split(File.pathSeparator, -1))
-                .map(File::new)
-                .flatMap(ProgramFiles::expand)
-                .map(File::toPath);
+        Stream<Path> jars = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+                .map(Path::of);
         return Stream.concat(mapped, jars)
                 .distinct()
                 .filter(Files::isRegularFile)
                 .toList();
     }
 
-    private static Stream<File> expand(File entry) {
-        File[] all = entry.getName().equals("*")
-                ? entry.getAbsoluteFile().getParentFile().listFiles()
-                : null;
-        return all == null ? Stream.of(entry) : Arrays.stream(all);
-    }
-
-    private static void touchAll(String classPath) {
+    private static void touchAll() {
         try (FileChannel nowhere = FileChannel.open(Path.of("/dev/null"), StandardOpenOption.WRITE)) {
-            for (Path file : list(classPath)) {
+            for (Path file : list()) {
                 try (FileChannel channel = FileChannel.open(file)) {
                     channel.transferTo(0, channel.size(), nowhere);
                 }

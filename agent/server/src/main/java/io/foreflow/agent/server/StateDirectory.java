@@ -11,13 +11,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The little that outlives an agent's process: its admin token, the mode that an operator last set, and its accounts of shuffles. */
 public record StateDirectory(Path directory) {
-    private static final Logger LOG = LoggerFactory.getLogger(StateDirectory.class);
 
     public Path adminToken() {
         return directory.resolve("admin.token");
@@ -41,7 +37,7 @@ public record StateDirectory(Path directory) {
         }
     }
 
-    /** It gives up soon, since clients may be waiting. */
+    /** It gives up soon, so that a hung disk does not keep the agent from starting. */
     public Optional<Mode> loadMode() {
         Path file = directory.resolve("mode");
         try {
@@ -54,34 +50,6 @@ public record StateDirectory(Path directory) {
             throw BadInputException.ofFile("cannot read " + file, e);
         } catch (IllegalArgumentException e) {
             throw new BadInputException(file + ": " + e.getMessage(), e);
-        }
-    }
-
-    /**
-     * So that an operator's mode outlasts a change of {@code state}. One that is here already stays, since it may be the later.
-     * Clients may be waiting, so a disk that cannot be read costs the mode.
-     *
-     * @return the mode, if it was read but could not be saved here
-     */
-    public Optional<Mode> takeModeFrom(Path earlier) {
-        if (earlier.equals(directory)) {
-            return Optional.empty();
-        }
-        AtomicReference<Mode> found = new AtomicReference<>();
-        try {
-            DiskAccess.within(1, () -> {
-                if (loadMode().isEmpty()) {
-                    new StateDirectory(earlier).loadMode().ifPresent(mode -> {
-                        found.set(mode);
-                        saveMode(mode, new StateDirectory(earlier).loadTrial());
-                    });
-                }
-                return this;
-            });
-            return Optional.empty();
-        } catch (IOException | BadInputException e) {
-            LOG.warn("Cannot copy the saved mode from {} to {}: {}", earlier, directory, e.getMessage());
-            return Optional.ofNullable(found.get());
         }
     }
 

@@ -2,24 +2,20 @@ package io.foreflow.agent.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.agent.server.Drain;
 import io.foreflow.agent.server.HostFiles;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
-import io.foreflow.common.settings.Durations;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,36 +29,20 @@ import picocli.CommandLine;
 /** The operator's commands, against a status port that says what each test likes. */
 class CommandsTest {
     private final StatusServer agent = new StatusServer();
-    private final AtomicInteger drains = new AtomicInteger();
+    private final List<Map<String, String>> orders = new CopyOnWriteArrayList<>();
     private HostFiles host;
     private Path config;
     private volatile int number;
-    private volatile int cut;
-    private volatile String problemAfterDrain = "";
-    private volatile int drainsWithLeader = Integer.MAX_VALUE;
 
     @BeforeEach
     void install(@TempDir Path directory) throws IOException {
         host = new HostFiles(directory);
         config = host.agentConfig("");
-        agent.json(
-                        "/api/status",
-                        Runnable::run,
-                        () -> Map.of(
-                                "host",
-                                number,
-                                "linked",
-                                true,
-                                "incarnation",
-                                drains.get(),
-                                "control",
-                                Map.of("session", Map.of("leased", drains.get() <= drainsWithLeader)),
-                                "problem",
-                                drains.get() > 0 ? problemAfterDrain : ""))
+        agent.json("/api/status", Runnable::run, () -> Map.of("host", number))
                 .json("/api/problems", Runnable::run, List::of)
-                .slowAction("/api/drain", query -> {
-                    drains.incrementAndGet();
-                    return CompletableFuture.completedFuture(Reply.json(new Drain.Outcome(cut, "")));
+                .action("/api/mode", Runnable::run, query -> {
+                    orders.add(query);
+                    return Reply.text(Reply.OK, "observe");
                 });
     }
 
@@ -73,91 +53,11 @@ class CommandsTest {
     }
 
     @Test
-    void aDrainReportsACutThatItCouldNotHaveSeenByAsking() {
-        listen();
-        assertThat(drain()).isZero();
-        cut = 1;
-        assertThat(drain()).isOne();
-    }
-
-    /** An agent of 32c34be answers at once, and gives neither a version nor a count. */
-    @Test
-    @StdIo
-    void aDrainGoesOnButIsNotCleanIfAnAgentCannotCountItsCuts(StdOut said) {
-        agent.action("/api/drain", Runnable::run, query -> {
-            drains.incrementAndGet();
-            return Reply.text(Reply.OK, "draining");
-        });
-        listen();
-        assertThat(drain("--config", config.toString(), "--gap", "0s")).isOne();
-        assertThat(drains).hasValue(2);
-        assertThat(said.capturedString()).contains("may have cut fetches");
-    }
-
-    @Test
-    void aDrainStopsAtAHostWhoseServiceIsNowDead() {
-        listen();
-        problemAfterDrain = "the shuffle service takes no connections";
-        assertThat(drain("--config", config.toString(), "--gap", "0s")).isOne();
-        assertThat(drains).hasValue(1);
-    }
-
-    @Test
-    void aDrainLooksAgainAtItsLastHostToo() {
-        AtomicInteger looks = new AtomicInteger();
-        // Two looks come as the agent returns, and the third after the gap.
-        agent.json(
-                "/api/problems",
-                Runnable::run,
-                () -> drains.get() == 2 && looks.incrementAndGet() > 2 ? List.of("it keeps failing") : List.of());
-        listen();
-        assertThat(drain("--config", config.toString(), "--gap", "0s")).isOne();
-        assertThat(drains).hasValue(2);
-    }
-
-    @Test
-    void aDrainStopsAtAHostThatHasLostItsLeader() {
-        agent.json("/api/controllers", Runnable::run, () -> List.of("127.0.0.1:1"));
-        listen();
-        drainsWithLeader = 0;
-        assertThat(drain("--config", config.toString(), "--gap", "0s")).isOne();
-        assertThat(drains).hasValue(1);
-        assertThat(drain()).as("it had no leader before either").isZero();
-    }
-
-    @Test
-    @StdIo
-    void aDrainExpectsNoLeaderOfAnAgentThatNowListsNoControllers(StdOut said) {
-        agent.json("/api/controllers", Runnable::run, List::of);
-        listen();
-        drainsWithLeader = 0;
-        assertThat(drain("--config", config.toString(), "--gap", "0s")).isZero();
-        assertThat(drains).hasValue(2);
-        assertThat(said.capturedString()).containsOnlyOnce("now works alone");
-    }
-
-    @Test
-    void aDrainAsksAgainBeforeItSkipsAHost() {
-        AtomicInteger asked = new AtomicInteger();
-        agent.json(
-                "/api/problems",
-                answer -> {
-                    if (asked.getAndIncrement() > 0) {
-                        answer.run();
-                    }
-                },
-                List::of);
-        listen();
-        assertThat(drain()).isZero();
-    }
-
-    @Test
     void noAnswerIsNotTakenForNoProblem() throws InterruptedException {
         listen();
         assertThat(status()).isTrue();
         agent.json("/api/problems", never -> {}, List::of);
         assertThat(status()).isFalse();
-        assertThat(drain()).isOne();
     }
 
     @Test
@@ -165,8 +65,9 @@ class CommandsTest {
         listen();
         number = 1;
         assertThat(status()).isFalse();
-        assertThat(drain()).isOne();
-        assertThat(drains).hasValue(0);
+        setMode();
+        assertThat(orders).as("the order says whom it is for").singleElement().matches(query -> "0"
+                .equals(query.get("host")));
     }
 
     @Test
@@ -177,8 +78,8 @@ class CommandsTest {
         Network network = Network.of(Optional.of(authority.issue(new NodeId(NodeId.Role.AGENT, 1))));
         agent.listen(Optional.of(Address.loopback(host.statusPort)), network, Optional.empty());
         host.agentConfig("tls: {authority: certs/authority.pem, certificate: certs/agent0.pem, key: certs/agent0.key}");
-        assertThat(drain("--certs", certificates.toString())).isOne();
-        assertThat(drains).hasValue(0);
+        assertThat(setMode("--certs", certificates.toString())).isOne();
+        assertThat(orders).isEmpty();
     }
 
     @Test
@@ -229,10 +130,9 @@ class CommandsTest {
         return FleetStatus.show(CommandLine.populateCommand(new Targets(), "--config", config.toString()));
     }
 
-    private int drain(String... more) {
-        return new CommandLine(new DrainCommand())
-                .registerConverter(Duration.class, Durations::parse)
-                .execute(Stream.concat(Stream.of("--config", config.toString()), Stream.of(more))
+    private int setMode(String... more) {
+        return new CommandLine(new ModeCommand())
+                .execute(Stream.concat(Stream.of("observe", "--config", config.toString()), Stream.of(more))
                         .toArray(String[]::new));
     }
 }

@@ -13,7 +13,7 @@ class ChildJvmTest {
         "-agentlib:jdwp=address=5005, false",
         "-Xmx1g, true"
     })
-    void anOptionThatMayOpenAPortStaysWithTheSupervisor(String option, boolean passedOn) {
+    void anOptionThatMayOpenAPortStaysWithTheParent(String option, boolean passedOn) {
         assertThat(ChildJvm.mayShare(option)).isEqualTo(passedOn);
     }
 }

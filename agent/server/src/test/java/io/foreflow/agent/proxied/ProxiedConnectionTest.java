@@ -10,7 +10,6 @@ import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
-import io.foreflow.agent.server.Drain;
 import io.foreflow.agent.server.pagecache.PageCache;
 import io.foreflow.agent.session.FakeTimers;
 import io.foreflow.agent.session.Mode;
@@ -25,7 +24,6 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -517,49 +515,6 @@ class ProxiedConnectionTest {
         timers.passMillis(5060);
         assertThat(second.server.written).hasSize(1);
         assertThat(third.server.written).isEmpty();
-    }
-
-    @Test
-    void aDrainWaitsForItsSuccessorPastItsLimitAndStopsAcceptingBeforeItCuts() {
-        AtomicBoolean successorReady = new AtomicBoolean();
-        List<String> steps = new ArrayList<>();
-        Drain drain = new Drain(timers, () -> 1, () -> steps.add("stop accepting"), () -> steps.add("stop"));
-        drain.leaveOnlyIf(successorReady::get);
-        drain.begin(0);
-        timers.passMillis(5000);
-        assertThat(steps).isEmpty();
-
-        successorReady.set(true);
-        timers.passMillis(400);
-        assertThat(steps).containsExactly("stop accepting");
-        timers.passMillis(200);
-        assertThat(steps).containsExactly("stop accepting", "stop");
-    }
-
-    @Test
-    void aDrainWaitsForEveryKindOfConnectionButNotPastItsLimit() {
-        Link parsed = new Link().ask("get a 500");
-        Link opaque = new Link().ask("encrypt");
-        Link slow = new Link().ask("get b 500").answer(500);
-        slow.client.writable = false;
-        session.setMode(Mode.PASS_THROUGH);
-        Link passed = new Link().ask("get c 500");
-        AtomicBoolean patient = new AtomicBoolean();
-        AtomicBoolean hasty = new AtomicBoolean();
-        Drain hastyDrain = new Drain(timers, this::busyConnections, () -> {}, () -> hasty.set(true));
-        new Drain(timers, this::busyConnections, () -> {}, () -> patient.set(true)).begin(30_000_000_000L);
-        hastyDrain.begin(1_000_000_000L);
-
-        timers.passMillis(2000);
-        assertThat(hasty).isTrue();
-        assertThat(hastyDrain.cut().connections()).isEqualTo(4);
-
-        List.of(parsed, opaque, passed).forEach(link -> link.answer(500));
-        timers.passMillis(400);
-        assertThat(patient).isFalse();
-        slow.client.writable = true;
-        timers.passMillis(100);
-        assertThat(patient).isTrue();
     }
 
     /** As they would be if nothing more were said for a minute. */

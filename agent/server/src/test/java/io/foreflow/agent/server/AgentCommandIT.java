@@ -1,159 +1,166 @@
 package io.foreflow.agent.server;
 
+import static io.foreflow.agent.server.AgentProcess.SOON;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.agent.admin.ModeCommand;
 import io.foreflow.common.Json;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
-import io.foreflow.hook.protocol.EventCodec;
-import io.foreflow.hook.protocol.Events;
-import io.foreflow.hook.protocol.Knock;
-import io.foreflow.hook.protocol.Outbox;
-import io.foreflow.hook.protocol.Pipes;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.awaitility.core.ConditionFactory;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
-/** An agent with no gateway and no supervisor, in a process of its own. */
 class AgentCommandIT {
-    private static final ConditionFactory SOON =
-            await().atMost(Duration.ofMinutes(1)).ignoreExceptions();
-
-    private final StatusClient client = new StatusClient(Network.PLAIN);
-    private final ExecutorService threads = Executors.newCachedThreadPool();
-    private final List<Process> agents = new ArrayList<>();
+    private AgentProcess agent;
     private HostFiles host;
-    private Path config;
-
-    public static void main(String[] arguments) {
-        System.exit(new CommandLine(new AgentCommand()).execute(arguments));
-    }
 
     @BeforeEach
     void install(@TempDir Path directory) throws IOException {
-        host = new HostFiles(directory);
+        agent = new AgentProcess(directory);
+        host = agent.files;
     }
 
     @AfterEach
     void stop() throws IOException {
-        agents.forEach(agent -> agent.destroyForcibly().onExit().join());
-        threads.shutdownNow();
-        client.close();
-        host.close();
+        agent.close();
     }
 
     @Test
     void theStatusAndTheMetricsShowAHookAndWhyItStoodAside() throws Exception {
-        start("");
-        Outbox outbox = new Outbox(1 << 20);
-        Events hook = new EventCodec(outbox);
-        try (Pipes pipes = Knock.connect(host.directory.resolve("hook"), refusal -> {})) {
-            threads.submit(() -> {
-                outbox.drainTo(pipes.out());
-                return null;
-            });
-            hook.hello(Events.VERSION, 77);
-            hook.serving("spark", "4.0.0");
-            hook.replayed();
-            SOON.until(() -> status().path("hooks").asInt() == 1);
-            assertThat(get("/api/problems")).doesNotContain("hook");
+        agent.start("");
+        AgentProcess.FakeHook hook = agent.connectHook("spark");
+        assertThat(agent.get("/api/problems")).doesNotContain("hook");
+        assertThat(agent.get("/api/disks"))
+                .contains(host.directory.resolve("disk").toString());
 
-            hook.stoodAside("spark", true, "an error");
-            SOON.until(() -> get("/metrics")
-                    .contains(
-                            "foreflow_agent_hook_stood_aside{framework=\"spark\",wholly=\"true\",why=\"an error\"} 1"));
-            assertThat(get("/api/problems")).contains("process 77 leaves spark alone: an error");
-            assertThat(status().path("hooks").asInt()).isZero();
-        }
-        SOON.until(() -> !get("/metrics").contains("an error"));
+        hook.says().stoodAside("spark", true, "an error");
+        SOON.until(() -> agent.get("/metrics")
+                .contains("foreflow_agent_hook_stood_aside{framework=\"spark\",wholly=\"true\",why=\"an error\"} 1"));
+        assertThat(agent.get("/api/problems")).contains("process 77 leaves spark alone: an error");
+        assertThat(agent.status().path("hooks").asInt()).isZero();
+
+        hook.pipes().close();
+        SOON.until(() -> !agent.get("/metrics").contains("an error"));
     }
 
     @Test
     void aTrialOutlastsARestartAndEndsWithTheNextOrder() throws Exception {
-        Process first = start("mode: observe");
-        assertThat(mode("active", "--application", "app-1,app 2&é")).isZero();
+        Process first = agent.start("mode: observe");
+        assertThat(agent.mode("active", "--application", "app-1,app 2&é")).isZero();
         first.destroy();
         first.waitFor();
 
-        start("mode: observe");
-        assertThat(status().path("mode").asText()).isEqualTo("active");
-        assertThat(status().path("trial")).extracting(JsonNode::asText).containsExactly("app-1", "app 2&é");
+        agent.start("mode: observe");
+        assertThat(agent.modeInForce()).isEqualTo("active");
+        assertThat(agent.status().path("trial")).extracting(JsonNode::asText).containsExactly("app-1", "app 2&é");
 
-        assertThat(mode("active", "--application", "")).isNotZero();
-        assertThat(status().path("trial")).hasSize(2);
+        assertThat(agent.mode("active", "--application", "")).isNotZero();
+        assertThat(agent.status().path("trial")).hasSize(2);
 
-        assertThat(mode("active")).isZero();
-        assertThat(status().path("trial")).isEmpty();
+        assertThat(agent.mode("active")).isZero();
+        assertThat(agent.status().path("trial")).isEmpty();
         assertThat(host.directory.resolve("state/trial")).doesNotExist();
     }
 
     @Test
     void itRunsItsRacksRelayForAsLongAsItLives() throws Exception {
-        Process agent = start(
+        Process process = agent.start(
                 "controllers: [%d]\nrelay: {via: [%d], listen: %<d}".formatted(host.server.getLocalPort(), host.port));
         SOON.untilAsserted(() -> new Socket(InetAddress.getLoopbackAddress(), host.port).close());
-        ProcessHandle relay = agent.children().findAny().orElseThrow();
+        ProcessHandle relay = process.children().findAny().orElseThrow();
 
-        agent.destroyForcibly();
+        process.destroyForcibly();
 
         SOON.until(() -> relay.info().command().isEmpty());
     }
 
-    private Process start(String more) throws IOException {
-        config = host.write("agent.yaml", """
-                host: 0
-                topology: topology.yaml
-                framework_conf: conf
-                hook: hook
-                state: state
-                status: %d
-                %s
-                """.formatted(host.statusPort, more));
-        Process agent = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        AgentCommandIT.class.getName(),
-                        "--config",
-                        config.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(
-                        Files.createTempFile(host.directory, "agent", ".log").toFile())
-                .start();
-        agents.add(agent);
-        SOON.until(() -> status().has("hooks"));
-        return agent;
+    /** Opening a FIFO blocks, as any file does on a hung disk. */
+    @Test
+    void theSavedModeAppliesOnceItCanBeRead() throws Exception {
+        Path mode = host.directory.resolve("state/mode");
+        assertThat(AgentProcess.shell("mkdir -p %s && mkfifo %s".formatted(mode.getParent(), mode)))
+                .isZero();
+        agent.start("");
+        assertThat(agent.modeInForce()).isEqualTo("active");
+        assertThat(agent.get("/api/problems")).contains("The saved mode is ignored", "in 1 s");
+
+        Files.move(host.write("mode", "observe"), mode, StandardCopyOption.ATOMIC_MOVE);
+
+        SOON.until(() -> agent.modeInForce().equals("observe"));
+        SOON.until(() -> agent.get("/api/problems").equals("[]"));
     }
 
-    private int mode(String... words) {
-        List<String> arguments = new ArrayList<>(List.of(words));
-        arguments.addAll(List.of("--config", config.toString()));
-        return new CommandLine(new ModeCommand()).execute(arguments.toArray(String[]::new));
+    @Test
+    void itStartsWithoutItsOwnFilesOrItsStatusPort() throws Exception {
+        host.write("state/mode", "");
+        host.write("state/admin.token", "");
+        try (ServerSocket squatter = new ServerSocket(host.statusPort, 1, InetAddress.getLoopbackAddress())) {
+            agent.start("history: agent.yaml/history");
+        }
+
+        SOON.until(() -> Json.MAPPER.readTree(agent.get("/api/problems")).size() == 2);
+        assertThat(agent.modeInForce()).isEqualTo("active");
     }
 
-    private JsonNode status() throws IOException {
-        return Json.MAPPER.readTree(get("/api/status"));
+    @Test
+    void commandsNeedTheAdminTokenAndWorkOnceItCanBeRead() throws Exception {
+        host.write("state/admin.token", "");
+        agent.start("");
+        assertThat(agent.get("/api/problems")).contains("commands are refused");
+
+        Files.delete(host.directory.resolve("state/admin.token"));
+        SOON.until(() -> agent.get("/api/problems").equals("[]"));
+
+        for (Optional<Path> token : List.of(Optional.of(host.write("wrong.token", "guess")), Optional.<Path>empty())) {
+            Reply reply = agent.client
+                    .post(Address.loopback(host.statusPort), "/api/mode?mode=observe", token)
+                    .join();
+            assertThat(reply.code()).isEqualTo(403);
+        }
+        Reply astray = agent.client
+                .post(
+                        Address.loopback(host.statusPort),
+                        "/api/mode?mode=observe&host=1",
+                        Optional.of(host.directory.resolve("state/admin.token")))
+                .join();
+        assertThat(astray.body()).contains("host 0 answers there");
+        assertThat(agent.modeInForce()).isEqualTo("active");
+        assertThat(agent.mode("observe")).isZero();
     }
 
-    private String get(String uri) {
-        return client.get(Address.loopback(host.statusPort), uri).join().body();
+    @Test
+    void aModeThatHasNowhereToBeSavedAppliesAndIsNotConfirmed() throws Exception {
+        Path certificates = host.directory.resolve("certs");
+        Authority authority = Authority.in(certificates);
+        authority.issue(NodeId.OPERATOR);
+        authority.issue(new NodeId(NodeId.Role.AGENT, 0));
+        host.state = "null";
+        agent.start(HostFiles.TLS);
+
+        try (StatusClient client =
+                new StatusClient(Network.asOperator(Optional.of(certificates)), Duration.ofSeconds(20))) {
+            Address status = Address.loopback(host.statusPort);
+            Reply reply = client.post(status, "/api/mode?mode=observe", Optional.empty())
+                    .join();
+            assertThat(reply.code()).isNotEqualTo(Reply.OK);
+            assertThat(reply.body()).contains("will not outlast a restart");
+            assertThat(client.get(status, "/api/status").join().body()).contains("\"observe\"");
+        }
     }
 }

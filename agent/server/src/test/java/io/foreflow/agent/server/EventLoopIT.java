@@ -1,21 +1,18 @@
 package io.foreflow.agent.server;
 
+import static io.foreflow.agent.server.AgentProcess.SOON;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import io.foreflow.agent.supervisor.Worker;
-import io.foreflow.common.net.Network;
-import io.foreflow.common.settings.Address;
-import io.foreflow.common.status.StatusClient;
+import io.foreflow.hook.protocol.Events;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -25,36 +22,28 @@ import org.junit.jupiter.api.io.TempDir;
 /** A real agent under the flight recorder, which names the thread of every read and write of a file. */
 @Timeout(120)
 class EventLoopIT {
-    private static final String MAP = "attempt_17_0001_m_000002_1";
-    private static final byte[] REQUEST =
-            ("GET /mapOutput?job=job_17_0001&reduce=0&map=" + MAP + " HTTP/1.1\r\n\r\n").getBytes(UTF_8);
 
     @Test
     void theLoopTouchesNoFileWhenItLogsRecordsSavesOrLooksUp(@TempDir Path directory) throws Exception {
-        try (HostFiles host = new HostFiles(directory);
-                StatusClient client = new StatusClient(Network.PLAIN)) {
+        try (AgentProcess agent = new AgentProcess(directory)) {
             // An index that is not whole is read again for each request.
-            host.write(
-                    "disk/usercache/ann/appcache/application_17_0001/output/" + MAP + "/file.out.index", "unfinished");
+            String index = "shuffle_0_2_0.index";
+            agent.files.write(
+                    "disk/blockmgr-a/%02x/%s".formatted(Math.abs((long) index.hashCode()) % 64, index),
+                    "unfinished index, of 32 bytes...");
             // A controller that never answers, so that there is a history.
-            Path config = host.agentConfig("framework: {name: hadoop, disks: [disk]}\nhistory: history\n"
-                    + "controllers: ['127.0.9.7:" + host.port + "']");
-            Path log = directory.resolve("log");
-            Process agent = start(config, directory.resolve("files.jfr"), log);
-            try {
-                await().until(() -> Files.readString(log).contains("Serving host"));
-                try (Socket reducer = new Socket(InetAddress.getLoopbackAddress(), host.port)) {
-                    host.pass(reducer, REQUEST).close();
-                }
-                Address status = Address.loopback(host.statusPort);
-                Optional<Path> token = Optional.of(directory.resolve("state/admin.token"));
-                client.post(status, "/api/mode?mode=observe", token).join();
-                client.post(status, "/api/drain?limit=0s", token).join();
-                assertThat(agent.waitFor()).isZero();
-            } finally {
-                agent.destroyForcibly();
-            }
-            assertThat(log).content().contains("asked for a drain");
+            Process process = agent.start(
+                    "history: history\ncontrollers: ['127.0.9.7:" + agent.files.port + "']",
+                    recordingTo(directory.resolve("files.jfr")));
+            Events hook = agent.connectHook("spark").says();
+            InetSocketAddress here = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+            hook.connected(1, "spark", here, here);
+            hook.opened(1, 1, 1, 0, 0, openBlocks("app", "0", "shuffle_0_2_0"));
+            SOON.until(() -> agent.status().at("/sight/unresolved_blocks").asInt() == 1);
+            assertThat(agent.mode("observe")).isZero();
+            process.destroy();
+            process.waitFor();
+            assertThat(agent.log()).contains("has set the mode");
         }
 
         List<RecordedEvent> events = RecordingFile.readAllEvents(directory.resolve("files.jfr"));
@@ -74,34 +63,28 @@ class EventLoopIT {
     }
 
     @Test
-    void whatIsKeptCachedIncludesTheJdksClassesAndEveryJarOfAnInstallation(@TempDir Path lib) throws IOException {
-        Path jar = Files.createFile(lib.resolve("foreflow.jar"));
-        assertThat(ProgramFiles.list(lib + "/*"))
-                .contains(jar)
+    void whatIsKeptCachedIncludesTheJdksClassesAndTheJars() throws IOException {
+        assertThat(ProgramFiles.list())
+                .anyMatch(file -> file.toString().matches(".*/netty-common.*jar"))
                 .anyMatch(file -> file.endsWith("lib/modules"))
                 .anyMatch(file -> file.endsWith("libjvm.so"));
     }
 
-    private static Process start(Path config, Path recording, Path log) throws IOException {
+    private static byte[] openBlocks(String application, String executor, String block) {
+        ByteBuffer call = ByteBuffer.allocate(17 + (application + executor + block).length())
+                .put((byte) 0);
+        call.putInt(application.length()).put(application.getBytes(UTF_8));
+        call.putInt(executor.length()).put(executor.getBytes(UTF_8));
+        return call.putInt(1).putInt(block.length()).put(block.getBytes(UTF_8)).array();
+    }
+
+    private static String recordingTo(Path recording) {
         StringBuilder options = new StringBuilder("-XX:StartFlightRecording=settings=none,filename=" + recording
                 + ",+foreflow.FileOpen#enabled=true,+foreflow.FileOpen#stackTrace=true");
         for (String event : List.of("FileRead", "FileWrite", "FileForce")) {
             options.append(",+jdk.%s#enabled=true,+jdk.%1$s#threshold=0ms,+jdk.%1$s#stackTrace=true".formatted(event));
         }
-        Process agent = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-XX:TieredStopAtLevel=1",
-                        options.toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Worker.class.getName(),
-                        "AGENT",
-                        config.toString())
-                .redirectError(log.toFile())
-                .start();
-        agent.getOutputStream().write(0);
-        agent.getOutputStream().flush();
-        return agent;
+        return options.toString();
     }
 
     /** Standard output and error have no name. */

@@ -1,8 +1,5 @@
 package io.foreflow.agent.server;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Rate;
@@ -10,19 +7,24 @@ import io.foreflow.common.settings.SettingsWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
 /** A host with a Spark installation and no fabric. Its shuffle server is a socket that the test owns. */
 public final class HostFiles implements AutoCloseable {
+    public static final String TLS =
+            "tls: {authority: certs/authority.pem, certificate: certs/agent0.pem, key: certs/agent0.key}";
+
     private static final Ports PORTS = new Ports();
 
     public final Path directory;
     public final ServerSocket server = bind();
     public final int port = PORTS.next();
     public final int statusPort = PORTS.next();
+
+    /** The value of that key in the agent's settings. */
+    String state = "state";
 
     public HostFiles(Path directory) throws IOException {
         this.directory = directory;
@@ -43,11 +45,15 @@ public final class HostFiles implements AutoCloseable {
                 host: 0
                 topology: topology.yaml
                 framework_conf: conf
-                state: state
+                state: %s
                 status: %d
                 gateway: {services: [{port: %d, listen: %d, server: %d}]}
                 %s
-                """.formatted(statusPort, port, port, server.getLocalPort(), more));
+                """.formatted(state, statusPort, port, port, server.getLocalPort(), more));
+    }
+
+    public Path hookedConfig(String more) throws IOException {
+        return write("agent.yaml", Files.readString(agentConfig(more)).replaceFirst("gateway: .*", "hook: hook"));
     }
 
     public Path write(String name, String text) throws IOException {
@@ -56,49 +62,9 @@ public final class HostFiles implements AutoCloseable {
         return Files.writeString(file, text);
     }
 
-    /** Sends the message through the agent, and returns the server's end. The agent's probes send nothing, and are skipped. */
-    public Socket pass(Socket reducer, byte[] message) throws IOException {
-        reducer.getOutputStream().write(message);
-        return receive(message);
-    }
-
-    /** The server's end of the connection that brings this message. */
-    public Socket receive(byte[] message) throws IOException {
-        while (true) {
-            Socket served = server.accept();
-            byte[] received = served.getInputStream().readNBytes(message.length);
-            if (received.length > 0) {
-                assertThat(received).isEqualTo(message);
-                return served;
-            }
-            served.close();
-        }
-    }
-
     @Override
     public void close() throws IOException {
         server.close();
-    }
-
-    /** A server that gives each client this answer and hangs up, until it is closed. */
-    public static ServerSocket answering(String answer) throws IOException {
-        return answering(bind(), answer);
-    }
-
-    public static ServerSocket answering(ServerSocket server, String answer) {
-        new Thread(() -> {
-                    while (!server.isClosed()) {
-                        try (Socket client = server.accept()) {
-                            if (client.getInputStream().read(new byte[100]) > 0) {
-                                client.getOutputStream().write(answer.getBytes(US_ASCII));
-                            }
-                        } catch (IOException gone) {
-                            // The client, or the server itself.
-                        }
-                    }
-                })
-                .start();
-        return server;
     }
 
     public static boolean isLinuxAtLeast(int major, int minor) {

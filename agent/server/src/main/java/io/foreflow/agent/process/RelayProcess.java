@@ -1,4 +1,4 @@
-package io.foreflow.agent.supervisor;
+package io.foreflow.agent.process;
 
 import io.foreflow.agent.server.Problems;
 import io.foreflow.common.Spool;

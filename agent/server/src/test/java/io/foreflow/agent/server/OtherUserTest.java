@@ -1,19 +1,13 @@
-package io.foreflow.agent.supervisor;
+package io.foreflow.agent.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.foreflow.agent.server.AgentConfig;
-import io.foreflow.agent.server.HostClaim;
-import io.foreflow.agent.server.HostFiles;
-import io.foreflow.agent.server.HostSettings;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.StatusClient;
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
-import io.netty.channel.unix.DomainSocketReadMode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Any user of a machine can take a port or a socket's name while it is free. */
 class OtherUserTest {
     private final List<Process> neighbours = new ArrayList<>();
-    private final EventLoop loop = Network.nativeLoop("test");
 
     @TempDir
     Path directory;
@@ -44,7 +37,6 @@ class OtherUserTest {
     @AfterEach
     void stop() {
         neighbours.forEach(Process::destroyForcibly);
-        Network.stop(loop);
     }
 
     @Test
@@ -58,7 +50,7 @@ class OtherUserTest {
         Address status = Address.loopback(Integer.parseInt(told.readLine()));
 
         try (StatusClient client = new StatusClient(Network.PLAIN, Duration.ofSeconds(60))) {
-            assertThatThrownBy(client.post(status, "/api/drain", token)::join)
+            assertThatThrownBy(client.post(status, "/api/mode", token)::join)
                     .hasMessageContaining("is held by user 65534");
         }
         assertThat(told.readLine()).isEqualTo("0");
@@ -67,28 +59,13 @@ class OtherUserTest {
     @Test
     void anAgentClaimsItsHostAndStillKeepsOutASecond() throws IOException {
         HostFiles host = new HostFiles(directory);
-        AgentConfig settings = HostSettings.read(host.agentConfig("controllers: [" + host.port + "]"))
-                .agent();
-        hold("foreflow-agent0-"
-                + List.of(settings.controllers().get(0).toString()).hashCode());
+        AgentConfig settings = SettingsFile.read(
+                        host.agentConfig("controllers: [" + host.port + "]"), AgentConfig.class)
+                .value();
+        hold(HostClaim.stemOf(settings) + UUID.randomUUID());
 
         HostClaim.take(settings);
         assertThatThrownBy(() -> HostClaim.take(settings)).hasMessageContaining("already host 0");
-    }
-
-    @Test
-    void aKnownNameLeadsOnlyToOurOwnSocket() throws IOException {
-        KnownName name = new KnownName("foreflow-orphan-" + UUID.randomUUID());
-        hold(name.name());
-        hold(name.name() + "." + UUID.randomUUID());
-        assertThat(find(name)).isEmpty();
-
-        name.listen(loop, accepted -> {});
-        assertThat(find(name).flatMap(LocalSockets::peerOf)).contains(ProcessHandle.current());
-    }
-
-    private Optional<Channel> find(KnownName name) {
-        return name.connect(loop, Optional.empty(), DomainSocketReadMode.BYTES, nothing -> {});
     }
 
     private void hold(String name) throws IOException {

@@ -1,0 +1,22 @@
+package io.foreflow.hook.door;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** What Linux says of another process. */
+public final class ProcessState {
+    private ProcessState() {}
+
+    /** A killed process is one while a hung disk holds a thread of it. It keeps its locks and sockets, but never acts again. */
+    public static boolean isZombie(long pid) {
+        try {
+            return Files.readString(Path.of("/proc/" + pid + "/status"), ISO_8859_1)
+                    .contains("\nState:\tZ");
+        } catch (IOException gone) {
+            return false;
+        }
+    }
+}
