@@ -19,7 +19,7 @@ KINDS = {
     "shuffle index": r"shuffle_.*\.(index|checksum).*",
     "spill": r"temp_.*",
 }
-VISIT = struct.Struct("qiid")
+VISIT, VISITS_MAX = struct.Struct("qiid"), 16384
 FIEMAP, FIEMAP_HEAD, FIEMAP_EXTENT = 0xC020660B, struct.Struct("QQIIII"), struct.Struct("QQQ16xI12x")
 EXTENTS_MAX, EXTENT_HAS_NO_PLACE = 256, 2
 
@@ -102,6 +102,7 @@ class Attribution(threading.Thread):
     def collect(self):
         for spindle, layout in self.layouts.items():
             # First, since a file gets its place only when it is written.
-            trace = (spindle / "fuse/trace").read_bytes()
+            with open(spindle / "fuse/trace", "rb", buffering=0) as file:
+                trace = file.read(VISITS_MAX * VISIT.size)
             layout.survey(spindle / "mnt")
             layout.charge(trace, self.totals)
