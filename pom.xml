@@ -34,6 +34,7 @@
     <module>lab/traces</module>
     <module>lab/baselines</module>
     <module>lab/simulator</module>
+    <module>lab/shim</module>
     <module>lab/emulator</module>
     <module>lab/checker</module>
     <module>lab/harness</module>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-common</artifactId>
+      <artifactId>foreflow-scenario</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -32,12 +32,6 @@
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-proxy</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.foreflow</groupId>
       <artifactId>foreflow-emulator</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -20,12 +20,12 @@
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-frameworks</artifactId>
+      <artifactId>foreflow-agent</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-proxy</artifactId>
+      <artifactId>foreflow-shim</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

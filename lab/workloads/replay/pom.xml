@@ -40,11 +40,5 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <dependency>
-      <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-agent</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

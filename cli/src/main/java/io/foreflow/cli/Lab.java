@@ -3,8 +3,7 @@ package io.foreflow.cli;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
 import io.foreflow.lab.checker.CheckCommand;
-import io.foreflow.lab.emulator.disk.DisksCommand;
-import io.foreflow.lab.emulator.forwarder.ForwarderCommand;
+import io.foreflow.lab.emulator.host.HardwareCommand;
 import io.foreflow.lab.emulator.switches.SwitchCommand;
 import io.foreflow.lab.emulator.switches.SwitchConfig;
 import io.foreflow.lab.harness.framework.DemoCommand;
@@ -70,8 +69,7 @@ final class Lab {
                 BenchCommand.class,
                 // The lab's own nodes.
                 SwitchCommand.class,
-                ForwarderCommand.class,
-                DisksCommand.class,
+                HardwareCommand.class,
                 HederaCommand.class);
     }
 

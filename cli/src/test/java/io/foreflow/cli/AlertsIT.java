@@ -51,7 +51,7 @@ class AlertsIT {
                                 == InstalledCluster.NODES.size());
                 awaitFiring();
 
-                cluster.slowDisk.setRate(0);
+                cluster.setDiskRate(1, 0);
                 FutureTask<InstalledCluster.Ended> application =
                         new FutureTask<>(() -> cluster.run(1, 200_000_000, "spark.network.timeout=600s"));
                 new Thread(application).start();
@@ -65,7 +65,7 @@ class AlertsIT {
                         "ForeflowShuffleServiceDown");
 
                 Files.createFile(cluster.savedRuns);
-                cluster.slowDisk.setRate(Long.MAX_VALUE);
+                cluster.setDiskRate(1, Long.MAX_VALUE);
                 cluster.foreflow("certs", "--out", cluster.certificates, "--renew", "agent0");
                 cluster.deliverOwn("agent0");
                 assertThat(application.get().failedTasks()).isZero();

@@ -19,7 +19,7 @@ class CertificateChangeIT {
         try (InstalledCluster cluster = new InstalledCluster()) {
             List<Long> processes = processesOf(cluster);
             // So slow that the application outlasts the changes.
-            cluster.slowDisk.setRate(200_000);
+            cluster.setDiskRate(1, 200_000);
             FutureTask<InstalledCluster.Ended> application = new FutureTask<>(() -> cluster.run(3, 200_000_000));
             new Thread(application).start();
             await().atMost(PATIENCE).until(() -> servedBytes(cluster) > 0);
@@ -46,7 +46,7 @@ class CertificateChangeIT {
 
             assertThat(application.isDone()).isFalse();
             assertThat(servedBytes(cluster)).isGreaterThan(servedBefore);
-            cluster.slowDisk.setRate(Long.MAX_VALUE);
+            cluster.setDiskRate(1, Long.MAX_VALUE);
             assertThat(application.get().failedTasks()).isZero();
             assertThat(processesOf(cluster)).isEqualTo(processes);
             for (String agent : InstalledCluster.AGENTS) {

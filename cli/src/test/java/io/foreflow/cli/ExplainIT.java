@@ -1,7 +1,6 @@
 package io.foreflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,16 +44,11 @@ class ExplainIT {
                     .isBetween(observed.fetchWaitS() - UNSEEN_SECONDS, observed.fetchWaitS() + UNSEEN_SECONDS);
 
             cluster.setMode("active");
-            cluster.slowDisk.setRate(SLOW_BYTES_PER_SECOND);
+            cluster.setDiskRate(1, SLOW_BYTES_PER_SECOND);
             Ended encrypted = cluster.run(1, BYTES, "spark.network.crypto.enabled=true");
-            Measured opaque = measured(cluster, encrypted, "encrypted");
-            assertThat(explain(cluster, "encrypted", encrypted))
-                    .contains("encrypted: its fetches cannot be seen", "0.0 s held by Foreflow")
-                    .doesNotContain("scheduled");
-            assertThat(opaque.traffic().encryptedBytes()).isCloseTo(encrypted.remoteBytes(), withinPercentage(1));
-            // An executor's two tasks wait on one connection.
-            assertThat(opaque.waits().totalS())
-                    .isBetween(encrypted.fetchWaitS() / 2 - UNSEEN_SECONDS, encrypted.fetchWaitS() + UNSEEN_SECONDS);
+            assertThat(measured(cluster, encrypted, "0").traffic().managedBytes())
+                    .isEqualTo(encrypted.remoteBytes());
+            assertThat(explain(cluster, "encrypted", encrypted)).contains("Foreflow scheduled");
 
             Ended slow = cluster.run(1, BYTES);
             Measured managed = measured(cluster, slow, "0");

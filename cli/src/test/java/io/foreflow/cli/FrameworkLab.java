@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 
 /** Runs the packaged command as a user would, in a test's directory. */
@@ -76,6 +77,16 @@ record FrameworkLab(Path directory, String framework) {
             }
         }
         return events;
+    }
+
+    /** Whether each fault of the last demo struck while blocks were being served. */
+    boolean faultsStruckAmidFetches() throws IOException {
+        LongSummaryStatistics servedUs = history("foreflow", "served").stream()
+                .mapToLong(fetch -> fetch.path("at_us").asLong())
+                .summaryStatistics();
+        return history("foreflow", "fault_began").stream()
+                .mapToLong(fault -> fault.path("at_us").asLong())
+                .allMatch(atUs -> servedUs.getMin() < atUs && atUs < servedUs.getMax());
     }
 
     Ended foreflow(Object... arguments) throws IOException {

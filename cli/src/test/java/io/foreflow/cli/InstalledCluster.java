@@ -7,18 +7,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.FileTrees;
 import io.foreflow.common.Json;
 import io.foreflow.common.Processes;
+import io.foreflow.common.history.History;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.StatusClient;
+import io.foreflow.lab.emulator.admin.FabricAdmin;
+import io.foreflow.lab.emulator.disk.DiskConfig;
+import io.foreflow.lab.emulator.disk.EmulatedDisks;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.framework.spark.SparkInstallation;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.Sandbox;
+import io.foreflow.lab.scenario.DiskModel;
 import io.foreflow.lab.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +45,7 @@ import java.util.stream.Stream;
 
 /**
  * Real Spark on two hosts with Foreflow as an operator installs it: ordinary sockets, three controllers, mutual TLS, and a
- * copy of its certificates for each node. Nothing is emulated but the speed of the second host's disk.
+ * copy of its certificates for each node. Nothing is emulated but the speed of the disks.
  */
 final class InstalledCluster implements AutoCloseable {
     static final List<String> CONTROLLERS = List.of("controller0", "controller1", "controller2");
@@ -46,6 +53,8 @@ final class InstalledCluster implements AutoCloseable {
     static final List<String> NODES =
             Stream.concat(CONTROLLERS.stream(), AGENTS.stream()).toList();
     static final Duration PATIENCE = Duration.ofMinutes(3);
+
+    private static final Rate DISK_RATE = Rate.parse("16MB/s");
 
     /** An application whose answer was right, by Spark's own event log. */
     record Ended(String id, double fetchWaitS, long remoteBytes, int failedTasks) {}
@@ -55,7 +64,9 @@ final class InstalledCluster implements AutoCloseable {
     /** The controllers' only source of jobs. */
     final Path savedRuns = Files.createFile(sandbox.directory("jobs").resolve("runs.txt"));
 
-    final SlowServer slowDisk;
+    private final Path conditions = sandbox.directory("conditions");
+    private final FabricAdmin admin = new FabricAdmin(conditions);
+    private final List<EmulatedDisks> disks = new ArrayList<>();
 
     private final FrameworkLab lab = new FrameworkLab(sandbox.directory("test"), "spark");
     private final Map<String, Address> addresses = new LinkedHashMap<>();
@@ -74,7 +85,7 @@ final class InstalledCluster implements AutoCloseable {
                 """));
         // The services then take both plain and encrypted connections.
         Map<String, String> settings = Map.of("spark.network.crypto.enabled", "true");
-        layout = SparkInstallation.layOut(sandbox, scenario, settings);
+        layout = SparkInstallation.layOut(sandbox, scenario);
         spark = new SparkInstallation(sandbox, layout, settings);
         submit = Path.of(Pattern.compile("\\S+/spark-submit")
                 .matcher(spark.howToSubmit())
@@ -85,8 +96,9 @@ final class InstalledCluster implements AutoCloseable {
         for (int host = 0; host < AGENTS.size(); host++) {
             // Hosts reach each other at their own addresses, and not through the emulated fabric.
             copy(submit.resolveSibling("hosts"), submit.resolveSibling("hosts-" + layout.name(host)));
+            disks.add(startDisk(host));
+            setDiskRate(host, Long.MAX_VALUE);
         }
-        slowDisk = new SlowServer(layout.server(1));
         topology = SettingsWriter.write(lab.directory().resolve("topology.yaml"), layout.topology());
         foreflow("certs", topology, "--out", certificates, "--controller-names", "127.0.0.1");
         for (String node : NODES) {
@@ -97,6 +109,11 @@ final class InstalledCluster implements AutoCloseable {
         client = new StatusClient(Network.asOperator(Optional.of(certificates)));
         spark.awaitReady();
         awaitLeases(AGENTS.size());
+    }
+
+    /** At 0 it stalls. */
+    void setDiskRate(int host, long bytesPerSecond) {
+        admin.setDisk(host, 0, (double) bytesPerSecond / DISK_RATE.bytesPerSecond());
     }
 
     Child node(String name) {
@@ -231,7 +248,7 @@ final class InstalledCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         client.close();
-        slowDisk.close();
+        disks.forEach(EmulatedDisks::close);
         sandbox.close();
     }
 
@@ -251,6 +268,13 @@ final class InstalledCluster implements AutoCloseable {
         return new Ended(eventLog.getFileName().toString(), waitMillis / 1e3, remoteBytes, failed);
     }
 
+    private EmulatedDisks startDisk(int host) {
+        DiskModel model = new DiskModel(DISK_RATE, 1, DISK_RATE, Duration.ZERO);
+        DiskConfig config =
+                new DiskConfig(layout.disks(host), model, layout.diskReads(host), sandbox.address(), new Size(0));
+        return new EmulatedDisks(config, host, Optional.of(conditions), History.NONE, (reader, sizeBytes) -> {});
+    }
+
     private void start(String node) throws IOException {
         Map<String, Object> settings =
                 new LinkedHashMap<>(Map.of("topology", topology, "status", statusOf(node), "tls", filesOf(node)));
@@ -263,18 +287,12 @@ final class InstalledCluster implements AutoCloseable {
                     "replica",
                     Map.of("id", CONTROLLERS.indexOf(node), "peers", controllers("peer"), "directory", state));
         } else {
-            Map<String, Object> service = Map.of(
-                    "port",
-                    layout.shufflePort(),
-                    "listen",
-                    new Address(layout.address(host), layout.shufflePort()),
-                    "server",
-                    host == 1 ? slowDisk.address() : layout.server(host));
+
             settings.putAll(Map.of(
                     "host", host,
                     "state", state,
                     "controllers", controllers("listen"),
-                    "gateway", Map.of("services", List.of(service)),
+                    "hook", layout.hooks(host),
                     "scheduler", Map.of("streams_per_disk", 1),
                     "framework",
                             Map.of("name", "spark", "disks", layout.disks(host), "logs", List.of(layout.logs(host)))));

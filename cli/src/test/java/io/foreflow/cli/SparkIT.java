@@ -87,9 +87,10 @@ class SparkIT {
         JsonNode run = lab.demo(FrameworkLab.shipped("spark-faults.yaml"), "foreflow");
         assertNothingRefetched(run);
         assertThat(run.path("faults").asInt()).isEqualTo(4);
+        assertThat(lab.faultsStruckAmidFetches()).isTrue();
         assertThat(lab.executorLogs().contains("Retrying fetch"))
-                .as("the faults struck running fetches")
-                .isTrue();
+                .as("a fetch was cut")
+                .isFalse();
     }
 
     @Test
@@ -131,22 +132,15 @@ class SparkIT {
                 "spark.shuffle.service.enabled=false",
                 "spark.shuffle.useOldFetchProtocol=true",
                 "spark.io.encryption.enabled=true",
-                "spark.diskStore.subDirectories=10"
+                "spark.diskStore.subDirectories=10",
+                "spark.network.crypto.enabled=true",
+                "spark.authenticate.enableSaslEncryption=true"
             })
     void seesFetchesWith(String setting) throws IOException {
         JsonNode run = lab.demo(lab.scenario(SORT), "foreflow", setting);
         assertNothingRefetched(run);
         assertPredictedExactSizes(run);
         assertThat(lab.logs("agent0.status.json")).contains("\"unresolved_blocks\" : 0,");
-    }
-
-    @Tag("long")
-    @ParameterizedTest
-    @ValueSource(strings = {"spark.network.crypto.enabled=true", "spark.authenticate.enableSaslEncryption=true"})
-    void passesEncryptedTrafficOnWith(String setting) throws IOException {
-        JsonNode run = lab.demo(lab.scenario(SORT), "foreflow", setting);
-        assertNothingRefetched(run);
-        assertThat(run.path("predicted_share").asDouble()).isZero();
     }
 
     @Test

@@ -58,7 +58,7 @@ class UpIT {
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThat(run("status").output())
                             .contains(" 0 live transfers", "agent0 lost file events")
-                            .doesNotContain("found no file", "cannot read", " 0 fetches")
+                            .doesNotContain("found no file", " 0 fetches")
                             .doesNotContainPattern("[1-9]\\d* map outputs"));
         } finally {
             assertThat(run("down").status()).isZero();
@@ -71,7 +71,7 @@ class UpIT {
 
     @Test
     @Tag("long")
-    void saysWhatItCannotSeeOfEncryptedTraffic() throws IOException {
+    void seesEncryptedFetches() throws IOException {
         FrameworkLab.Ended up = run("up", smallCluster(), "--conf", "spark.network.crypto.enabled=true");
         try {
             assertThat(submit(submitScript(up), "plain", 20_000_000)
@@ -80,7 +80,7 @@ class UpIT {
                             .exitValue())
                     .isZero();
             assertRight("plain");
-            assertThat(run("status").output()).contains("cannot read");
+            assertThat(run("status").output()).contains(" fetches and ").doesNotContain(" 0 fetches");
         } finally {
             assertThat(run("down").status()).isZero();
         }

@@ -75,8 +75,7 @@ class YarnIT {
         assertThat(run.path("maps_rerun").asInt(-1)).isZero();
         assertThat(run.path("predicted_sizes_wrong").asInt(-1)).isZero();
         for (int host = 0; host < 3; host++) {
-            assertThat(lab.logs("agent" + host + ".status.json"))
-                    .contains("\"unresolved_blocks\" : 0,", "\"opaque_connections\" : 0,");
+            assertThat(lab.logs("agent" + host + ".status.json")).contains("\"unresolved_blocks\" : 0,");
         }
     }
 }

@@ -84,6 +84,11 @@ public record SchedulerSettings(
         return gate(memory, knee, Alone.REHASHING, Optional.empty());
     }
 
+    /** {@link #localAdaptive} in the lab, where a host's forwarder does the rehashing. */
+    public static SchedulerSettings localSmallestFirst(Size memory, int knee) {
+        return gate(memory, knee, Alone.ADAPTIVE, Optional.empty());
+    }
+
     private static SchedulerSettings gate(Size memory, int knee, Alone alone, Optional<Size> fixedReadAhead) {
         return new SchedulerSettings(
                 Optional.of(memory),

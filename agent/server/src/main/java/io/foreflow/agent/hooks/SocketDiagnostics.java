@@ -9,10 +9,10 @@ import java.nio.ByteOrder;
 import java.util.Optional;
 
 /**
- * Reads the {@code struct tcp_info} of another process's socket, as {@code ss} does: see {@code sock_diag(7)}. That needs no
+ * Reads the state of another process's socket, as {@code ss} does: see {@code sock_diag(7)}. That needs no
  * privilege, but sees only the agent's own network namespace. The kernel answers within the call. One thread owns it.
  */
-final class SocketDiagnostics {
+public final class SocketDiagnostics {
     private static final int AF_INET = 2;
     private static final int AF_INET6 = 10;
     private static final int AF_NETLINK = 16;
@@ -22,6 +22,8 @@ final class SocketDiagnostics {
     private static final short NLM_F_REQUEST = 1;
     private static final byte IPPROTO_TCP = 6;
     private static final short INET_DIAG_INFO = 2;
+    private static final short INET_DIAG_TOS = 5;
+    private static final int ECN_BITS = 2;
     private static final byte TCP_LISTEN = 10;
     private static final long NO_COOKIE = -1;
 
@@ -44,6 +46,17 @@ final class SocketDiagnostics {
 
     /** Empty if there is no such connection. The result is valid until the next call. */
     Optional<ByteBuffer> tcpInfo(InetSocketAddress local, InetSocketAddress remote) {
+        return ask(INET_DIAG_INFO, local, remote);
+    }
+
+    /** The mark on what an IPv4 socket sends, or 0 if there is no such connection. */
+    public int dscp(InetSocketAddress local, InetSocketAddress remote) {
+        return ask(INET_DIAG_TOS, local, remote)
+                .map(tos -> Byte.toUnsignedInt(tos.get(0)) >> ECN_BITS)
+                .orElse(0);
+    }
+
+    private Optional<ByteBuffer> ask(short attribute, InetSocketAddress local, InetSocketAddress remote) {
         buffer.clear()
                 .putInt(HEADER_BYTES + REQUEST_BYTES)
                 .putShort(SOCK_DIAG_BY_FAMILY)
@@ -51,7 +64,7 @@ final class SocketDiagnostics {
                 .putLong(0)
                 .put((byte) (local.getAddress() instanceof Inet4Address ? AF_INET : AF_INET6))
                 .put(IPPROTO_TCP)
-                .put((byte) (1 << (INET_DIAG_INFO - 1)))
+                .put((byte) (1 << (attribute - 1)))
                 .put((byte) 0)
                 .putInt(-1);
         for (InetSocketAddress end : new InetSocketAddress[] {local, remote}) {
@@ -73,7 +86,7 @@ final class SocketDiagnostics {
         }
         for (int at = HEADER_BYTES + MESSAGE_BYTES; at + ATTRIBUTE_BYTES <= length; ) {
             int bytes = Short.toUnsignedInt(buffer.getShort(at));
-            if (buffer.getShort(at + Short.BYTES) == INET_DIAG_INFO) {
+            if (buffer.getShort(at + Short.BYTES) == attribute) {
                 return Optional.of(buffer.slice(at + ATTRIBUTE_BYTES, bytes - ATTRIBUTE_BYTES));
             }
             at += (bytes + 3) & ~3;

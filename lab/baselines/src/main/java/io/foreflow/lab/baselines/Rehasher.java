@@ -4,34 +4,20 @@ import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.SchedulerCounts;
 import io.foreflow.common.model.Topology;
-import it.unimi.dsi.fastutil.objects.Reference2ObjectLinkedOpenHashMap;
-import java.util.Map;
+import io.foreflow.lab.scenario.SlowFlows;
+import it.unimi.dsi.fastutil.objects.ReferenceOpenHashSet;
+import java.util.Set;
 import java.util.function.Function;
 
-/**
- * What a host can do about a bad path with no controller: give a fetch a new hash when the network has held it far below
- * the rate that the host's other cross-rack fetches get.
- */
+/** Shows {@link SlowFlows} a simulated host's large cross-rack fetches. */
 final class Rehasher extends SchedulerWrapper {
-    private static final long WINDOW_NANOS = 250_000_000;
-    private static final double SLOW_SHARE = 0.5;
-    private static final double SMOOTHING = 0.05;
-
-    /** What a running cross-rack fetch has sent since it was last looked at. */
-    private static final class Window {
-        long startNanos;
-        long bytes;
-        boolean heldBack;
-    }
-
     private final long largeBytes;
     private final Topology topology;
     private final int rack;
-    private final Map<Fetch, Window> running = new Reference2ObjectLinkedOpenHashMap<>();
-    private double usualBytesPerSecond;
+    private final Set<Fetch> heldBack = new ReferenceOpenHashSet<>();
+    private final SlowFlows<Fetch> flows = new SlowFlows<>(heldBack::contains, this::rehash);
     private long nowNanos;
     private long lookedNanos;
-    private long moves;
 
     Rehasher(
             long largeBytes,
@@ -59,74 +45,48 @@ final class Rehasher extends SchedulerWrapper {
 
     @Override
     public void progressed(Fetch fetch, long bytes, long eventNanos) {
-        Window window = running.get(fetch);
-        if (window != null) {
-            window.bytes += bytes;
-        }
+        flows.progressed(fetch, bytes);
         super.progressed(fetch, bytes, eventNanos);
     }
 
     @Override
     public void heldBack(Fetch fetch, boolean held, long eventNanos) {
-        Window window = running.get(fetch);
-        if (window != null) {
-            window.heldBack = held;
+        if (held) {
+            heldBack.add(fetch);
+        } else {
+            heldBack.remove(fetch);
         }
         super.heldBack(fetch, held, eventNanos);
     }
 
     @Override
     public void ended(Fetch fetch, boolean complete, long eventNanos) {
-        Window window = running.remove(fetch);
-        if (window != null && complete) {
-            measure(window, eventNanos);
-        }
+        heldBack.remove(fetch);
+        flows.ended(fetch, complete, eventNanos);
         super.ended(fetch, complete, eventNanos);
     }
 
     @Override
     public long advance(long eventNanos) {
         nowNanos = eventNanos;
-        if (Math.abs(nowNanos - lookedNanos) >= WINDOW_NANOS) {
+        if (Math.abs(nowNanos - lookedNanos) >= SlowFlows.WINDOW_NANOS) {
             lookedNanos = nowNanos;
-            running.forEach((fetch, window) -> {
-                if (isSlow(window)) {
-                    moves++;
-                    rehash(fetch);
-                }
-            });
+            flows.look(nowNanos);
         }
         long dueNanos = super.advance(nowNanos);
-        return running.isEmpty() ? dueNanos : Math.min(dueNanos, WINDOW_NANOS - (nowNanos - lookedNanos));
+        return flows.isEmpty() ? dueNanos : Math.min(dueNanos, SlowFlows.WINDOW_NANOS - (nowNanos - lookedNanos));
     }
 
     @Override
     public SchedulerCounts counts() {
-        return super.counts().plus(SchedulerCounts.ofMoves(moves));
+        return super.counts().plus(SchedulerCounts.ofMoves(flows.moves()));
     }
 
     private void watch(Fetch fetch, long startNanos) {
         if (fetch.destination() != Fetch.UNKNOWN_HOST
                 && topology.rackOf(fetch.destination()) != rack
                 && fetch.block().sizeBytes() >= largeBytes) {
-            running.computeIfAbsent(fetch, key -> new Window()).startNanos = startNanos;
+            flows.began(fetch, startNanos);
         }
-    }
-
-    private boolean isSlow(Window window) {
-        // With no bytes at all, its progress may only be late in coming.
-        long neededNanos = window.bytes == 0 ? 4 * WINDOW_NANOS : WINDOW_NANOS;
-        return nowNanos - window.startNanos >= neededNanos
-                && measure(window, nowNanos) < SLOW_SHARE * usualBytesPerSecond
-                && window.heldBack;
-    }
-
-    private double measure(Window window, long endNanos) {
-        long nanos = Math.max(1, endNanos - window.startNanos);
-        double rate = (double) window.bytes * 1e9 / (double) nanos;
-        usualBytesPerSecond += SMOOTHING * Math.min(1, (double) nanos / WINDOW_NANOS) * (rate - usualBytesPerSecond);
-        window.startNanos = endNanos;
-        window.bytes = 0;
-        return rate;
     }
 }

@@ -2,20 +2,19 @@ package io.foreflow.lab.protocolsim;
 
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
-import io.foreflow.agent.proxy.BytesInTransit;
-import io.foreflow.agent.proxy.Deferred;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
-import io.foreflow.agent.tunnel.Tunnel;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.net.Packet;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Size;
+import io.foreflow.lab.emulator.tunnel.Deferred;
+import io.foreflow.lab.emulator.tunnel.Tunnel;
 import io.foreflow.protocol.AgentReceiver;
 import io.foreflow.protocol.Receiver;
 import io.foreflow.protocol.ReceiverIo;
@@ -55,7 +54,6 @@ final class AgentMachine extends ReceiverNode implements Guidance, HostScheduler
                 id.index(),
                 CHUNK_BYTES,
                 8 * CHUNK_BYTES,
-                BytesInTransit.unlimited(),
                 new Random(time.random.nextLong()),
                 session::isLeased,
                 this,

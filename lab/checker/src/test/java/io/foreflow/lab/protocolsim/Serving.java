@@ -2,9 +2,9 @@ package io.foreflow.lab.protocolsim;
 
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
-import io.foreflow.agent.proxy.Duplex;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Block;
+import io.foreflow.lab.emulator.tunnel.Duplex;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 

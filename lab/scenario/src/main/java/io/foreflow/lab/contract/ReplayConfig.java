@@ -17,6 +17,8 @@ public record ReplayConfig(
         @Setting("Where this host's shuffle service listens.")
         Address server,
 
+        @Setting("How many threads that service has.") int serverThreads,
+
         @Setting("Where this host reaches each host's shuffle service, in order.")
         List<Address> routes,
 

@@ -21,10 +21,15 @@ final class DiskArm {
     abstract static class Stream {
         private boolean positioned;
 
+        /** Whether it begins where a stream has just ended, and so needs no seek. */
+        boolean continuesLast() {
+            return false;
+        }
+
         /** Whether whoever takes the bytes has no room for more. */
         abstract boolean isHeld();
 
-        /** How much could be handed over now. Less than the rest of the read only when the real server is behind. */
+        /** How much is left to read. */
         abstract long availableBytes();
 
         /** May open and close streams. */
@@ -44,15 +49,16 @@ final class DiskArm {
     DiskArm(String name, DiskModel model, long nowNanos) {
         this.name = name;
         this.model = model;
-        sliceBytes = sliceBytes(model);
+        sliceBytes = Math.max(1 << 10, Math.min(1 << 20, (long) (model.rate().bytesPerSecond() * SLICE_SECONDS)));
         pacer = new WorkClock(nowNanos);
     }
 
-    static long sliceBytes(DiskModel model) {
-        return Math.max(1 << 10, Math.min(1 << 20, (long) (model.rate().bytesPerSecond() * SLICE_SECONDS)));
+    long sliceBytes() {
+        return sliceBytes;
     }
 
     void open(Stream stream) {
+        stream.positioned = stream.continuesLast();
         streams.add(stream);
     }
 
@@ -77,9 +83,7 @@ final class DiskArm {
             unmeteredBytes += readingBytes;
             done.deliver(readingBytes);
         }
-        // A stream that is neither held nor being read waits for the real server, which is the machine's fault.
-        pacer.setBacklogged(
-                reading != null || (capacity > 0 && !streams.stream().allMatch(Stream::isHeld)));
+        pacer.setBacklogged(reading != null);
         if (streams.isEmpty()) {
             pacer.forfeitCredit();
         }

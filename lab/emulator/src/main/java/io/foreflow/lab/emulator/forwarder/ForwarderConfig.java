@@ -1,25 +1,31 @@
 package io.foreflow.lab.emulator.forwarder;
 
-import io.foreflow.agent.proxy.GatewayConfig;
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
-import java.nio.file.Path;
-import java.util.Optional;
+import io.foreflow.common.settings.Size;
+import java.util.List;
 
-/** A lab host that has no agent. Its keys are a subset of the agent's. */
+/** One host's way into the emulated fabric. */
 public record ForwarderConfig(
-        @Setting(value = "This host's number in the topology.", max = 65535)
-        int host,
+        @Setting("This host's leaf switch.") Address leaf,
 
-        @Setting("The topology file.") Path topology,
+        @Setting("The ports that are carried. Each host's servers listen on them at its address in the topology.")
+        List<Integer> ports,
 
-        @Setting("Where connections come from and go to.") GatewayConfig gateway,
+        @Setting("The address at which this host's clients reach each host, in order. Its own is not carried.")
+        List<String> routes,
 
-        @Setting("Certificates, for a leaf on another machine.")
-        Optional<TlsFiles> tls,
+        @Setting(value = "The most bytes in one chunk, or in one read.", min = 256, max = 1000000)
+        Size chunk,
 
-        @Setting("A directory to record this node's history in.")
-        Optional<Path> history,
+        @Setting(value = "The most bytes that one connection has in the fabric, each way.", min = 256, max = 1 << 30)
+        Size window,
 
-        @Setting("Where to serve metrics and health.") Optional<Address> status) {}
+        @Setting(value = "The kernel's buffers on its connections.", min = 1, max = 1 << 30)
+        Size socketBuffer,
+
+        @Setting("The size from which switches count a block as large.")
+        Size largeBlock,
+
+        @Setting(value = "Whether a flow that is much slower than the others gets a new hash.", byDefault = "false")
+        boolean rehashSlowFlows) {}

@@ -1,6 +1,5 @@
 package io.foreflow.lab.emulator.switches;
 
-import io.foreflow.agent.proxy.Deferred;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.NodeId;
@@ -13,6 +12,7 @@ import io.foreflow.lab.emulator.admin.Conditions;
 import io.foreflow.lab.emulator.admin.LabLink;
 import io.foreflow.lab.emulator.admin.Reading.Tally;
 import io.foreflow.lab.emulator.admin.Reading.Usage;
+import io.foreflow.lab.emulator.tunnel.Deferred;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
 import io.foreflow.wire.Counters;

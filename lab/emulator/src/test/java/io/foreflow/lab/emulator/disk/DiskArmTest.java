@@ -61,9 +61,11 @@ class DiskArmTest {
     }
 
     @Test
-    void blamesTheMachineForASlowServerButNotForASlowNetwork() {
-        Read read = new Read(0);
-        run(1000);
+    void blamesTheMachineForALateTimerButNotForASlowNetwork() {
+        Read read = new Read(Long.MAX_VALUE);
+        run(100);
+        nowNanos += 1_000_000_000;
+        run(0);
         assertThat(disk.takeUsage().lostSeconds()).isCloseTo(0.9, within(0.01));
         read.held = true;
         run(1000);

@@ -9,6 +9,7 @@ import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.lab.contract.FetchLoad;
 import io.foreflow.lab.harness.cluster.Node;
+import io.foreflow.lab.harness.cluster.ServerOptions;
 import io.foreflow.lab.harness.cluster.Statuses;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
@@ -55,8 +56,7 @@ final class DatapathBench {
                         "server",
                         spark("DatapathServer").arguments(server, false, logs).arguments(disks.toArray()))
                 .awaitListening(server);
-        Jvm withHook = spark("DatapathServer")
-                .options("-javaagent:" + Jvm.home().resolve("agent/foreflow-hook.jar") + "=" + hooks);
+        Jvm withHook = spark("DatapathServer").options(ServerOptions.hook(hooks));
         sandbox.start("hooked", withHook.arguments(hooked, true, logs).arguments(disks.toArray()))
                 .awaitListening(hooked);
     }

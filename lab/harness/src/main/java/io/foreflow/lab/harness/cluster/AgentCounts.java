@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** What the agents have counted. A killed agent takes its counts with it, so the last ones seen of each life are kept. */
+/** What agents and forwarders have counted. One that is killed takes its counts with it, so the last ones seen of each life are kept. */
 public final class AgentCounts {
     private static final long ANSWER_MILLIS = 200;
 
@@ -20,15 +20,20 @@ public final class AgentCounts {
 
     public AgentCounts(Statuses statuses, List<Node> nodes) {
         this.statuses = statuses;
-        this.agents =
-                nodes.stream().filter(node -> node.kind() == Node.Kind.AGENT).toList();
+        this.agents = nodes.stream()
+                .filter(node -> node.kind() == Node.Kind.AGENT || node.kind() == Node.Kind.HARDWARE)
+                .toList();
     }
 
     /** Call before an agent is killed. Waits only briefly, since the agent may be frozen already. */
     public void remember(NodeId agent) {
-        agents.stream().filter(node -> node.name().equals(agent.toString())).forEach(node -> ask(node)
-                .completeOnTimeout(null, ANSWER_MILLIS, TimeUnit.MILLISECONDS)
-                .join());
+        agents.stream()
+                .filter(node -> agent.role() == NodeId.Role.AGENT)
+                .filter(node -> List.of(agent.toString(), Blueprint.hardwareOf(agent.index()))
+                        .contains(node.name()))
+                .forEach(node -> ask(node)
+                        .completeOnTimeout(null, ANSWER_MILLIS, TimeUnit.MILLISECONDS)
+                        .join());
     }
 
     public SchedulerCounts total() {
@@ -41,10 +46,11 @@ public final class AgentCounts {
     }
 
     private void keep(Node agent, JsonNode status) {
+        String life = agent.name() + "/" + status.path("incarnation");
         if (status.has("counts")) {
-            byLife.put(
-                    agent.name() + "/" + status.path("incarnation"),
-                    Json.MAPPER.convertValue(status.get("counts"), SchedulerCounts.class));
+            byLife.put(life, Json.MAPPER.convertValue(status.get("counts"), SchedulerCounts.class));
+        } else if (status.has("moves")) {
+            byLife.put(life, SchedulerCounts.ofMoves(status.get("moves").asLong()));
         }
     }
 }

@@ -8,6 +8,9 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Size;
 import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.lab.emulator.disk.DiskConfig;
+import io.foreflow.lab.emulator.forwarder.ForwarderConfig;
+import io.foreflow.lab.emulator.host.HardwareConfig;
 import io.foreflow.lab.harness.hedera.HederaConfig;
 import io.foreflow.lab.harness.routers.RouterPlan;
 import io.foreflow.lab.scenario.Policy;
@@ -30,7 +33,7 @@ public final class Blueprint {
     public static final int CONTROLLERS = 3;
     public static final Size CONTROLLER_DISK = new Size(4_000_000_000L);
 
-    /** The product's own sizes, before {@code scale}, and the least that scaling may leave of them. */
+    /** The tunnel's sizes, before {@code scale}, and the least that scaling may leave of them. */
     private static final long CHUNK_BYTES = 512_000;
 
     /** Holds a disk's whole slice at scale 64. A slice split in two doubles the packets, and they are the lab's main cost. */
@@ -38,10 +41,8 @@ public final class Blueprint {
 
     private static final long WINDOW_BYTES = 2_000_000;
     private static final long WINDOW_MIN_BYTES = 20_000;
-    private static final long SOCKET_BUFFER_BYTES = 1_000_000;
-    private static final long SOCKET_BUFFER_MIN_BYTES = 4_000;
-
-    private static final long HEDERA_LARGE_BYTES = 1_000_000;
+    /** What reports call a large fetch. */
+    private static final long LARGE_BYTES = 1_000_000;
 
     /** Windows bound what the fabric holds. The model has no loss, so a port must hold all that they let in. */
     private static final Size PORT_BUFFER = new Size(1_000_000_000);
@@ -74,8 +75,10 @@ public final class Blueprint {
         IntStream.range(0, controllerCount()).forEach(this::addController);
         IntStream.range(0, hardware.spines()).forEach(spine -> addSwitch(new NodeId(Role.SPINE, spine)));
         IntStream.range(0, hardware.racks()).forEach(rack -> addSwitch(new NodeId(Role.LEAF, rack)));
-        IntStream.range(0, hardware.hosts()).forEach(this::addDisks);
-        IntStream.range(0, hardware.hosts()).forEach(this::addGateway);
+        IntStream.range(0, hardware.hosts()).forEach(this::addHardware);
+        if (policy != Policy.STOCK) {
+            IntStream.range(0, hardware.hosts()).forEach(this::addAgent);
+        }
         if (policy == Policy.HEDERA) {
             addHedera();
         }
@@ -89,8 +92,8 @@ public final class Blueprint {
         return policy;
     }
 
-    public static String disksOf(int host) {
-        return "disks" + host;
+    public static String hardwareOf(int host) {
+        return "hardware" + host;
     }
 
     /** Each after those that it connects to. */
@@ -178,38 +181,50 @@ public final class Blueprint {
                 .mapToObj(rack -> local(rack, "flows"))
                 .toList();
         Address status = local(0, "hedera");
-        HederaConfig settings = new HederaConfig(files.topology(), leaves, scaled(HEDERA_LARGE_BYTES, 1), status);
+        HederaConfig settings = new HederaConfig(files.topology(), leaves, scaled(LARGE_BYTES, 1), status);
         nodes.add(new Node("hedera", Node.Kind.HEDERA, settings, status));
     }
 
-    private void addDisks(int host) {
-        Map<String, Object> settings = new LinkedHashMap<>();
-        settings.put("host", host);
-        settings.put("listen", local(host, "disks"));
-        settings.put("server", layout.server(host));
-        if (layout.hasTwoServers()) {
-            settings.put(
-                    "others", List.of(Map.of("listen", mapReduceDisks(host), "server", layout.mapReduceServer(host))));
-        }
-        settings.put("framework", framework(host));
-        settings.put("model", hardware.disk().scaled(scale));
-        settings.put("cache", local(host, "cache"));
-        settings.put("cache_memory", scaled(hardware.agentMemory().bytes(), 1));
-        settings.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
-        settings.put("lab", files.fabric());
-        settings.put("history", files.history());
-        nodes.add(new Node(disksOf(host), Node.Kind.DISKS, settings, local(host, "disks")));
+    private void addHardware(int host) {
+        NodeId id = new NodeId(Role.AGENT, host);
+        Address status = reachable(id, "hardware");
+        DiskConfig disks = new DiskConfig(
+                layout.disks(host),
+                hardware.disk().scaled(scale),
+                layout.diskReads(host),
+                local(host, "cache"),
+                scaled(hardware.agentMemory().bytes(), 1));
+        HardwareConfig settings = new HardwareConfig(
+                host,
+                files.topology(),
+                disks,
+                layout.routers().isPresent() ? Optional.empty() : Optional.of(forwarder(host)),
+                Optional.of(files.fabric()),
+                places.tls(id),
+                Optional.of(files.history()),
+                Optional.of(status));
+        nodes.add(new Node(hardwareOf(host), Node.Kind.HARDWARE, settings, status));
     }
 
-    private void addGateway(int host) {
+    private ForwarderConfig forwarder(int host) {
+        return new ForwarderConfig(
+                reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"),
+                layout.carriedPorts(),
+                IntStream.range(0, hardware.hosts())
+                        .mapToObj(to -> layout.routeAddress(host, to))
+                        .toList(),
+                scaled(CHUNK_BYTES, CHUNK_MIN_BYTES),
+                scaled(WINDOW_BYTES, WINDOW_MIN_BYTES),
+                layout.socketBuffer(),
+                scaled(LARGE_BYTES, 1),
+                policy == Policy.LOCAL_ADAPTIVE);
+    }
+
+    private void addAgent(int host) {
         NodeId id = new NodeId(Role.AGENT, host);
         Map<String, Object> settings = common(id);
         settings.put("host", host);
-        settings.put("gateway", gateway(host));
-        if (policy == Policy.STOCK) {
-            add(id, Node.Kind.FORWARDER, settings);
-            return;
-        }
+        settings.put("hook", layout.hooks(host));
         settings.put("framework", framework(host));
         settings.put("scheduler", scheduler().scaledDown(scale));
         settings.put("controllers", controllersFrom(id, "listen"));
@@ -226,7 +241,7 @@ public final class Blueprint {
             case LOCAL_READAHEAD ->
                 SchedulerSettings.localReadAhead(memory, hardware.disk().knee());
             case LOCAL_ADAPTIVE ->
-                SchedulerSettings.localAdaptive(memory, hardware.disk().knee());
+                SchedulerSettings.localSmallestFirst(memory, hardware.disk().knee());
             default -> SchedulerSettings.local(memory, hardware.disk().knee());
         };
     }
@@ -250,62 +265,6 @@ public final class Blueprint {
                                 .filter(relay -> relay.index() == agent.index())
                                 .findAny()
                                 .map(own -> reachable(own, "listen")));
-    }
-
-    private Map<String, Object> gateway(int host) {
-        Map<String, Object> gateway = new LinkedHashMap<>();
-        List<Object> services = new ArrayList<>();
-        gateway.put("services", services);
-        if (layout.routers().isPresent()) {
-            Address listen = new Address(layout.address(host), layout.shufflePort());
-            services.add(Map.of("port", listen.port(), "listen", listen, "server", local(host, "disks")));
-        } else {
-            gateway.put("leaf", reachable(new NodeId(Role.LEAF, hardware.rackOf(host)), "listen"));
-            if (layout.usesRoutes()) {
-                gateway.put("routes", routes(host, services));
-            }
-        }
-        if (layout.usesProxy()) {
-            gateway.put("proxy", proxy(host));
-            services.add(Map.of("port", layout.mapReduceServer(host).port(), "server", mapReduceDisks(host)));
-        }
-        gateway.put("chunk", scaled(CHUNK_BYTES, CHUNK_MIN_BYTES));
-        gateway.put("window", scaled(WINDOW_BYTES, WINDOW_MIN_BYTES));
-        gateway.put("socket_buffer", scaled(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_MIN_BYTES));
-        return gateway;
-    }
-
-    private Map<String, Object> proxy(int host) {
-        List<Integer> ports = IntStream.range(0, hardware.hosts())
-                .mapToObj(to -> layout.mapReduceServer(to).port())
-                .toList();
-        return Map.of("listen", layout.proxy(host), "ports", ports);
-    }
-
-    private Address mapReduceDisks(int host) {
-        return local(host, layout.hasTwoServers() ? "other disks" : "disks");
-    }
-
-    /** Adds the services that the routes lead to. */
-    private List<Object> routes(int host, List<Object> services) {
-        List<Object> routes = new ArrayList<>();
-        services.add(Map.of("port", layout.shufflePort(), "server", local(host, "disks")));
-        for (int port : layout.plainPorts()) {
-            services.add(Map.of("port", port, "server", new Address(layout.address(host), port), "shuffle", false));
-        }
-        for (int to = 0; to < hardware.hosts(); to++) {
-            if (to != host || layout.server(host).port() != layout.shufflePort()) {
-                routes.add(route(host, to, layout.shufflePort()));
-            }
-            for (int port : to == host ? List.<Integer>of() : layout.plainPorts()) {
-                routes.add(route(host, to, port));
-            }
-        }
-        return routes;
-    }
-
-    private Map<String, Object> route(int from, int to, int port) {
-        return Map.of("listen", new Address(layout.routeAddress(from, to), port), "host", to, "port", port);
     }
 
     private Map<String, Object> framework(int host) {

@@ -1,8 +1,10 @@
 package io.foreflow.lab.harness.cluster;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Size;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.harness.routers.RouterPlan;
 import io.foreflow.lab.scenario.Scenario;
@@ -21,15 +23,23 @@ public final class HostLayout {
     /** Each pair of hosts has a loopback address, with one byte for each of the two. */
     public static final int HOSTS_MAX = 250;
 
+    /**
+     * A server's thread stops while it waits for a disk, and in the model every connection reads at once. Netty deals connections
+     * out to its threads in turn, and starts each thread only when it is needed.
+     */
+    public static final int SERVER_THREADS = 256;
+
+    private static final long SOCKET_BUFFER_BYTES = 1_000_000;
+    private static final long SOCKET_BUFFER_MIN_BYTES = 4_000;
+
     private final Places places;
     private final SettingChanges changes;
     private final Scenario scenario;
     private final String framework;
     private final int shufflePort;
     private final List<Integer> plainPorts;
-    private final int proxyPort;
-    private final List<Address> mapReduceServers;
-    private List<Address> servers;
+    private final int mapReducePort;
+    private final List<Address> diskReads;
     private Optional<RouterPlan> routers = Optional.empty();
 
     /**
@@ -47,32 +57,26 @@ public final class HostLayout {
             throw new BadInputException("the lab runs at most " + HOSTS_MAX + " hosts, and " + scenario.name() + " has "
                     + scenario.cluster().hosts());
         }
+        if (scenario.cluster().spines() > CodePoints.COUNT) {
+            throw new BadInputException("marks can name at most " + CodePoints.COUNT + " spines, and " + scenario.name()
+                    + " has " + scenario.cluster().spines() + "; use 'foreflow simulate'");
+        }
         this.places = places;
         this.changes = changes;
         this.scenario = scenario;
         this.framework = framework;
         this.shufflePort = places.port();
         this.plainPorts = Stream.generate(places::port).limit(plainPortCount).toList();
-        this.servers = newServers();
-        this.proxyPort = hasTwoServers() ? places.port() : shufflePort;
-        this.mapReduceServers = hasTwoServers() ? newServers() : servers;
-    }
-
-    /**
-     * For executors that serve their own blocks. They advertise the port that they listen on, so each takes the shuffle
-     * port at its host's address, and a host has no route to itself. Call it before anything starts.
-     */
-    public HostLayout withServersOnShufflePort() {
-        servers = IntStream.range(0, hosts())
-                .mapToObj(host -> new Address(address(host), shufflePort))
+        this.mapReducePort = framework.equals("yarn") ? places.port() : shufflePort;
+        this.diskReads = Stream.generate(() -> Address.loopback(places.port()))
+                .limit(hosts())
                 .toList();
-        return this;
     }
 
     /** Joins the hosts by kernel routers, in place of the emulated switches. Call it before anything starts. */
     public void useRouters(RouterPlan plan) {
-        if (usesProxy() || server(0).port() == shufflePort) {
-            throw new BadInputException("--fabric kernel works only with Spark's external shuffle service");
+        if (!framework.equals("spark")) {
+            throw new BadInputException("--fabric kernel works only with standalone Spark");
         }
         routers = Optional.of(plan);
     }
@@ -86,8 +90,13 @@ public final class HostLayout {
         List<Topology.Host> hosts = IntStream.range(0, hosts())
                 .mapToObj(host -> new Topology.Host(name(host), address(host), uniform.rackOf(host)))
                 .toList();
-        Topology.Marks marks = routers.isPresent() ? Topology.Marks.PATHS_AND_CLASSES : Topology.Marks.NONE;
-        return new Topology(uniform.spines(), uniform.nic(), uniform.uplink(), uniform.ruleCapacity(), hosts, marks);
+        return new Topology(
+                uniform.spines(),
+                uniform.nic(),
+                uniform.uplink(),
+                uniform.ruleCapacity(),
+                hosts,
+                Topology.Marks.PATHS_AND_CLASSES);
     }
 
     public Places places() {
@@ -114,7 +123,7 @@ public final class HostLayout {
         return "h" + host;
     }
 
-    /** The host's own address, on which its servers listen at the plain ports. */
+    /** The host's own address, on which its servers listen. */
     public String address(int host) {
         return routers.map(plan -> plan.hostAddress(host)).orElseGet(() -> places.loopback(0, 1 + host));
     }
@@ -131,42 +140,43 @@ public final class HostLayout {
         return places.bulkDirectory(name(host) + "/work");
     }
 
-    /** Where the framework's shuffle server must really listen. */
-    public Address server(int host) {
-        return servers.get(host);
+    /** Where the host's agent meets the hooks. */
+    public Path hooks(int host) {
+        return places.bulkDirectory(name(host) + "/hook");
     }
 
-    /** The port that clients know every shuffle server by. */
+    /** What a process needs to serve shuffles on this host. */
+    public ServerOptions serverOptions(int host) {
+        return new ServerOptions(hooks(host), address(host), diskReads(host).port(), socketBuffer());
+    }
+
+    /** Where the host's servers ask its emulated disks for bytes. */
+    public Address diskReads(int host) {
+        return diskReads.get(host);
+    }
+
+    /** Small enough that the network can hold a disk's stream back. */
+    Size socketBuffer() {
+        return new Size(Math.max(SOCKET_BUFFER_MIN_BYTES, SOCKET_BUFFER_BYTES / scenario.scale()));
+    }
+
+    /** Where every shuffle server listens, at its host's {@link #address}. */
     public int shufflePort() {
         return shufflePort;
     }
 
-    /** Where MapReduce's shuffle server must really listen. It is the {@link #server}, unless that is Spark's. */
-    public Address mapReduceServer(int host) {
-        return mapReduceServers.get(host);
+    /** That of MapReduce's servers. It is the {@link #shufflePort}, unless that is Spark's. */
+    public int mapReducePort() {
+        return mapReducePort;
     }
 
-    /** Whether clients name each {@link #mapReduceServer}'s own port and go through a {@link #proxy}. */
-    public boolean usesProxy() {
-        return framework.equals("hadoop") || hasTwoServers();
+    List<Integer> carriedPorts() {
+        return Stream.concat(Stream.of(shufflePort, mapReducePort), plainPorts.stream())
+                .distinct()
+                .toList();
     }
 
-    /** Whether clients reach each {@link #server} at a {@link #routeAddress}. */
-    public boolean usesRoutes() {
-        return !framework.equals("hadoop");
-    }
-
-    /** Whether Spark and MapReduce share each host's disks. */
-    public boolean hasTwoServers() {
-        return framework.equals("yarn");
-    }
-
-    /** The HTTP proxy of a host's clients. */
-    public Address proxy(int host) {
-        return new Address(address(host), proxyPort);
-    }
-
-    /** Carried from {@link #routeAddress} to the same port of the other host's {@link #address}. */
+    /** Like the shuffle servers' ports, these are carried from {@link #routeAddress} to the same port of the other host's {@link #address}. */
     public List<Integer> plainPorts() {
         return plainPorts;
     }
@@ -177,11 +187,5 @@ public final class HostLayout {
             return routers.get().dialAddress(from, to);
         }
         return from == to ? address(to) : places.loopback(1 + from, 1 + to);
-    }
-
-    private List<Address> newServers() {
-        return Stream.generate(() -> Address.loopback(places.port()))
-                .limit(hosts())
-                .toList();
     }
 }

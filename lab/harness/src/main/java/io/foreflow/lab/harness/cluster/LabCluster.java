@@ -89,15 +89,18 @@ public final class LabCluster implements AutoCloseable {
 
     public void awaitReady() {
         for (Node node : nodes()) {
-            Child child = child(node.name());
-            if (node.kind() == Node.Kind.DISKS) {
-                child.awaitListening(node.probe());
-            } else {
-                child.await("become ready", () -> statuses.isHealthy(node));
-            }
+            child(node.name()).await("become ready", () -> statuses.isHealthy(node));
         }
         child(nodes().get(0).name())
                 .await("see a leader lease every agent and switch", () -> statuses.areAllLeased(nodes()));
+    }
+
+    /** Call once the workload's shuffle servers have started. */
+    public void awaitHooks() {
+        nodes().stream().filter(node -> node.kind() == Node.Kind.AGENT).forEach(agent -> child(agent.name())
+                .await(
+                        "meet a hook",
+                        () -> statuses.of(agent).join().path("hooks").asInt() > 0));
     }
 
     /** Whether a controller's status is that of a leader in office. */
@@ -127,7 +130,7 @@ public final class LabCluster implements AutoCloseable {
     /** Writes what each node says of itself now into {@code logs/NAME.status.json}. */
     public void saveStatuses(Path logs) throws IOException {
         for (Node node : nodes()) {
-            if (node.kind() != Node.Kind.DISKS && child(node.name()).isAlive()) {
+            if (child(node.name()).isAlive()) {
                 Files.writeString(
                         logs.resolve(node.name() + ".status.json"),
                         statuses.of(node).join().toPrettyString());

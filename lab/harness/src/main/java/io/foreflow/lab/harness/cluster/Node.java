@@ -8,7 +8,7 @@ import java.nio.file.Path;
  * One process of a cluster, before it starts.
  *
  * @param settings what its configuration file holds: a settings record, or a map
- * @param probe its status port; for disks, which have none, the port that they serve
+ * @param probe its status port
  */
 public record Node(String name, Kind kind, Object settings, Address probe) {
     /** Each is a subcommand of {@code foreflow}. */
@@ -17,8 +17,7 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
         SWITCH("switch"),
         REPORTER("reporter"),
         HEDERA("hedera"),
-        DISKS("disks"),
-        FORWARDER("forwarder"),
+        HARDWARE("hardware"),
         AGENT("agent");
 
         private final String command;
@@ -28,7 +27,7 @@ public record Node(String name, Kind kind, Object settings, Address probe) {
         }
 
         public Jvm jvm(Path config) {
-            if (this == AGENT || this == FORWARDER) {
+            if (this == AGENT) {
                 return Jvm.asShippedAgent(command, "--config", config);
             }
             Jvm jvm = Jvm.foreflow(command, "--config", config).options("-XX:MaxDirectMemorySize=2g");

@@ -4,6 +4,7 @@ import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.lab.harness.cluster.Blueprint;
 import io.foreflow.lab.harness.cluster.LabCluster;
+import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.cluster.Wiring;
 import io.foreflow.lab.harness.faults.Victims.Leader;
 import io.foreflow.lab.harness.launch.Child;
@@ -237,11 +238,15 @@ public final class Events implements AutoCloseable {
     }
 
     private Stream<Child> childrenOf(NodeId node, Target target) {
-        Child own = cluster.child(
-                (node.role() == NodeId.Role.RELAY ? new NodeId(NodeId.Role.AGENT, node.index()) : node).toString());
-        return target.kind() == Target.Kind.MACHINE
-                ? Stream.of(own, cluster.child(Blueprint.disksOf(node.index())), hosts.get(node.index()))
-                : Stream.of(own);
+        String own = (node.role() == NodeId.Role.RELAY ? new NodeId(NodeId.Role.AGENT, node.index()) : node).toString();
+        if (target.kind() != Target.Kind.MACHINE) {
+            return Stream.of(cluster.child(own));
+        }
+        // Under stock a machine has no agent.
+        Stream<Child> agent =
+                cluster.nodes().stream().map(Node::name).filter(own::equals).map(cluster::child);
+        return Stream.concat(
+                agent, Stream.of(cluster.child(Blueprint.hardwareOf(node.index())), hosts.get(node.index())));
     }
 
     /** Its agent starts another within seconds, so that is killed too while the fault lasts. */

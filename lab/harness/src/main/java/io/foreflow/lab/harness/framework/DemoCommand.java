@@ -131,6 +131,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static RunReport measure(Trial trial, Installation installation, Workload workload, Progress progress)
             throws IOException {
         trial.cluster().awaitReady();
+        trial.cluster().awaitHooks();
         progress.say("running " + workload.jobs().size() + " jobs");
         trial.begin(installation.hosts());
         List<JobOutcome> jobs = installation.run(workload.jobs(), job -> progress.say(trial.elapsed(), job + " ended"));

@@ -52,7 +52,7 @@ final class FrameworkOptions {
                     + new Size(hosts * HOST_MEMORY_BYTES).rounded() + " of memory, and this machine has "
                     + new Size(availableBytes).rounded() + " free; use fewer hosts");
         }
-        return framework.layOut(sandbox, scenario, settings);
+        return framework.layOut(sandbox, scenario);
     }
 
     Installation install(Sandbox sandbox, HostLayout layout) {

@@ -41,6 +41,18 @@ public final class HomeFiles {
         Files.write(file, lines);
     }
 
+    /** Writes {@code hosts-NAME} for each host, with which its clients reach the other hosts through the lab. */
+    public static void writeViews(Path directory, HostLayout layout) throws IOException {
+        for (int host = 0; host < layout.hosts(); host++) {
+            int from = host;
+            writeHosts(
+                    directory.resolve("hosts-" + layout.name(host)),
+                    layout,
+                    layout.address(host),
+                    to -> layout.routeAddress(from, to));
+        }
+    }
+
     /** Writes a script that starts a Java program and passes its own arguments on. */
     public static Path writeScript(Path file, Map<String, String> environment, String javaArguments)
             throws IOException {

@@ -77,10 +77,7 @@ public final class LabStatus {
 
     private static List<String> blindSpots(String agent, JsonNode sight) {
         List<String> spots = new ArrayList<>();
-        if (sight.path("opaque_connections").asLong() > 0) {
-            spots.add(agent + " cannot read " + sight.path("opaque_connections") + " connections, as when they are"
-                    + " encrypted: it passes them on untouched, and sees neither their blocks nor their disks.");
-        }
+
         if (sight.path("unresolved_blocks").asLong() > 0) {
             spots.add(
                     agent + " found no file for " + sight.path("unresolved_blocks") + " blocks, which passed ungated.");

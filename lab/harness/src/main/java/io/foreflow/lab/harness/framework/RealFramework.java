@@ -26,9 +26,9 @@ public enum RealFramework {
         };
     }
 
-    HostLayout layOut(Sandbox sandbox, Scenario scenario, Map<String, String> settings) {
+    HostLayout layOut(Sandbox sandbox, Scenario scenario) {
         return switch (this) {
-            case SPARK -> SparkInstallation.layOut(sandbox, scenario, settings);
+            case SPARK -> SparkInstallation.layOut(sandbox, scenario);
             case HADOOP -> new HostLayout(sandbox, scenario, toString(), 0);
             case YARN -> new HostLayout(sandbox, scenario, toString(), 1);
         };

@@ -6,7 +6,6 @@ import io.foreflow.common.settings.Scalars;
 import io.foreflow.lab.harness.cluster.Blueprint;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.cluster.LabCluster;
-import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.scenario.Policy;
@@ -78,7 +77,6 @@ public final class UpCommand implements Callable<Integer> {
             try (LabCluster cluster = LabCluster.start(sandbox, layout, policy)) {
                 installation.awaitReady();
                 List<LabDirectory.Member> members = cluster.nodes().stream()
-                        .filter(node -> node.kind() != Node.Kind.DISKS)
                         .map(node -> new LabDirectory.Member(node.name(), node.kind(), node.probe()))
                         .toList();
                 String howToSubmit = installation.howToSubmit();

@@ -4,6 +4,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
 import io.foreflow.lab.contract.ReplayConfig;
 import io.foreflow.lab.harness.cluster.HostLayout;
+import io.foreflow.lab.harness.cluster.ServerOptions;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.Scenario;
@@ -28,7 +29,8 @@ public final class ReplayHosts {
                 layout.name(host),
                 scenario,
                 driver,
-                layout.server(host),
+                new Address(layout.address(host), layout.shufflePort()),
+                HostLayout.SERVER_THREADS,
                 IntStream.range(0, layout.hosts())
                         .mapToObj(to -> new Address(layout.routeAddress(host, to), layout.shufflePort()))
                         .toList(),
@@ -57,7 +59,7 @@ public final class ReplayHosts {
     }
 
     /** Spark's client holds each open fetch's whole block, and a copy while it is checked. */
-    public static Jvm jvm(Path config, Scenario scenario) {
+    public static Jvm jvm(Path config, Scenario scenario, ServerOptions server) {
         long buffersBytes = largestBlockBytes(scenario)
                 * scenario.cluster().reduceSlots()
                 * scenario.framework().parallelFetches();
@@ -68,6 +70,7 @@ public final class ReplayHosts {
                         "-Xmn24m",
                         "-XX:MaxDirectMemorySize=" + limitBytes,
                         "-Dorg.slf4j.simpleLogger.log.org.apache.spark=off")
+                .options(server.toJvm())
                 .arguments(config);
     }
 }

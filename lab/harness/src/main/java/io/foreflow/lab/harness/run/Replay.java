@@ -49,7 +49,7 @@ record Replay(
                 List<Child> hosts = startHosts(
                         sandbox, layout, address, trial.cluster().files().history());
                 trial.cluster().awaitReady();
-                warmUp(driver, hosts);
+                warmUp(trial, driver, hosts);
                 ListedNight listing = new ListedNight(
                         trial.cluster(),
                         scenario,
@@ -74,16 +74,17 @@ record Replay(
             String name = ReplayHosts.nameOf(host);
             Path config = SettingsWriter.write(
                     directory.resolve(name + ".yaml"), ReplayHosts.config(layout, host, scenarioFile, driver, history));
-            hosts.add(sandbox.start(name, ReplayHosts.jvm(config, scenario)));
+            hosts.add(sandbox.start(name, ReplayHosts.jvm(config, scenario, layout.serverOptions(host))));
         }
         return hosts;
     }
 
-    private static void warmUp(DriverServer driver, List<Child> hosts) {
+    private static void warmUp(Trial trial, DriverServer driver, List<Child> hosts) {
         for (int host = 0; host < hosts.size(); host++) {
             int number = host;
             hosts.get(host).await("join the driver", () -> driver.hasJoined(number));
         }
+        trial.cluster().awaitHooks();
         driver.startWarmUp();
         hosts.get(0).await("finish the warm-up job", driver::isWarm);
     }

@@ -4,16 +4,17 @@ import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.lab.harness.cluster.Node;
+import io.foreflow.lab.harness.cluster.ServerOptions;
 import io.foreflow.lab.scenario.Policy;
 import java.util.List;
 import java.util.Optional;
 
 /** What one machine runs. Each node's own settings are in {@code NAME.yaml} beside this file. */
 public record MachineConfig(
-        @Setting("Its controllers, switches, disks and agents.")
+        @Setting("Its controllers, switches, emulated hardware and agents.")
         List<Member> nodes,
 
-        @Setting("The numbers of its replay hosts.") List<Integer> hosts,
+        @Setting("Its replay hosts.") List<Host> hosts,
 
         @Setting("Present on the one machine that drives the night.")
         Optional<Driving> driver) {
@@ -40,6 +41,11 @@ public record MachineConfig(
             return new Node(name, kind, name + ".yaml", probe);
         }
     }
+
+    /** One replay host. */
+    public record Host(
+            @Setting("Its number.") int number,
+            @Setting("What its shuffle server needs.") ServerOptions server) {}
 
     /** The driver's settings. */
     public record Driving(

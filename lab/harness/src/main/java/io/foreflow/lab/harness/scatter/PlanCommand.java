@@ -107,10 +107,8 @@ final class PlanCommand implements Callable<Integer> {
                 policy,
                 new Address(driver, machines.port()),
                 machines.tls(Message.DRIVER).orElseThrow(),
-                blueprint.nodes().stream()
-                        .filter(node -> node.kind() != Node.Kind.DISKS)
-                        .map(Member::of)
-                        .toList());
+                blueprint.nodes().stream().map(Member::of).toList());
+
         Authority authority = Authority.in(out.resolve("authority"));
         for (String machine : all) {
             Folder folder = new Folder(Files.createDirectories(out.resolve("machines/" + machine)), authority);
@@ -129,11 +127,11 @@ final class PlanCommand implements Callable<Integer> {
         List<Member> members = new ArrayList<>();
         List<Integer> ownHosts = new ArrayList<>();
         for (Node node : blueprint.nodes()) {
-            NodeId id = NodeId.parse(node.name().replace("disks", "agent")).orElseThrow();
+            NodeId id = NodeId.parse(node.name().replace("hardware", "agent")).orElseThrow();
             if (layout.places().machineOf(id).equals(machine)) {
                 members.add(Member.of(node));
                 folder.add(node.name(), node.settings(), id);
-                if (node.kind() == Node.Kind.DISKS) {
+                if (node.kind() == Node.Kind.HARDWARE) {
                     ownHosts.add(id.index());
                 }
             }
@@ -155,7 +153,12 @@ final class PlanCommand implements Callable<Integer> {
         }
         SettingsWriter.write(
                 folder.path.resolve(MachineConfig.FILE),
-                new MachineConfig(members, ownHosts, drives ? Optional.of(driving) : Optional.empty()));
+                new MachineConfig(
+                        members,
+                        ownHosts.stream()
+                                .map(host -> new MachineConfig.Host(host, layout.serverOptions(host)))
+                                .toList(),
+                        drives ? Optional.of(driving) : Optional.empty()));
     }
 
     /** One machine's files. It gets the keys of its own nodes, and no others. */

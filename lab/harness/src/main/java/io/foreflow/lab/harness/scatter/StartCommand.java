@@ -61,8 +61,8 @@ final class StartCommand implements Callable<Integer> {
         Scenario scenario = Scenario.read(folder.resolve(MachineConfig.SCENARIO));
         new FabricAdmin(folder.resolve(MachineConfig.FABRIC));
         try (Sandbox sandbox = Sandbox.open(0)) {
-            for (int host : machine.hosts()) {
-                startHost(sandbox, ReplayHosts.nameOf(host), scenario);
+            for (MachineConfig.Host host : machine.hosts()) {
+                startHost(sandbox, host, scenario);
             }
             for (MachineConfig.Member node : machine.nodes()) {
                 start(sandbox, node.name(), node.kind().jvm(folder.resolve(node.name() + ".yaml")));
@@ -78,14 +78,15 @@ final class StartCommand implements Callable<Integer> {
         }
     }
 
-    private void startHost(Sandbox sandbox, String name, Scenario scenario) throws IOException {
+    private void startHost(Sandbox sandbox, MachineConfig.Host host, Scenario scenario) throws IOException {
+        String name = ReplayHosts.nameOf(host.number());
         Path file = folder.resolve(name + ".yaml");
         ReplayConfig config = SettingsFile.read(file, ReplayConfig.class).value();
         Files.createDirectories(config.logs());
         for (Path disk : config.disks()) {
             Files.createDirectories(disk);
         }
-        start(sandbox, name, ReplayHosts.jvm(file, scenario));
+        start(sandbox, name, ReplayHosts.jvm(file, scenario, host.server()));
     }
 
     private void start(Sandbox sandbox, String name, Jvm jvm) throws IOException {

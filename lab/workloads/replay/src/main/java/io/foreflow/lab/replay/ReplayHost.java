@@ -30,14 +30,12 @@ public final class ReplayHost {
     private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long CONNECT_RETRY_MILLIS = 200;
 
-    /** Spark's defaults, but for fewer threads, and no search for links in the path of every block. */
+    /** Spark's defaults, but for the threads, and no search for links in the path of every block. */
     private static final Map<String, String> SPARK_SETTINGS = Map.of(
             "spark.shuffle.io.mode",
             "NIO",
             "spark.shuffle.service.verifyBlockPathsAtRead",
             "false",
-            "spark.shuffle.io.serverThreads",
-            "1",
             "spark.shuffle.io.clientThreads",
             "1");
 
@@ -54,7 +52,9 @@ public final class ReplayHost {
     private ReplayHost(ReplayConfig config) throws IOException {
         this.config = config;
         this.script = Script.of(Scenario.read(config.scenario()));
-        TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(SPARK_SETTINGS));
+        Map<String, String> settings = new HashMap<>(SPARK_SETTINGS);
+        settings.put("spark.shuffle.io.serverThreads", Integer.toString(config.serverThreads()));
+        TransportConf conf = new TransportConf("shuffle", new MapConfigProvider(settings));
         this.service = new ShuffleService(conf);
         this.client = new ShuffleClient(conf, config.routes(), meter, threads);
         this.services = new JobExecutor.Services(

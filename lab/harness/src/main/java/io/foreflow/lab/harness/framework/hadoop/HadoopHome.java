@@ -48,6 +48,7 @@ final class HadoopHome {
                 + " -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-UsePerfData -Xms64m";
         HomeFiles.linkJars("lab/workloads/hadoop", sandbox.directory("hadoop/jars"));
         HomeFiles.writeHosts(home.resolve("hosts"), layout, HomeFiles.LOOPBACK, layout::address);
+        HomeFiles.writeViews(home, layout);
         HadoopSettings settings = new HadoopSettings(sandbox, layout, jars);
         writeConfiguration(OUTSIDE, settings.forAll(), overrides);
         for (int host = 0; host < layout.hosts(); host++) {
@@ -63,7 +64,8 @@ final class HadoopHome {
     }
 
     Jvm on(int host, String mainClass) {
-        return jvm(layout.name(host), mainClass);
+        return jvm(layout.name(host), mainClass)
+                .options(layout.serverOptions(host).toJvm());
     }
 
     /** Writes a stand-in for {@code hadoop jar}, and returns its path. */

@@ -1,6 +1,5 @@
 package io.foreflow.lab.harness.framework.hadoop;
 
-import io.foreflow.common.settings.Address;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.launch.Sandbox;
 import io.foreflow.lab.scenario.Scenario;
@@ -37,16 +36,10 @@ final class HadoopSettings {
         return new TreeMap<>(settings);
     }
 
-    /** The proxy in the containers' options is all that it takes to send their fetches through the host's agent. */
     Map<String, Object> forHost(int host, String javaOptions) {
         Map<String, Object> own = forAll();
         String name = layout.name(host);
-        Address proxy = layout.proxy(host);
-        own.put(
-                "yarn.nodemanager.admin-env.JAVA_TOOL_OPTIONS",
-                "%s -Dhttp.proxyHost=%s -Dhttp.proxyPort=%d -Dhttps.proxyHost=%2$s -Dhttps.proxyPort=%3$d"
-                        .formatted(javaOptions, proxy.host(), proxy.port()));
-        own.put("mapreduce.shuffle.port", layout.mapReduceServer(host).port());
+        own.put("yarn.nodemanager.admin-env.JAVA_TOOL_OPTIONS", javaOptions);
         own.put("yarn.nodemanager.hostname", name);
         for (String service : List.of("address", "localizer.address", "webapp.address")) {
             own.put("yarn.nodemanager." + service, name + ":" + sandbox.port());
@@ -113,6 +106,12 @@ final class HadoopSettings {
             settings.put("mapreduce." + task + ".speculative", false);
         }
         settings.put("mapreduce.task.io.sort.mb", 32);
+        settings.put("mapreduce.shuffle.port", layout.mapReducePort());
+        settings.put("mapreduce.shuffle.max.threads", HostLayout.SERVER_THREADS);
+        // Only reducers go through the fabric. The NodeManager puts its own name in.
+        settings.put(
+                "mapreduce.admin.reduce.child.java.opts",
+                "-Djdk.net.hosts.file=" + sandbox.directory("hadoop").resolve("hosts-{{NM_HOST}}"));
         settings.put(
                 "mapreduce.job.reduce.slowstart.completedmaps",
                 scenario.framework().slowstart());
@@ -120,7 +119,7 @@ final class HadoopSettings {
                 "mapreduce.reduce.shuffle.parallelcopies", scenario.framework().parallelFetches());
     }
 
-    /** What docs/hadoop.md advises, so that an agent's restart costs seconds. Every policy gets it. */
+    /** So that a host's or a switch's outage costs seconds. Every policy gets it. */
     private void addQuickRecovery() {
         settings.put("mapreduce.reduce.shuffle.connect.timeout", 5000);
         settings.put("mapreduce.reduce.shuffle.fetch.retry.enabled", true);

@@ -73,17 +73,10 @@ final class SparkHome {
                         .map(entry -> entry.getKey() + " " + entry.getValue())
                         .toList());
         HomeFiles.writeHosts(home.resolve("hosts"), layout, LOOPBACK, layout::address);
-        for (int host = 0; host < layout.hosts(); host++) {
-            int from = host;
-            HomeFiles.writeHosts(
-                    home.resolve("hosts-" + layout.name(host)),
-                    layout,
-                    layout.address(host),
-                    to -> layout.routeAddress(from, to));
-        }
+        HomeFiles.writeViews(home, layout);
     }
 
-    static boolean usesShuffleService(Map<String, ?> overrides) {
+    private static boolean usesShuffleService(Map<String, ?> overrides) {
         return !"false".equalsIgnoreCase(String.valueOf(overrides.get(SERVICE_ENABLED)));
     }
 
@@ -109,9 +102,15 @@ final class SparkHome {
         return jvm(mainClass, "hosts", "localhost", LOOPBACK);
     }
 
-    /** A process on a host. Its children inherit its view of the other hosts. */
+    /** A process on a host. Its children inherit its view of the other hosts, and with no shuffle service, what a server needs. */
     Jvm on(int host, String mainClass) {
-        return jvm(mainClass, "hosts-" + layout.name(host), layout.name(host), layout.address(host));
+        String hostsFile = "hosts-" + layout.name(host);
+        Jvm jvm = jvm(mainClass, hostsFile, layout.name(host), layout.address(host));
+        String[] serving = layout.serverOptions(host).toJvm();
+        return usesShuffleService(settings)
+                ? jvm.options(serving)
+                : jvm.environment(
+                        "JAVA_TOOL_OPTIONS", toolOptions(hostsFile) + " '" + String.join("' '", serving) + "'");
     }
 
     /** Writes a stand-in for the script that Spark's own distribution has, and says how to use it. */
@@ -132,7 +131,7 @@ final class SparkHome {
         byte[] secret = new byte[32];
         new SecureRandom().nextBytes(secret);
         Map<String, Object> settings = new TreeMap<>();
-        // The shuffle service listens on every interface, and has no setting to stop it.
+        // Any user of this machine can reach the daemons.
         settings.put("spark.authenticate", true);
         settings.put("spark.authenticate.secret", HexFormat.of().formatHex(secret));
         settings.put("spark.master.rest.enabled", false);
@@ -144,6 +143,9 @@ final class SparkHome {
         settings.put(SERVICE_ENABLED, true);
         settings.put("spark.shuffle.service.port", layout.shufflePort());
         settings.put("spark.shuffle.service.db.enabled", false);
+        // The shim stands beneath Java's own sockets, and not beneath Netty's native ones.
+        settings.put("spark.shuffle.io.mode", "NIO");
+        settings.put("spark.shuffle.io.serverThreads", HostLayout.SERVER_THREADS);
         // A second application's executor takes the next port.
         settings.put(
                 "spark.blockManager.port", usesService ? layout.plainPorts().get(0) : layout.shufflePort());
@@ -187,8 +189,12 @@ final class SparkHome {
                 "SPARK_LOCAL_HOSTNAME",
                 name,
                 "JAVA_TOOL_OPTIONS",
-                "-Djava.net.preferIPv4Stack=true -Djdk.net.hosts.file=" + home.resolve(hostsFile)));
+                toolOptions(hostsFile)));
         return all;
+    }
+
+    private String toolOptions(String hostsFile) {
+        return "-Djava.net.preferIPv4Stack=true -Djdk.net.hosts.file=" + home.resolve(hostsFile);
     }
 
     private static String[] moduleOptions() {

@@ -51,9 +51,8 @@ public final class SparkInstallation implements Installation {
         }
     }
 
-    public static HostLayout layOut(Sandbox sandbox, Scenario scenario, Map<String, String> settings) {
-        HostLayout layout = new HostLayout(sandbox, scenario, "spark", EXECUTORS_PER_HOST);
-        return SparkHome.usesShuffleService(settings) ? layout : layout.withServersOnShufflePort();
+    public static HostLayout layOut(Sandbox sandbox, Scenario scenario) {
+        return new HostLayout(sandbox, scenario, "spark", EXECUTORS_PER_HOST);
     }
 
     @Override
@@ -86,7 +85,6 @@ public final class SparkInstallation implements Installation {
         String disks = layout.disks(host).stream().map(Path::toString).collect(Collectors.joining(","));
         return home.on(host, "org.apache.spark.deploy.worker.Worker")
                 .environment("SPARK_LOCAL_DIRS", disks)
-                .options("-Dspark.shuffle.service.port=" + layout.server(host).port())
                 .arguments("--host", layout.name(host), "--port", 0, "--webui-port", 0)
                 .arguments("--cores", layout.scenario().cluster().reduceSlots(), "--memory", EXECUTORS_PER_HOST + "g")
                 .arguments("--work-dir", layout.logs(host), "spark://" + address);

@@ -57,7 +57,6 @@ public final class SparkOnYarn {
                 settings.put(name, value);
             }
         });
-        settings.put("spark.shuffle.service.port", layout.server(host).port());
         settings.put("yarn.nodemanager.aux-services", "mapreduce_shuffle,spark_shuffle");
         settings.put(SERVICE + "class", "io.foreflow.lab.spark.ShuffleAuxiliaryService");
         settings.put(SERVICE + "classpath", SparkHome.jarsIn(sandbox));
