@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cache server on this machine. It is sent lines of {@code read ID OFFSET LENGTH PATH} and {@code drop OFFSET LENGTH
- * PATH}, answers {@code done ID} or {@code refused ID}, and drops everything when the connection closes.
+ * PATH}, and answers {@code done ID}, {@code cached ID} or {@code refused ID}.
  */
 final class RemoteCache implements Cache {
     private static final int ANSWER_MAX_BYTES = 64;
@@ -94,7 +94,12 @@ final class RemoteCache implements Cache {
             if (read == null) {
                 context.close();
             } else {
-                read.complete(answer.startsWith("done ") ? Load.Outcome.FROM_DISK : Load.Outcome.FAILED);
+                read.complete(
+                        switch (answer.split(" ", 2)[0]) {
+                            case "done" -> Load.Outcome.FROM_DISK;
+                            case "cached" -> Load.Outcome.WAS_CACHED;
+                            default -> Load.Outcome.FAILED;
+                        });
             }
         }
     }
