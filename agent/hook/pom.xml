@@ -18,6 +18,7 @@
     <maven.compiler.testRelease>17</maven.compiler.testRelease>
     <!-- The older line, which the hook is compiled against. -->
     <spark3.version>3.5.5</spark3.version>
+    <netty3.version>3.10.6.Final</netty3.version>
   </properties>
 
   <dependencies>
@@ -54,6 +55,36 @@
       <artifactId>spark-network-yarn_2.12</artifactId>
       <version>${spark3.version}</version>
       <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty</artifactId>
+      <version>${netty3.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-common</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-yarn-api</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
@@ -102,7 +133,7 @@
             <configuration>
               <testRelease>8</testRelease>
               <testIncludes>
-                <testInclude>**/rig/ServiceMain.java</testInclude>
+                <testInclude>**/rig/*Main.java</testInclude>
               </testIncludes>
               <outputDirectory>${project.build.directory}/server-classes</outputDirectory>
               <proc>none</proc>
@@ -125,6 +156,36 @@
             <configuration>
               <includeScope>provided</includeScope>
               <outputFile>${project.build.directory}/spark3.classpath</outputFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>older-shuffle-handlers</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/hadoop</outputDirectory>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.apache.hadoop</groupId>
+                  <artifactId>hadoop-mapreduce-client-shuffle</artifactId>
+                  <version>2.10.2</version>
+                  <destFileName>2.10.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.hadoop</groupId>
+                  <artifactId>hadoop-mapreduce-client-shuffle</artifactId>
+                  <version>3.3.6</version>
+                  <destFileName>3.3.jar</destFileName>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.netty</groupId>
+                  <artifactId>netty</artifactId>
+                  <version>${netty3.version}</version>
+                  <destFileName>netty.jar</destFileName>
+                </artifactItem>
+              </artifactItems>
             </configuration>
           </execution>
         </executions>

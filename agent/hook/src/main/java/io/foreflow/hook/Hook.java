@@ -2,13 +2,14 @@ package io.foreflow.hook;
 
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Link;
+import io.foreflow.hook.hadoop.Hadoop;
 import io.foreflow.hook.protocol.Door;
 import io.foreflow.hook.spark.Spark;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
 import java.nio.file.Path;
 import java.nio.file.Paths;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ public final class Hook {
     }
 
     private static void start(Path directory, Instrumentation jvm) throws Exception {
-        List<Server> servers = Collections.singletonList(new Spark());
+        List<Server> servers = Arrays.asList(new Spark(), Hadoop.ON_NETTY_3, Hadoop.ON_NETTY_4);
         File jar = new File(
                 Hook.class.getProtectionDomain().getCodeSource().getLocation().toURI());
         long budgetBytes = Math.min(BUDGET_BYTES_MAX, Runtime.getRuntime().maxMemory() / HEAP_SHARE);

@@ -31,7 +31,8 @@ final class LinkedLoader extends ClassLoader {
                 return name.substring(0, name.length() - BASE_CHANNEL.length()).replace('.', '/');
             }
         }
-        throw new IllegalStateException(channel + " is not a channel of Netty 4");
+        // Netty 3, which no server shades.
+        return "";
     }
 
     /** The parent can see the hook's jar too, and would give the class as it was compiled. */

@@ -12,9 +12,7 @@ import io.foreflow.hook.rig.Reducer;
 import io.foreflow.hook.rig.Shuffle;
 import io.foreflow.hook.rig.Shuffle.Fetch;
 import io.foreflow.hook.rig.Wiretap;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +88,7 @@ class EncryptionIT extends OnHost {
             }
             case "tls" -> {
                 settings.put("spark.ssl.rpc.enabled", "true");
-                String store = keyStore();
+                String store = host.keyStore();
                 List.of("keyStore", "trustStore").forEach(name -> settings.put("spark.ssl.rpc." + name, store));
                 List.of("keyStorePassword", "keyPassword", "trustStorePassword")
                         .forEach(name -> settings.put("spark.ssl.rpc." + name, "password"));
@@ -98,15 +96,5 @@ class EncryptionIT extends OnHost {
             default -> {}
         }
         return settings;
-    }
-
-    private String keyStore() throws Exception {
-        String store = home.resolve("keys.p12").toString();
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin/keytool").toString());
-        command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost", "-ext", "san=ip:127.0.0.1"));
-        command.addAll(List.of("-keystore", store, "-storepass", "password"));
-        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-        return store;
     }
 }

@@ -55,9 +55,12 @@ class LoadingIT extends OnHost {
 
     @Test
     void worksInYarnShuffleServiceInARealNodeManager() throws Exception {
-        host.startNodeManager();
+        MockAgent agent = host.startNodeManager().agent();
 
-        assertThatItSchedules(host.agent());
+        assertThatItSchedules(agent);
+        assertThat(agent.awaitHeard("serving", 2))
+                .map(serving -> serving.fields().get(0))
+                .containsExactlyInAnyOrder("spark", "hadoop");
     }
 
     @ParameterizedTest

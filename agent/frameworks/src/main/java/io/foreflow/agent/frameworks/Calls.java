@@ -25,6 +25,9 @@ public interface Calls {
         void recall(Consumer<List<Block>> then);
     }
 
+    /** The hook of one of the host's own servers has begun, or has ceased, to tell of that server's calls. */
+    default void hooked(boolean begun) {}
+
     /** A call that opens no stream, such as an executor's registration. Pass on only what a server's own user reports. */
     void accepted(byte[] call);
 

@@ -14,9 +14,6 @@ public interface Connection {
 
     Future<?> schedule(Runnable task, long delayNanos);
 
-    /** Hands a held request to the server, which may answer before this returns. */
-    void pass(Object request);
-
     /** Only a mark of 0 is ever set from another thread than the connection's. */
     void mark(int dscp) throws Exception;
 }

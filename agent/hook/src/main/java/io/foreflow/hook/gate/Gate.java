@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class Gate {
 
     private final Book book;
     private final Connection connection;
+    private final Consumer<Object> onward;
     private final Runnable signOfLife;
     private final InetSocketAddress server;
     private final InetSocketAddress client;
@@ -51,8 +53,12 @@ public final class Gate {
     private long alarmNanos;
     private boolean over;
 
-    /** The sign of life resets the client's timeout, which the server cannot know, and reads nothing from a disk. */
-    public Gate(Book book, String framework, Connection connection, Runnable signOfLife) {
+    /**
+     * @param onward takes each held request as its wait ends. The server may answer before that returns
+     * @param signOfLife resets the client's timeout, which the server cannot know, and reads nothing from a disk
+     */
+    public Gate(Book book, String framework, Connection connection, Consumer<Object> onward, Runnable signOfLife) {
+        this.onward = onward;
         this.signOfLife = signOfLife;
         this.book = book;
         this.framework = framework;
@@ -81,8 +87,7 @@ public final class Gate {
         Stream stream = open(key);
         if (stream != null && (chunk != stream.asked || chunk >= stream.chunks)) {
             // No client of Spark's or Hadoop's does this. The server will make of it what it would have.
-            holds.passThrough(stream, Integer.MAX_VALUE, Reason.ORDER);
-            end(stream);
+            letGo(key);
         }
         if (stream == null || stream.ended) {
             makeWay(inLine);
@@ -118,6 +123,15 @@ public final class Gate {
         return true;
     }
 
+    /** Sends all that is held of a stream on, and follows it no further. */
+    public void letGo(long key) {
+        Stream stream = open(key);
+        if (stream != null) {
+            holds.passThrough(stream, Integer.MAX_VALUE, Reason.ORDER);
+            end(stream);
+        }
+    }
+
     /** A request that is of no known stream is about to go to the server. */
     public void makeWay(boolean inLine) {
         if (inLine) {
@@ -143,10 +157,15 @@ public final class Gate {
         return !holds.isEmpty();
     }
 
+    /** It never throws. */
     public void closed() {
-        mark.forget();
-        holds.takeAll();
-        finish();
+        try {
+            mark.forget();
+            holds.takeAll();
+            finish();
+        } catch (Throwable e) {
+            standAside(e, null);
+        }
     }
 
     /** Lets everything go but the request that the caller has in hand, and leaves the connection alone from now on. */
@@ -154,7 +173,7 @@ public final class Gate {
         over = true;
         for (Held held : holds.takeAll()) {
             if (held.request != inHand) {
-                connection.pass(held.request);
+                onward.accept(held.request);
             }
         }
         try {
@@ -289,7 +308,7 @@ public final class Gate {
             }
         } finally {
             // It is in no queue any more, so nothing else would send it.
-            connection.pass(held.request);
+            onward.accept(held.request);
         }
     }
 

@@ -105,10 +105,15 @@ public final class Link {
     }
 
     private static void startThread(String name, Runnable task) {
+        newThread(name, task).start();
+    }
+
+    /** One that neither keeps the server alive nor can end it. */
+    public static Thread newThread(String name, Runnable task) {
         Thread thread = new Thread(task, name);
         thread.setDaemon(true);
         // A NodeManager's own handler halts the JVM on an Error.
         thread.setUncaughtExceptionHandler((dead, cause) -> {});
-        thread.start();
+        return thread;
     }
 }

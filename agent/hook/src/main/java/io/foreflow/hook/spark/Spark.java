@@ -2,8 +2,6 @@ package io.foreflow.hook.spark;
 
 import io.foreflow.hook.Server;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Properties;
 import java.util.regex.Pattern;
 
 /** Spark's shuffle server, which is the same code in the standalone service, in a NodeManager and in an executor. */
@@ -34,17 +32,8 @@ public final class Spark implements Server {
 
     @Override
     public String knownVersion(ClassLoader loader) throws IOException {
-        Properties build = new Properties();
-        // Unlike the manifest, this file survives in the jar that Spark builds for NodeManagers.
-        for (String scala : new String[] {"2.12", "2.13"}) {
-            try (InputStream in = loader.getResourceAsStream(
-                    "META-INF/maven/org.apache.spark/spark-network-common_" + scala + "/pom.properties")) {
-                if (in != null) {
-                    build.load(in);
-                }
-            }
-        }
-        String version = build.getProperty("version", "of no stated version");
+        String version = Server.versionOf(
+                loader, "org.apache.spark/spark-network-common_2.12", "org.apache.spark/spark-network-common_2.13");
         if (!KNOWN.matcher(version).matches()) {
             throw new IOException("this is Spark " + version + ", and the hook knows 3.5 and 4");
         }

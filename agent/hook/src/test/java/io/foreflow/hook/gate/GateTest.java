@@ -38,7 +38,7 @@ class GateTest {
         long elapsedNanos;
         final Book book = new Book(BUDGET_BYTES, () -> startNanos + elapsedNanos, message -> {});
         int signsOfLife;
-        final Gate gate = new Gate(book, "spark", this, () -> signsOfLife++);
+        final Gate gate = new Gate(book, "spark", this, this::pass, () -> signsOfLife++);
         Lease lease;
         int arrivals;
         int dscp;
@@ -126,8 +126,7 @@ class GateTest {
             return alarm.task;
         }
 
-        @Override
-        public void pass(Object passed) {
+        void pass(Object passed) {
             Request request = (Request) passed;
             served.add(request);
             Gate.Answer answer = gate.answering(request.key, request.chunk);

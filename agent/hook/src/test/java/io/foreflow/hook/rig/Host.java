@@ -1,12 +1,17 @@
 package io.foreflow.hook.rig;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +21,9 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 
 /** One test's shuffle server, with its files, agents and reducers. {@code -Dserver.java=HOME} runs it on another Java. */
 public final class Host implements AutoCloseable {
@@ -30,6 +38,7 @@ public final class Host implements AutoCloseable {
     private Map<String, String> settings;
     private Jvm server;
     private int port;
+    private SocketFactory sockets = SocketFactory.getDefault();
 
     public Host(Path home) {
         this.home = home;
@@ -69,7 +78,66 @@ public final class Host implements AutoCloseable {
         return register();
     }
 
-    /** A real NodeManager, with Spark 3's {@code YarnShuffleService} shaded and in a class loader of its own. */
+    /** A hooked ShuffleHandler. Its settings are given as {@code -D} options. */
+    public Host start(HadoopLine hadoop, boolean encrypted, String... options) throws Exception {
+        List<String> arguments = new ArrayList<>(List.of(options));
+        arguments.addAll(List.of(hookOption(JAR), "-Dmapreduce.shuffle.ssl.enabled=" + encrypted));
+        if (encrypted) {
+            String store = keyStore();
+            String property = "<property><name>ssl.server.keystore.%s</name><value>%s</value></property>";
+            Files.writeString(
+                    home.resolve("ssl-server.xml"),
+                    "<configuration>" + property.formatted("location", store)
+                            + property.formatted("password", "password") + "</configuration>");
+            TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+            trust.init(KeyStore.getInstance(new File(store), "password".toCharArray()));
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            sockets = context.getSocketFactory();
+        }
+        return startShuffleHandler(home + ":" + hadoop.classPath(), arguments);
+    }
+
+    public Host startShuffleHandler(String classPath, List<String> options) throws IOException {
+        List<String> arguments = new ArrayList<>(options);
+        arguments.addAll(List.of(
+                "-Dmapreduce.shuffle.max.threads=2",
+                // A collection would close the files that the hook had leaked.
+                "-Xms256m",
+                "-Xmn200m",
+                "-cp",
+                classPath + ":target/server-classes",
+                "io.foreflow.hook.rig.ShuffleHandlerMain",
+                home.resolve("local").toString(),
+                MapOutputs.SECRET));
+        server = own(new Jvm(System.getProperty("hadoop.java", OWN_JAVA), arguments, home.resolve("server.log")));
+        port = Integer.parseInt(server.line());
+        return this;
+    }
+
+    public MapOutputs mapOutputs(int maps, int blockBytes) throws IOException {
+        return new MapOutputs(home.resolve("local"), maps, blockBytes).write();
+    }
+
+    /** Its buffer is small, so that a reader that stops soon holds the server back. */
+    public Fetcher fetcher() throws IOException {
+        Socket socket = sockets.createSocket();
+        socket.setReceiveBufferSize(128 << 10);
+        socket.connect(new InetSocketAddress("127.0.0.1", port));
+        return own(new Fetcher(socket));
+    }
+
+    /** Makes a key for the loopback address, in a store whose password is {@code password}. */
+    public String keyStore() throws Exception {
+        String store = home.resolve("keys.p12").toString();
+        List<String> command = new ArrayList<>(List.of(OWN_JAVA + "/bin/keytool"));
+        command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-dname", "CN=localhost", "-ext", "san=ip:127.0.0.1"));
+        command.addAll(List.of("-keystore", store, "-storepass", "password"));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        return store;
+    }
+
+    /** A real NodeManager with its ShuffleHandler, and with Spark 3's {@code YarnShuffleService} shaded and in a class loader of its own. */
     public Host startNodeManager() throws Exception {
         line = Line.SPARK_3;
         settings = Map.of();
@@ -93,7 +161,8 @@ public final class Host implements AutoCloseable {
                         "yarn.nodemanager.webapp.address=127.0.0.1:0",
                         "yarn.nodemanager.local-dirs=" + home.resolve("local"),
                         "yarn.nodemanager.log-dirs=" + home.resolve("logs"),
-                        "yarn.nodemanager.aux-services=spark_shuffle",
+                        "yarn.nodemanager.aux-services=mapreduce_shuffle,spark_shuffle",
+                        "mapreduce.shuffle.port=0",
                         "yarn.nodemanager.aux-services.spark_shuffle.class=org.apache.spark.network.yarn.YarnShuffleService",
                         "yarn.nodemanager.aux-services.spark_shuffle.classpath="
                                 + ShadedSpark.classPath(home.resolve("yarn.jar")),
@@ -154,9 +223,18 @@ public final class Host implements AutoCloseable {
         return agent;
     }
 
+    /** Returns once the server's one connection has the mark. */
+    public void mark(MockAgent agent, int dscp) {
+        long connection = agent.awaitHeard("connected", 1).get(0).number(0);
+        await().atMost(Duration.ofMinutes(1)).until(() -> {
+            agent.orders().mark(connection, dscp);
+            return dscp() == dscp;
+        });
+    }
+
     /** The DSCP that the kernel puts on the IPv4 packets of the server's one connection. */
     public int dscp() throws IOException {
-        Process ss = new ProcessBuilder("ss", "-Htn", "--tos", "state", "established", "sport = :" + port).start();
+        Process ss = new ProcessBuilder("ss", "-Htn", "--tos", "state", "connected", "sport = :" + port).start();
         String sockets = String.join("\n", ss.inputReader().lines().toList());
         Matcher tos = Pattern.compile("tos:(\\w+)").matcher(sockets);
         if (!tos.find()) {

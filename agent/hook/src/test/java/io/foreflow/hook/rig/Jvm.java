@@ -44,6 +44,13 @@ public final class Jvm implements AutoCloseable {
         return process.pid();
     }
 
+    public List<String> openFiles() throws IOException {
+        Process list = new ProcessBuilder("find", "/proc/" + pid() + "/fd", "-printf", "%l\\n")
+                .redirectError(Redirect.DISCARD)
+                .start();
+        return list.inputReader(UTF_8).lines().toList();
+    }
+
     public void signal(String name) throws Exception {
         assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid())
                         .start()

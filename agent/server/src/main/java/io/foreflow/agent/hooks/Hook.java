@@ -12,9 +12,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -46,6 +48,7 @@ final class Hook implements HookListener {
     /** For answers that belong to no labelled stream. */
     private final ConnectionMeter unlabelled;
 
+    private final Set<Calls> served = new HashSet<>();
     private final Long2ObjectMap<Client> clients = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<HookedStream> streams = new Long2ObjectOpenHashMap<>();
     /** Of this batch. While nothing is held, most of them end within it, and need no order. */
@@ -91,8 +94,12 @@ final class Hook implements HookListener {
 
     @Override
     public void serving(String framework, String version) {
-        if (session.adapter().callsOf(framework).isPresent()) {
+        Optional<Calls> calls = session.adapter().callsOf(framework);
+        if (calls.isPresent()) {
             state.serving(framework, version);
+            if (guest.isEmpty() && served.add(calls.get())) {
+                calls.get().hooked(true);
+            }
         } else {
             state.stoodAside(framework, true, "the agent is not set to watch this framework's files");
         }
@@ -248,6 +255,7 @@ final class Hook implements HookListener {
             disconnected(connection);
         }
         closed = true;
+        served.forEach(calls -> calls.hooked(false));
         recovery.close();
         unlabelled.closed();
         memory.giveAll();

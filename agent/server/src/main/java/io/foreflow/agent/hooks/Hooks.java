@@ -1,7 +1,6 @@
 package io.foreflow.agent.hooks;
 
 import io.foreflow.agent.frameworks.Allowance;
-import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
@@ -31,8 +30,8 @@ public final class Hooks {
     /** So that a lease outlasts a turn of the loop, or a collection, of over 100 ms. */
     static final long RENEWAL_NANOS = 25_000_000;
 
-    /** The session's own limit comes first, as only it tells the scheduler which request has run out of time. */
-    private static final Duration HOLD_LIMIT = Duration.ofNanos(HoldLimit.NANOS).plusSeconds(1);
+    /** The scheduler's and the session's limits come first, as only they know which request should go. */
+    private static final Duration HOLD_LIMIT = Duration.ofMillis(Orders.LIMIT_MILLIS_MAX);
 
     /** A held connection hears something this often, since a server cannot see its job's timeout. */
     private static final Duration QUIET = Duration.ofSeconds(4);

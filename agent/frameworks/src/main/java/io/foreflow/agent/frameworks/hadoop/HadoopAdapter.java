@@ -1,6 +1,7 @@
 package io.foreflow.agent.frameworks.hadoop;
 
 import io.foreflow.agent.frameworks.Adapter;
+import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.OutputTable;
@@ -20,7 +21,7 @@ import java.util.function.Consumer;
 
 /** Watches Hadoop MapReduce on YARN through its index files, its containers' launch scripts and its fetch requests. */
 public final class HadoopAdapter implements Adapter {
-    /** Requests are read before the server has checked their signatures. Hadoop's own name at most 20 maps. */
+    /** Each is sought on every disk, under every user. Hadoop's own requests name at most 20 maps. */
     private static final int MAPS_SOUGHT_MAX = 64;
 
     private record Found(LocalDirs.MapFile file, Part part) {}
@@ -28,12 +29,17 @@ public final class HadoopAdapter implements Adapter {
     private final Deployment deployment;
     private final Observer observer;
     private final OutputTable<Attempt> outputs;
+    private final HadoopCalls calls = new HadoopCalls(this);
     private long unresolvedBlocks;
 
     public HadoopAdapter(Deployment deployment, Observer observer) {
         this.deployment = deployment;
         this.observer = observer;
-        this.outputs = new OutputTable<>(Attempt::application, HadoopOutput::new, deployment.quota(), observer);
+        this.outputs = new OutputTable<>(
+                Attempt::application,
+                (map, index, data) -> new HadoopOutput(map, index, data, calls::isHooked),
+                deployment.quota(),
+                observer);
     }
 
     @Override
@@ -43,6 +49,11 @@ public final class HadoopAdapter implements Adapter {
         }
     }
 
+    @Override
+    public Optional<Calls> callsOf(String framework) {
+        return framework.equals("hadoop") ? Optional.of(calls) : Optional.empty();
+    }
+
     /** A reducer on this host has sent the request. */
     public void sent(Query query) {
         reducerSeen(query.maps().get(0), query.partition());
@@ -50,6 +61,14 @@ public final class HadoopAdapter implements Adapter {
 
     /** Answers now or later, with no blocks unless every one is found. */
     public void resolve(Query query, Consumer<List<Block>> then) {
+        find(query, blocks -> {
+            unresolvedBlocks += query.maps().size() - blocks.size();
+            then.accept(blocks);
+        });
+    }
+
+    /** The same for a request of some time ago, whose files may rightly be gone. */
+    void find(Query query, Consumer<List<Block>> then) {
         // The request may have outrun the watcher.
         List<Attempt> unknown = query.maps().stream()
                 .filter(map -> outputs.get(map) == null && outputs.admits(map))
@@ -58,9 +77,7 @@ public final class HadoopAdapter implements Adapter {
         AtomicBoolean answered = new AtomicBoolean();
         Runnable answer = () -> {
             if (!answered.getAndSet(true)) {
-                List<Block> blocks = blocksOf(query);
-                unresolvedBlocks += query.maps().size() - blocks.size();
-                then.accept(blocks);
+                then.accept(blocksOf(query));
             }
         };
         Deployment.lookUp(

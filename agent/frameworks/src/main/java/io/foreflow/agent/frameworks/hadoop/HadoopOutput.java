@@ -3,16 +3,19 @@ package io.foreflow.agent.frameworks.hadoop;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.Part;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 
 /** A map's {@code file.out} and its index, which are often on different disks. */
 final class HadoopOutput extends IndexedOutput {
     private final Path directory;
     private final boolean old;
+    private final BooleanSupplier hooked;
 
-    HadoopOutput(Attempt map, Part.Index index, Part.Data data) {
+    HadoopOutput(Attempt map, Part.Index index, Part.Data data, BooleanSupplier hooked) {
         super(map.shuffle(), (long) map.task() << Integer.SIZE | map.number(), data.disk(), index.offsets());
         directory = data.directory();
         old = index.old();
+        this.hooked = hooked;
     }
 
     @Override
@@ -20,10 +23,9 @@ final class HadoopOutput extends IndexedOutput {
         return true;
     }
 
-    /** Nothing tells, before its first request, whether a job has been pointed at the agent. */
     @Override
     public boolean isFetchedThroughAgent() {
-        return false;
+        return hooked.getAsBoolean();
     }
 
     @Override

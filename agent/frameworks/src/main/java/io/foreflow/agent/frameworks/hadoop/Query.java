@@ -10,15 +10,21 @@ import org.jspecify.annotations.Nullable;
 public record Query(int partition, List<Attempt> maps) {
     public static final String METHOD = "GET ";
 
-    /** As Hadoop's fetcher writes it, to a proxy or to the server. */
-    private static final Pattern LINE = Pattern.compile(
-            METHOD
-                    + "(?:http://[^/ ]+)?/mapOutput\\?job=job_([\\d_]+)&reduce=(\\d{1,9})&map=([\\w,]+)(?:&keepAlive=\\w+)? HTTP/");
+    private static final Pattern LINE = Pattern.compile(METHOD + "(?:http://[^/ ]+)?(\\S+) HTTP/");
+    /** As Hadoop's fetcher writes it. */
+    private static final Pattern TARGET =
+            Pattern.compile("/mapOutput\\?job=job_([\\d_]+)&reduce=(\\d{1,9})&map=([\\w,]+)(?:&keepAlive=\\w+)?");
 
-    /** Null for any other request. */
+    /** Takes the head of an HTTP request. Null for any other request. */
     public static @Nullable Query parse(String head) {
         Matcher line = LINE.matcher(head);
-        if (!line.lookingAt()) {
+        return line.lookingAt() ? ofTarget(line.group(1)) : null;
+    }
+
+    /** The same for its path and query alone. */
+    static @Nullable Query ofTarget(String target) {
+        Matcher line = TARGET.matcher(target);
+        if (!line.matches()) {
             return null;
         }
         List<Attempt> maps = new ArrayList<>();

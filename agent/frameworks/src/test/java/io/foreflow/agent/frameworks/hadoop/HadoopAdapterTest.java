@@ -3,18 +3,18 @@ package io.foreflow.agent.frameworks.hadoop;
 import static io.foreflow.agent.frameworks.hadoop.SpillIndexTest.index;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Adapters;
+import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.OddFiles;
-import io.foreflow.agent.frameworks.Transcript;
-import io.foreflow.agent.frameworks.wire.Parser;
+import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +23,15 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +42,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class HadoopAdapterTest implements Observer {
     private static final String MAP = "attempt_17_0001_m_000002_1";
     private static final String OUTPUT = "usercache/ann/appcache/application_17_0001/output/" + MAP;
-    private static final String REQUEST = "GET /mapOutput?job=job_17_0001&reduce=1&map=" + MAP + " HTTP/1.1\r\n\r\n";
+    private static final String REQUEST = "/mapOutput?job=job_17_0001&reduce=1&map=" + MAP;
 
     private final BlockingQueue<Runnable> loop = new LinkedBlockingQueue<>();
     private final Queue<String> events = new ArrayDeque<>();
@@ -87,26 +91,40 @@ class HadoopAdapterTest implements Observer {
 
     @Test
     void findsAnOutputThatARequestNamesFirst() throws Exception {
-        Transcript unknown = ask();
-        assertThat(unknown.requests).isEmpty();
-        assertThat(unknown.toServer.toString(ISO_8859_1)).isEqualTo(REQUEST);
+        assertThat(blocksOf(Calls.Opening::recall)).isEmpty();
+        assertThat(blocksOf(Calls.Opening::resolve)).isEmpty();
         assertThat(adapter.sight().unresolvedBlocks()).isEqualTo(1);
 
         Path data = append("0/" + OUTPUT + "/file.out", new byte[210]);
         append("1/" + OUTPUT + "/file.out.index", index(10, 200));
-        Transcript known = ask();
-        assertThat(known.events).containsExactly("asked 1-2 of 200");
-        assertThat(adapter.fileOf(known.requests.get(0).blocks().get(0).output()))
-                .isEqualTo(data);
+        List<Block> known = blocksOf(Calls.Opening::resolve);
+
+        assertThat(known)
+                .extracting(Block::firstPartition, Block::endPartition, Block::sizeBytes)
+                .containsExactly(tuple(1, 2, 200L));
+        assertThat(adapter.fileOf(known.get(0).output())).isEqualTo(data);
         assertThat(events).containsExactly("2 partitions, 210 bytes, disk 0");
     }
 
     @Test
-    void overhearsAReducerTalkingToItsProxy() {
-        Parser.over(adapter)
-                .depart()
-                .overhear(Unpooled.copiedBuffer(REQUEST.replace("GET ", "GET http://h1:13562"), ISO_8859_1));
-        assertThat(events).containsExactly("reducer 1 of job_17_0001/0");
+    void readsAheadOnlyWhileAShuffleHandlerIsHooked() throws Exception {
+        append("0/" + OUTPUT + "/file.out", new byte[210]);
+        append("1/" + OUTPUT + "/file.out.index", index(10, 200));
+        MapOutput output = blocksOf(Calls.Opening::resolve).get(0).output();
+
+        calls().hooked(true);
+        assertThat(output.isFetchedThroughAgent()).isTrue();
+        calls().hooked(false);
+        assertThat(output.isFetchedThroughAgent()).isFalse();
+    }
+
+    @Test
+    void believesNoJobsHookAndLeavesOtherFrameworksRequestsAlone() {
+        assertThat(calls().opening(REQUEST.getBytes(ISO_8859_1), OptionalInt.of(1000)))
+                .isEmpty();
+        String tez = "/mapOutput?job=job_17_0001&dag=1&reduce=1&map=attempt_17_0001_1_00_000002_0_10003";
+        assertThat(calls().opening(tez.getBytes(ISO_8859_1), OptionalInt.empty()))
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -159,13 +177,20 @@ class HadoopAdapterTest implements Observer {
         return events.remove();
     }
 
-    private Transcript ask() throws InterruptedException {
-        Transcript transcript = new Transcript();
-        Parser.over(adapter).serve(transcript).fromClient(Unpooled.copiedBuffer(REQUEST, ISO_8859_1));
-        while (transcript.toServer.size() == 0) {
+    private Calls calls() {
+        return adapter.callsOf("hadoop").orElseThrow();
+    }
+
+    private List<Block> blocksOf(BiConsumer<Calls.Opening, Consumer<List<Block>>> lookup) throws InterruptedException {
+        CompletableFuture<List<Block>> blocks = new CompletableFuture<>();
+        lookup.accept(
+                calls().opening(REQUEST.getBytes(ISO_8859_1), OptionalInt.empty())
+                        .orElseThrow(),
+                blocks::complete);
+        while (!blocks.isDone()) {
             loop.poll(20, TimeUnit.SECONDS).run();
         }
-        return transcript;
+        return blocks.join();
     }
 
     private Path launch(String container, String rest) throws IOException {

@@ -2,8 +2,8 @@ package io.foreflow.hook.netty.linked;
 
 import io.foreflow.hook.gate.Connection;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.nio.AbstractNioChannel;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -11,12 +11,9 @@ import java.util.concurrent.TimeUnit;
 /** A connection of any server that is built on Netty 4. */
 public final class NettyConnection implements Connection {
     private final Channel channel;
-    private final ChannelHandler handler;
 
-    /** Requests that have waited go on from this handler's place in the pipeline. */
-    public NettyConnection(Channel channel, ChannelHandler handler) {
+    public NettyConnection(Channel channel) {
         this.channel = channel;
-        this.handler = handler;
     }
 
     @Override
@@ -40,17 +37,15 @@ public final class NettyConnection implements Connection {
     }
 
     @Override
-    public void pass(Object request) {
-        ChannelHandlerContext context = channel.pipeline().context(handler);
-        if (context != null) {
-            context.fireChannelRead(request);
-        }
-    }
-
-    @Override
     public void mark(int dscp) throws ReflectiveOperationException {
-        if (channel.isOpen()) {
-            SocketMarks.set(channel, dscp);
+        if (!channel.isOpen()) {
+            return;
+        }
+        if (!channel.config().setOption(ChannelOption.IP_TOS, JdkSockets.trafficClass(dscp))) {
+            throw new UnsupportedOperationException(channel.getClass().getName());
+        }
+        if (channel instanceof AbstractNioChannel) {
+            JdkSockets.markIpv4(((AbstractNioChannel) channel).unsafe().ch(), dscp);
         }
     }
 }

@@ -19,7 +19,7 @@ public final class Progress extends ChannelOutboundHandlerAdapter {
     /** Writes an answer from a handler on the server's side of the encoder. */
     public void write(
             ChannelHandlerContext from, Object reply, ChannelPromise promise, Gate.Answer answer, long bytes) {
-        promise.addListener(written -> answer.finished(written.isSuccess() ? bytes : Events.FAILED));
+        tellOfEnd(promise, answer, bytes);
         encoding = bytes > Gate.PROGRESS_BYTES ? answer : null;
         from.write(reply, promise);
         encoding = null;
@@ -31,6 +31,19 @@ public final class Progress extends ChannelOutboundHandlerAdapter {
         context.write(
                 part,
                 answer == null ? promise : context.newProgressivePromise().addListener(new Relay(answer, promise)));
+    }
+
+    /** The promise to write with, for an answer that no encoder splits. It needs no handler in the pipeline. */
+    public static ChannelPromise follow(
+            ChannelHandlerContext from, ChannelPromise servers, Gate.Answer answer, long bytes) {
+        // The gate must hear first, since on hearing the server may send the next answer, or close the connection.
+        ChannelPromise own = from.newProgressivePromise();
+        tellOfEnd(own, answer, bytes);
+        return own.addListener(new Relay(answer, servers));
+    }
+
+    private static void tellOfEnd(ChannelPromise promise, Gate.Answer answer, long bytes) {
+        promise.addListener(written -> answer.finished(written.isSuccess() ? bytes : Events.FAILED));
     }
 
     private static final class Relay implements ChannelProgressiveFutureListener {

@@ -44,7 +44,18 @@ final class SparkHandler extends ChannelDuplexHandler {
         this.names = names;
         this.progress = progress;
         gate = new Gate(
-                book, Spark.FRAMEWORK, new NettyConnection(channel, this), () -> channel.writeAndFlush(signOfLife()));
+                book,
+                Spark.FRAMEWORK,
+                new NettyConnection(channel),
+                request -> pass(channel, request),
+                () -> channel.writeAndFlush(signOfLife()));
+    }
+
+    private void pass(Channel channel, Object request) {
+        ChannelHandlerContext context = channel.pipeline().context(this);
+        if (context != null) {
+            context.fireChannelRead(request);
+        }
     }
 
     /** Any whole message resets a client's timeout. It logs this one, the answer to a call that it never made, and goes on. */
@@ -155,11 +166,7 @@ final class SparkHandler extends ChannelDuplexHandler {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        try {
-            gate.closed();
-        } catch (Throwable e) {
-            gate.standAside(e, null);
-        }
+        gate.closed();
         context.fireChannelInactive();
     }
 }

@@ -1,8 +1,5 @@
 package io.foreflow.hook.netty.linked;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.nio.AbstractNioChannel;
 import java.io.FileDescriptor;
 import java.lang.reflect.Method;
 import java.net.ProtocolFamily;
@@ -10,24 +7,18 @@ import java.net.SocketOption;
 import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 
-/** Sets a socket's DSCP, for IPv4 and IPv6 alike. */
-final class SocketMarks {
+/** What marking a socket needs of the JDK. It is linked, because only the hook's own loader is let into {@code sun.nio.ch}. */
+public final class JdkSockets {
     private static final int ECN_BITS = 2;
 
-    private SocketMarks() {}
+    private JdkSockets() {}
 
-    static void set(Channel channel, int dscp) throws ReflectiveOperationException {
-        int trafficClass = dscp << ECN_BITS;
-        if (!channel.config().setOption(ChannelOption.IP_TOS, trafficClass)) {
-            throw new UnsupportedOperationException(channel.getClass().getName());
-        }
-        if (channel instanceof AbstractNioChannel) {
-            setForIpv4(((AbstractNioChannel) channel).unsafe().ch(), trafficClass);
-        }
+    public static int trafficClass(int dscp) {
+        return dscp << ECN_BITS;
     }
 
     /** The JDK's sockets are dual-stack, and before Java 25 its public option then marks only IPv6 packets. */
-    private static void setForIpv4(Object socket, int trafficClass) throws ReflectiveOperationException {
+    public static void markIpv4(Object socket, int dscp) throws ReflectiveOperationException {
         Method descriptor = Class.forName("sun.nio.ch.SelChImpl").getMethod("getFD");
         Method set = Class.forName("sun.nio.ch.Net")
                 .getDeclaredMethod(
@@ -43,6 +34,6 @@ final class SocketMarks {
                 descriptor.invoke(socket),
                 StandardProtocolFamily.INET,
                 StandardSocketOptions.IP_TOS,
-                trafficClass);
+                trafficClass(dscp));
     }
 }

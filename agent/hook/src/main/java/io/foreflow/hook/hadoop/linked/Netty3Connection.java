@@ -1,0 +1,52 @@
+package io.foreflow.hook.hadoop.linked;
+
+import io.foreflow.hook.gate.Connection;
+import io.foreflow.hook.netty.linked.JdkSockets;
+import java.lang.reflect.Field;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jboss.netty.channel.Channel;
+import org.jboss.netty.channel.socket.nio.NioSocketChannel;
+
+/** A connection of a server that is built on Netty 3. */
+final class Netty3Connection implements Connection {
+    private final NioSocketChannel channel;
+    private final ScheduledExecutorService timer;
+
+    Netty3Connection(Channel channel, ScheduledExecutorService timer) {
+        this.channel = (NioSocketChannel) channel;
+        this.timer = timer;
+    }
+
+    @Override
+    public InetSocketAddress server() {
+        return channel.getLocalAddress();
+    }
+
+    @Override
+    public InetSocketAddress client() {
+        return channel.getRemoteAddress();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        channel.getWorker().executeInIoThread(task, true);
+    }
+
+    @Override
+    public Future<?> schedule(Runnable task, long delayNanos) {
+        return timer.schedule(() -> execute(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void mark(int dscp) throws ReflectiveOperationException {
+        if (channel.isOpen()) {
+            channel.getConfig().setTrafficClass(JdkSockets.trafficClass(dscp));
+            Field socket = NioSocketChannel.class.getSuperclass().getDeclaredField("channel");
+            socket.setAccessible(true);
+            JdkSockets.markIpv4(socket.get(channel), dscp);
+        }
+    }
+}

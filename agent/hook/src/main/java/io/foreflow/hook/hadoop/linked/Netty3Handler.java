@@ -1,0 +1,149 @@
+package io.foreflow.hook.hadoop.linked;
+
+import io.foreflow.hook.gate.Gate;
+import io.foreflow.hook.hadoop.Replies;
+import io.foreflow.hook.protocol.Events;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayDeque;
+import org.jboss.netty.buffer.ChannelBuffer;
+import org.jboss.netty.channel.ChannelFuture;
+import org.jboss.netty.channel.ChannelHandlerContext;
+import org.jboss.netty.channel.ChannelStateEvent;
+import org.jboss.netty.channel.Channels;
+import org.jboss.netty.channel.FileRegion;
+import org.jboss.netty.channel.MessageEvent;
+import org.jboss.netty.channel.SimpleChannelHandler;
+import org.jboss.netty.channel.WriteCompletionEvent;
+import org.jboss.netty.handler.codec.http.HttpRequest;
+import org.jboss.netty.handler.codec.http.HttpResponse;
+import org.jboss.netty.handler.codec.http.HttpResponseStatus;
+import org.jboss.netty.handler.stream.ChunkedFile;
+import org.jspecify.annotations.Nullable;
+
+/** Tells {@link Replies} of one connection's messages, in Hadoop up to 3.3. */
+final class Netty3Handler extends SimpleChannelHandler {
+    private final Replies replies;
+    private final ArrayDeque<Gate.Answer> unfinished = new ArrayDeque<>(2);
+    /** Of the oldest of those. Under TLS, Netty 3 reports only the socket's progress, and not a write's. */
+    private long sentBytes;
+
+    Netty3Handler(Replies replies) {
+        this.replies = replies;
+    }
+
+    @Override
+    public void messageReceived(ChannelHandlerContext context, MessageEvent event) {
+        if (event.getMessage() instanceof HttpRequest) {
+            sentBytes = 0;
+            replies.requested(((HttpRequest) event.getMessage()).getUri());
+        }
+        context.sendUpstream(event);
+    }
+
+    @Override
+    public void writeRequested(ChannelHandlerContext context, MessageEvent event) {
+        Object message = event.getMessage();
+        if (replies.expectsMaps() && message instanceof ChannelBuffer) {
+            replies.written(new Header(context, event));
+        } else if (replies.expectsMaps() && message instanceof FileRegion) {
+            replies.written(new Body(context, event, ((FileRegion) message).getCount()));
+        } else if (replies.expectsMaps() && message instanceof ChunkedFile) {
+            ChunkedFile file = (ChunkedFile) message;
+            replies.written(new Body(context, event, file.getEndOffset() - file.getStartOffset()));
+        } else {
+            if (message instanceof HttpResponse && HttpResponseStatus.OK.equals(((HttpResponse) message).getStatus())) {
+                replies.accepted();
+            } else {
+                replies.interrupt();
+            }
+            context.sendDownstream(event);
+        }
+    }
+
+    @Override
+    public void writeComplete(ChannelHandlerContext context, WriteCompletionEvent event) {
+        sentBytes += event.getWrittenAmount();
+        if (!unfinished.isEmpty() && event.getWrittenAmount() > 0) {
+            unfinished.element().progressed(sentBytes);
+        }
+        context.sendUpstream(event);
+    }
+
+    @Override
+    public void channelClosed(ChannelHandlerContext context, ChannelStateEvent event) {
+        replies.closed();
+        context.sendUpstream(event);
+    }
+
+    private static final class Header implements Replies.Header {
+        private final ChannelHandlerContext context;
+        private final MessageEvent write;
+
+        Header(ChannelHandlerContext context, MessageEvent write) {
+            this.context = context;
+            this.write = write;
+        }
+
+        @Override
+        public void trickle() {
+            ChannelBuffer bytes = (ChannelBuffer) write.getMessage();
+            if (bytes.readableBytes() > 1) {
+                Channels.write(context, Channels.future(write.getChannel()), bytes.readBytes(1));
+            }
+        }
+
+        @Override
+        public void sendRest() {
+            context.sendDownstream(write);
+        }
+
+        @Override
+        public void discard() {
+            write.getFuture().setFailure(new ClosedChannelException());
+        }
+    }
+
+    private final class Body implements Replies.Body {
+        private final ChannelHandlerContext context;
+        private final MessageEvent write;
+        private final long sizeBytes;
+
+        Body(ChannelHandlerContext context, MessageEvent write, long sizeBytes) {
+            this.context = context;
+            this.write = write;
+            this.sizeBytes = sizeBytes;
+        }
+
+        @Override
+        public void send(Gate.@Nullable Answer answer) {
+            if (answer == null) {
+                context.sendDownstream(write);
+                return;
+            }
+            // The gate must hear first, since on hearing the server sends the next map, or closes the connection.
+            ChannelFuture own = Channels.future(write.getChannel());
+            own.addListener(written -> {
+                unfinished.remove(answer);
+                sentBytes -= sizeBytes;
+                if (written.isSuccess()) {
+                    answer.finished(sizeBytes);
+                    write.getFuture().setSuccess();
+                } else {
+                    answer.finished(Events.FAILED);
+                    write.getFuture().setFailure(written.getCause());
+                }
+            });
+            unfinished.add(answer);
+            Channels.write(context, own, write.getMessage());
+        }
+
+        /** The server's own listener closes a region's file. */
+        @Override
+        public void discard() throws Exception {
+            write.getFuture().setFailure(new ClosedChannelException());
+            if (write.getMessage() instanceof ChunkedFile) {
+                ((ChunkedFile) write.getMessage()).close();
+            }
+        }
+    }
+}
