@@ -92,7 +92,7 @@ public final class StatusServer implements AutoCloseable {
         return this;
     }
 
-    /** @param adminToken the secret itself, if it is known yet; asked at each action, so it must not block */
+    /** The token is the secret itself, if that is known yet. It is asked for at each action, so it must not block. */
     public StatusServer listen(Address address, Network network, Supplier<Optional<String>> adminToken) {
         network.listen(loop, address, prepare(network, adminToken));
         return this;
