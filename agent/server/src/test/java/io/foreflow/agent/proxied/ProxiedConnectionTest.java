@@ -518,11 +518,6 @@ class ProxiedConnectionTest {
     }
 
     /** As they would be if nothing more were said for a minute. */
-    private int busyConnections() {
-        long laterNanos = System.nanoTime() + 60_000_000_000L;
-        return (int) relays.stream().filter(relay -> relay.isBusy(laterNanos)).count();
-    }
-
     private Link steered() {
         Link link = new Link().ask("get a 1000000");
         session.actions().steer(fetches.get(0), CAPPED);
