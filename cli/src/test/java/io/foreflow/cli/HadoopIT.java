@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real Hadoop through Foreflow. Every case validates its sort; only the first is quick. */
 class HadoopIT {
@@ -36,7 +35,6 @@ class HadoopIT {
     }
 
     @Test
-    @ExpectedToFail(value = "The hook does not know the ShuffleHandler", withExceptions = AssertionError.class)
     void sortsCompressedOutputOverKeptConnections() throws IOException {
         JsonNode run = lab.demo(
                 lab.scenario(CLUSTER + "jobs: [{name: sort, maps: 4, reducers: 2, shuffle: 500MB}]"),
