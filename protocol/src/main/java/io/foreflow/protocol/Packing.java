@@ -55,6 +55,9 @@ public final class Packing {
     }
 
     public static Assignments pack(Assignments assignments) {
+        if (assignments.getSequenceCount() > 0) {
+            return assignments;
+        }
         int rows = assignments.getLabelCount();
         long[][] columns = new long[4][rows];
         for (int row = 0; row < rows; row++) {

@@ -6,16 +6,20 @@ import io.foreflow.wire.Assignments;
 /** What an agent hears from the controller, after the epoch and the lease have been checked. */
 public interface Guidance {
     /**
-     * A lease has begun, under a leader that knows this agent's live transfers and none of its observations. Fresh
-     * assignments for those transfers follow.
+     * A session has begun, and its first lease, under a leader that knows this agent's live transfers and none of its
+     * observations. The plan and the assignments of earlier sessions are void.
      */
     void resumed(long nowNanos);
 
+    /** The next item of the feed. It may come while guidance is suspended. */
     void advised(Advice advice, long nowNanos);
 
     /** May name transfers that have ended meanwhile. A later assignment replaces an earlier one. */
     void assigned(Assignments assignments, long nowNanos);
 
-    /** The lease is over: every assignment and all advice are void, for running fetches too. */
+    /** The lease is over, and guidance is suspended, for running fetches too. The plan and the assignments are kept. */
     void lapsed(long nowNanos);
+
+    /** The same session has a lease again, so what was kept applies again. */
+    default void restored(long nowNanos) {}
 }

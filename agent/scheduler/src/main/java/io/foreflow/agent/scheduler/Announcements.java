@@ -1,39 +1,42 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.SequenceTable;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Transfers;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** This host's live transfers with their assignments, and the batches that announce, start and end them. */
+/** This host's live transfers, and the batches that announce, start and end them. */
 final class Announcements {
+    static final int UNCHOSEN = -1;
+
+    /** A slow transfer's completion changes no decision of the leader's at once, so it waits this long for company. */
+    private static final long ENDINGS_WAIT_NANOS = 1_000_000_000;
+
     // The words of a transfer's row. The first is: live (1 bit), partitions (31), destination (32).
     private static final int SHAPE = 0;
     private static final int ANNOUNCED_NANOS = 1;
-
-    // The words of an assignment's row. The first is: live (1 bit), unused (47), class (8), label (8).
-    private static final int ROUTE = 0;
-
-    /** The rank, and the cap as a float. */
-    private static final int PACING = 1;
 
     private static final long LIVE = Long.MIN_VALUE;
     private static final int BATCH_ROWS_MAX = 16_384;
 
     private final Reports reports;
     private final SequenceTable rows = new SequenceTable(2);
-    private SequenceTable assigned = new SequenceTable(2);
+    /** The fast transfers that have started, and the leader's choice for each. */
+    private final Long2IntLinkedOpenHashMap chosenLabels = new Long2IntLinkedOpenHashMap();
+
     private final Map<Cause, Endings.Builder> endings = new EnumMap<>(Cause.class);
     private Transfers.@Nullable Builder batch;
     private Observation.@Nullable Builder starts;
     private long nextSequence;
+    private boolean hasUrgentEnding;
+    private OptionalLong endingsSinceNanos = OptionalLong.empty();
 
     Announcements(Reports reports) {
         this.reports = reports;
@@ -52,7 +55,7 @@ final class Announcements {
         rows.add(sequence, shape(endPartition - firstPartition, destination));
         rows.set(sequence, ANNOUNCED_NANOS, nowNanos);
         if (batch.getSizeBytesCount() == BATCH_ROWS_MAX) {
-            flush();
+            sendBatch();
         }
         return sequence;
     }
@@ -78,6 +81,7 @@ final class Announcements {
     }
 
     void start(long sequence) {
+        chosenLabels.putIfAbsent(sequence, UNCHOSEN);
         if (starts == null) {
             starts = Observation.newBuilder();
         }
@@ -86,59 +90,57 @@ final class Announcements {
 
     void end(long sequence, Cause cause) {
         rows.remove(sequence);
-        assigned.remove(sequence);
+        hasUrgentEnding |= chosenLabels.keySet().remove(sequence) || cause != Cause.COMPLETED;
         endings.computeIfAbsent(cause, key -> Endings.newBuilder().setCause(key))
                 .addSequence(sequence);
     }
 
-    void assign(Assignments assignments) {
-        int count = Math.min(
-                Math.min(assignments.getLabelCount(), assignments.getPriorityCount()),
-                Math.min(assignments.getRankCount(), assignments.getRateCapBytesPerSecondCount()));
-        for (int i = 0; i < count; i++) {
-            long sequence = assignments.getFirstSequence() + i;
-            if (rows.get(sequence, SHAPE) != 0) {
-                int priority = Math.min(assignments.getPriority(i) & 0x7f, Steering.CLASSES - 1);
-                int cap = Float.floatToRawIntBits((float) Math.max(0, assignments.getRateCapBytesPerSecond(i)));
-                int route = priority << 8 | (assignments.getLabel(i) & 0xff);
-                assigned.remove(sequence);
-                assigned.add(sequence, LIVE | route);
-                assigned.set(sequence, PACING, (long) assignments.getRank(i) << 32 | cap);
-            }
+    /** Ignored unless the transfer is live and has started. */
+    void choose(long sequence, int label) {
+        chosenLabels.replace(sequence, label & 0xff);
+    }
+
+    int chosenLabel(long sequence) {
+        return chosenLabels.getOrDefault(sequence, UNCHOSEN);
+    }
+
+    /** A new session's leader knows of no start, and has made no choice. */
+    void startAgain() {
+        starts = null;
+        for (long sequence : chosenLabels.keySet().toLongArray()) {
+            chosenLabels.remove(sequence);
+            start(sequence);
         }
     }
 
-    /** Copies the read's assignment into it. Returns false if it has none. */
-    boolean applyAssignment(Read read) {
-        long route = read.sequence == Read.UNANNOUNCED ? 0 : assigned.get(read.sequence, ROUTE);
-        if (route == 0) {
-            return false;
-        }
-        long pacing = assigned.get(read.sequence, PACING);
-        read.label = (int) route & 0xff;
-        read.priority = (int) (route >>> 8) & 0x7f;
-        read.rank = pacing >>> 32;
-        read.capBytesPerSecond = (long) Float.intBitsToFloat((int) pacing);
-        return true;
-    }
-
-    void clearAssignments() {
-        assigned = new SequenceTable(2);
-    }
-
-    /** Announcements go first, so that no transfer ends before it is announced. Starts find the ended ones gone. */
-    void flush() {
-        if (batch != null) {
-            reports.announce(batch.build());
-            batch = null;
-        }
-        if (!endings.isEmpty()) {
+    /**
+     * Announcements go first, so that no transfer ends before it is announced. Starts find the ended ones gone. Returns the
+     * time until more is due.
+     */
+    long flush(long nowNanos) {
+        long waitNanos = batch != null || hasUrgentEnding || rows.size() == 0
+                ? 0
+                : ENDINGS_WAIT_NANOS - (nowNanos - endingsSinceNanos.orElse(nowNanos));
+        sendBatch();
+        if (waitNanos <= 0) {
             endings.values().forEach(ended -> reports.ended(ended.build()));
             endings.clear();
+            hasUrgentEnding = false;
+            endingsSinceNanos = OptionalLong.empty();
+        } else if (!endings.isEmpty() && endingsSinceNanos.isEmpty()) {
+            endingsSinceNanos = OptionalLong.of(nowNanos);
         }
         if (starts != null) {
             reports.observed(starts.build());
             starts = null;
+        }
+        return endings.isEmpty() ? Long.MAX_VALUE : waitNanos;
+    }
+
+    private void sendBatch() {
+        if (batch != null) {
+            reports.announce(batch.build());
+            batch = null;
         }
     }
 

@@ -101,7 +101,7 @@ final class DiskGate {
                 firstCome ? 1 : CRAWL_FETCHES_PER_SECOND * settings.largeFetch().bytes(), !mayOverfill);
         this.valve = valve;
         this.queue = new DiskQueue(profile, settings.largeFetch().bytes(), firstCome);
-        this.pacing = new Pacing(running, profile, stalls, valve);
+        this.pacing = new Pacing(running, stalls, valve);
     }
 
     void run(DiskStream stream, long nowNanos) {
@@ -271,7 +271,7 @@ final class DiskGate {
         if (!firstCome) {
             pacing.update(next != null && room(next) <= 0 ? next : null, nowNanos);
         }
-        boolean saturated = any(stream -> !stream.heldBack && !(stream instanceof Read read && read.yielding));
+        boolean saturated = any(stream -> !stream.heldBack);
         meter.enter(measuredStreams(), saturated, next != null, !queue.reads.isEmpty() && !isBusy());
         undecided = false;
     }

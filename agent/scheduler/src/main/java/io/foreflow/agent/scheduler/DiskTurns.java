@@ -44,7 +44,7 @@ final class DiskTurns implements DiskGate.Valve {
         this.inventory = inventory;
         gates = new Gates(settings, nicBytesPerSecond, actions, inventory, this);
         readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
-        steerer = new Steerer(actions, gates, readAhead, guide, cache.chores);
+        steerer = new Steerer(actions, gates, guide, cache.chores);
         longReads = new PerDisk<>(disk -> new LongReads(
                 actions, cache, gates.of(disk).kernel, settings.largeFetch().bytes()));
         fetches = new Fetches(settings, actions, cache, guide, gates, readAhead, steerer, longReads);

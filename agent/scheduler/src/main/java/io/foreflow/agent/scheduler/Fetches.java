@@ -316,11 +316,7 @@ final class Fetches {
     private void letGo(Read read, long nowNanos) {
         boolean hit = stateOf(read) == BlockCache.State.LOADED;
         stopHolding(read, nowNanos);
-        if (read.stage == Read.Stage.WAITING) {
-            guide.update(read);
-        } else {
-            guide.apply(read);
-        }
+        guide.apply(read);
         guide.started(read, gates.of(read.output.disk).profile);
         moveTo(read, hit ? Read.Stage.CACHED : Read.Stage.RUNNING);
         read.releasedNanos = nowNanos;

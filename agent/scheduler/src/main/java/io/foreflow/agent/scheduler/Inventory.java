@@ -27,6 +27,8 @@ final class Inventory {
     private final Reference2ObjectOpenHashMap<MapOutput, LocalOutput> outputs = new Reference2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<LocalShuffle> shuffles = new Long2ObjectLinkedOpenHashMap<>();
     private final ReferenceLinkedOpenHashSet<LocalShuffle> unreported = new ReferenceLinkedOpenHashSet<>();
+    /** Those whose demand has only shrunk, which can wait. */
+    private final ReferenceLinkedOpenHashSet<LocalShuffle> shrunk = new ReferenceLinkedOpenHashSet<>();
     /** Deleted files that somebody still refers to, and so may yet be asked for. */
     private final Set<MapOutput> deleted = Collections.newSetFromMap(new WeakHashMap<>());
 
@@ -133,8 +135,10 @@ final class Inventory {
         shuffle.addRemaining(output.disk, -bytes);
         addRemaining(output.disk, -bytes);
         long stepBytes = Math.min(reportStepMaxBytes, shuffle.reportedBytes / REPORT_STEP_DIVISOR);
-        if (shuffle.reportedBytes - shuffle.remainingBytes > stepBytes) {
+        if (shuffle.reportedBytes > 0 && shuffle.remainingBytes == 0) {
             changed(shuffle);
+        } else if (shuffle.reportedBytes - shuffle.remainingBytes > stepBytes) {
+            shrunk.add(shuffle);
         }
     }
 
@@ -157,9 +161,14 @@ final class Inventory {
         return !unreported.isEmpty();
     }
 
-    void report(Observation.Builder observation, ToIntFunction<LocalShuffle> gangWidths) {
-        while (!unreported.isEmpty() && observation.getDemandsCount() < REPORT_SHUFFLES_MAX) {
-            LocalShuffle shuffle = unreported.removeFirst();
+    boolean hasShrunk() {
+        return !shrunk.isEmpty();
+    }
+
+    void report(Observation.Builder observation, boolean withShrunk, ToIntFunction<LocalShuffle> gangWidths) {
+        while ((hasNews() || (withShrunk && hasShrunk())) && observation.getDemandsCount() < REPORT_SHUFFLES_MAX) {
+            LocalShuffle shuffle = hasNews() ? unreported.removeFirst() : shrunk.first();
+            shrunk.remove(shuffle);
             Demand.Builder demand =
                     Demand.newBuilder().setShuffle(shuffle.id.key()).setGangWidth(gangWidths.applyAsInt(shuffle));
             if (shuffle.reportedBytes == 0) {

@@ -20,6 +20,9 @@ final class Observations {
 
     private static final long DEMAND_INTERVAL_NANOS = 10_000_000;
 
+    /** Demand shrinks with every fetch, and by little from one plan to the next. */
+    private static final long SHRINKING_INTERVAL_NANOS = 1_000_000_000;
+
     /** A message's own hash would load the protocol's descriptors, which stalls the loop for 150 ms. */
     private record Sighting(long shuffle, int firstPartition, int endPartition, int host, int earlierReads) {
         Reducer toMessage() {
@@ -43,6 +46,7 @@ final class Observations {
     private boolean disksDue;
     private boolean sent;
     private long sentNanos;
+    private long shrinkingSentNanos;
 
     Observations(Reports reports, Inventory inventory, Predictor predictor, List<DiskGate> gates, GangReads gangs) {
         this.gangs = gangs;
@@ -92,16 +96,20 @@ final class Observations {
 
     /** Reducers go at once, since their first fetch is milliseconds away. Returns the time until more is due. */
     long flush(long nowNanos) {
+        boolean withShrunk = disksDue || shrinkingDueNanos(nowNanos) <= 0;
         if (unreported.isEmpty()) {
-            if (!inventory.hasNews() && !disksDue) {
-                return Long.MAX_VALUE;
+            if (!inventory.hasNews() && !withShrunk) {
+                return shrinkingDueNanos(nowNanos);
             }
             if (sent && nowNanos - sentNanos < DEMAND_INTERVAL_NANOS) {
                 return DEMAND_INTERVAL_NANOS - (nowNanos - sentNanos);
             }
         }
         Observation.Builder observation = Observation.newBuilder().addAllReducers(unreported);
-        inventory.report(observation, gangs::proposeWidth);
+        inventory.report(observation, withShrunk, gangs::proposeWidth);
+        if (!sent || (withShrunk && !inventory.hasShrunk())) {
+            shrinkingSentNanos = nowNanos;
+        }
         if (disksDue) {
             observation.setAccuracy(predictor.accuracy());
         }
@@ -119,6 +127,10 @@ final class Observations {
         disksDue = false;
         sent = true;
         sentNanos = nowNanos;
-        return inventory.hasNews() ? DEMAND_INTERVAL_NANOS : Long.MAX_VALUE;
+        return Math.max(DEMAND_INTERVAL_NANOS, inventory.hasNews() ? 0 : shrinkingDueNanos(nowNanos));
+    }
+
+    private long shrinkingDueNanos(long nowNanos) {
+        return inventory.hasShrunk() ? SHRINKING_INTERVAL_NANOS - (nowNanos - shrinkingSentNanos) : Long.MAX_VALUE;
     }
 }

@@ -4,28 +4,20 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives each of a disk's open fetches its class, and says which of them yield. Behind a long block the less urgent
- * streams run at a trickle, and take over the moment that it ends or is held back.
- */
+/** Gives each of a disk's open fetches its rank and class, which may be those of a fetch that it keeps waiting. */
 final class Pacing {
-    /** Stopping and starting a stream takes a moment, which only a long block repays. */
-    private static final double WORTH_YIELDING_NANOS = 500_000_000;
-
     private static final long OVERDUE_RANK = -1;
 
     private static final Comparator<DiskStream> BY_EFFECTIVE_RANK =
             (one, other) -> Long.compare(one.effectiveRank, other.effectiveRank);
 
     private final List<DiskStream> running;
-    private final DiskProfile profile;
     private final Stalls stalls;
     private final DiskGate.Valve valve;
 
     /** @param running the gate's own list, which this keeps in order of urgency */
-    Pacing(List<DiskStream> running, DiskProfile profile, Stalls stalls, DiskGate.Valve valve) {
+    Pacing(List<DiskStream> running, Stalls stalls, DiskGate.Valve valve) {
         this.running = running;
-        this.profile = profile;
         this.stalls = stalls;
         this.valve = valve;
     }
@@ -43,26 +35,11 @@ final class Pacing {
         }
         // Stable, so that of equals the one that is flowing keeps the disk.
         running.sort(BY_EFFECTIVE_RANK);
-        int flowing = 0;
         for (int i = 0; i < running.size(); i++) {
-            DiskStream stream = running.get(i);
-            if (stream instanceof Read read) {
-                read.yielding = read.capBytesPerSecond > 0
-                        && read.connection.quietNanos(nowNanos) < Deadlines.SILENT_NANOS
-                        && nowNanos - read.arrivedNanos < Deadlines.HOLD_NANOS
-                        // A trickle would keep a disk that has too many streams collapsed for longer.
-                        && running.size() <= profile.limit()
-                        && flowing >= profile.width()
-                        && profile.isWidthKnown();
+            if (running.get(i) instanceof Read read) {
                 valve.adjust(read);
             }
-            flowing += !stream.heldBack && isWorthYieldingTo(stream) ? 1 : 0;
         }
-    }
-
-    private boolean isWorthYieldingTo(DiskStream stream) {
-        double rate = profile.bytesPerSecond();
-        return rate > 0 && (double) stream.sizeBytes * 1e9 >= WORTH_YIELDING_NANOS * rate && !profile.isRoomy();
     }
 
     /** Lends a waiter's urgency to the fetch in its way that is nearest its end. Starved streams would lock the disk. */

@@ -29,6 +29,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Observations observations;
     private final Predictor predictor;
     private final Guide guide;
+    private final ReducerNews news;
     final BlockCache cache;
     private final DiskTurns turns;
     private final CacheProbe probe;
@@ -61,6 +62,7 @@ public final class PredictiveScheduler implements HostScheduler {
         announcements = new Announcements(reports);
         predictor = new Predictor(settings, host, announcements, history, chores);
         guide = new Guide(announcements, topology, host, settings.assignments());
+        news = new ReducerNews(inventory, this::reducerStarted);
         cache = new BlockCache(actions, inventory, chores);
         probe = new CacheProbe(cache, actions);
         turns = new DiskTurns(settings, (double) topology.nic().bytesPerSecond(), actions, cache, inventory, guide);
@@ -119,16 +121,17 @@ public final class PredictiveScheduler implements HostScheduler {
     public void resumed(long nowNanos) {
         chores.add(Kind.REPORT_AGAIN, inventory, inventory.reportAllAgain());
         observations.reportAllAgain(nowNanos);
+        announcements.startAgain();
+        guide.follow(null);
+        restored(nowNanos);
     }
 
     @Override
     public void advised(Advice advice, long nowNanos) {
         for (int i = 0; i < advice.getReducersCount(); i++) {
             Reducer reducer = advice.getReducers(i);
-            LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
-            if (shuffle != null && Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
-                predictor.reducerKnown(shuffle, reducer, nowNanos);
-                obey(advice, shuffle, reducer, nowNanos);
+            if (Integer.compareUnsigned(reducer.getHost(), hosts) < 0) {
+                news.heard(reducer, nowNanos);
             }
         }
         for (int i = 0; i < advice.getGoneCount(); i++) {
@@ -151,19 +154,23 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public void assigned(Assignments assignments, long nowNanos) {
-        if (!settings.assignments()) {
-            return;
+        for (int i = 0; i < Math.min(assignments.getSequenceCount(), assignments.getLabelCount()); i++) {
+            announcements.choose(assignments.getSequence(i), assignments.getLabel(i));
+            steerer.assigned(assignments.getSequence(i));
         }
-        announcements.assign(assignments);
-        steerer.assigned(assignments.getFirstSequence(), assignments.getFirstSequence() + assignments.getLabelCount());
     }
 
     @Override
     public void lapsed(long nowNanos) {
-        announcements.clearAssignments();
-        guide.follow(null);
+        guide.setSuspended(true);
         readAhead.critical.forgetAll();
         readAhead.gangs.forgetTurns();
+        steerer.reviseAll(nowNanos);
+    }
+
+    @Override
+    public void restored(long nowNanos) {
+        guide.setSuspended(false);
         steerer.reviseAll(nowNanos);
     }
 
@@ -327,6 +334,7 @@ public final class PredictiveScheduler implements HostScheduler {
         } else if (ticking && nowNanos - tickedNanos >= TICK_NANOS) {
             tick(nowNanos);
         }
+        long newsNanos = news.advance(nowNanos);
         // Chores and disks have a budget each, so that neither can starve the other.
         chores.budget.renew();
         chores.run(nowNanos);
@@ -334,8 +342,8 @@ public final class PredictiveScheduler implements HostScheduler {
         chores.budget.renew();
         boolean hasMore = turns.advance(nowNanos) || !chores.areDone();
         cache.checkTotals();
-        announcements.flush();
-        long dueNanos = Math.min(observations.flush(nowNanos), hasMore ? 0 : Long.MAX_VALUE);
+        long reportsNanos = Math.min(announcements.flush(nowNanos), observations.flush(nowNanos));
+        long dueNanos = hasMore ? 0 : Math.min(newsNanos, reportsNanos);
         return ticking ? Math.min(dueNanos, TICK_NANOS - (nowNanos - tickedNanos)) : dueNanos;
     }
 
@@ -360,19 +368,21 @@ public final class PredictiveScheduler implements HostScheduler {
         if (output == null) {
             output = inventory.add(file);
             predictor.outputWritten(output, nowNanos);
+            news.outputWritten(output.shuffle);
             gates.of(file.disk());
             readAhead.outputWritten(output, nowNanos);
         }
         return output;
     }
 
-    private void obey(Advice advice, LocalShuffle shuffle, Reducer reducer, long nowNanos) {
+    private void reducerStarted(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
+        predictor.reducerKnown(shuffle, reducer, nowNanos);
         int first = reducer.getFirstPartition();
         if (settings.assignments() && first >= 0 && first < shuffle.partitions()) {
-            readAhead.gangs.assignWidth(shuffle, Math.min(advice.getGangWidth(), shuffle.partitions()));
+            readAhead.gangs.assignWidth(shuffle, Math.min(reducer.getGangWidth(), shuffle.partitions()));
             expect(shuffle, first, reducer.getEndPartition(), reducer.getHost(), nowNanos);
             readAhead.gangs.assign(
-                    shuffle, first, nowNanos + Integer.toUnsignedLong(advice.getDelayMillis()) * 1_000_000);
+                    shuffle, first, nowNanos + Integer.toUnsignedLong(reducer.getDelayMillis()) * 1_000_000);
         }
     }
 

@@ -71,13 +71,9 @@ final class Read extends DiskStream {
     boolean predicted;
 
     // What Guide has decided, besides its rank.
-    /** See {@link Guide#update}. */
-    int guidedTerm;
-
     Steering.Basis basis = Steering.Basis.DEFAULT;
     int label = Steering.HASHED;
     int priority;
-    long capBytesPerSecond;
     /** Its shuffle is getting too far ahead of its slowest disk, so it waits a while even at an idle one. */
     boolean braked;
 
@@ -99,8 +95,6 @@ final class Read extends DiskStream {
     boolean silent;
 
     int effectivePriority;
-    /** Capped, so that a more urgent stream has the disk. */
-    boolean yielding;
 
     // Where Stalls last looked at it.
     long movedNanos;

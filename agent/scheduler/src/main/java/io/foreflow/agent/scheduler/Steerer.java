@@ -2,23 +2,21 @@ package io.foreflow.agent.scheduler;
 
 import io.foreflow.agent.scheduler.Chores.Kind;
 import io.foreflow.common.model.Steering;
-import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 
-/** Tells the caller each released fetch's path, class and cap, whenever one of them changes. */
+/** Tells the caller each released fetch's path and class, whenever either changes. */
 final class Steerer {
     private static final int REVISION_STEPS = 2;
 
     private final HostScheduler.Actions actions;
     private final Gates gates;
-    private final ReadAhead readAhead;
     private final Guide guide;
     private final Chores chores;
 
@@ -26,18 +24,17 @@ final class Steerer {
     private final Set<Read> sending = new ReferenceLinkedOpenHashSet<>();
 
     /** The open fetches that are transfers. Several may be pieces of one. */
-    private final Long2ObjectSortedMap<List<Read>> bySequence = new Long2ObjectAVLTreeMap<>();
+    private final Long2ObjectMap<List<Read>> bySequence = new Long2ObjectOpenHashMap<>();
 
     private final NavigableSet<Read> misses = new TreeSet<>(Read.BY_ARRIVAL);
 
     long moves;
 
-    Steerer(HostScheduler.Actions actions, Gates gates, ReadAhead readAhead, Guide guide, Chores chores) {
+    Steerer(HostScheduler.Actions actions, Gates gates, Guide guide, Chores chores) {
         this.guide = guide;
         this.chores = chores;
         this.actions = actions;
         this.gates = gates;
-        this.readAhead = readAhead;
     }
 
     void sendingFromCache(Read read) {
@@ -71,14 +68,8 @@ final class Steerer {
         }
     }
 
-    /** The transfers whose sequence numbers lie in {@code [first, end)} have been assigned. */
-    void assigned(long first, long end) {
-        if (first < end) {
-            bySequence
-                    .subMap(first, end)
-                    .values()
-                    .forEach(pieces -> pieces.forEach(read -> revise(read, guide::apply)));
-        }
+    void assigned(long sequence) {
+        bySequence.getOrDefault(sequence, List.of()).forEach(this::revise);
     }
 
     /**
@@ -86,8 +77,8 @@ final class Steerer {
      * before it next calls advance. Of those that wait there can be any number.
      */
     void reviseAll(long nowNanos) {
-        gates.forEachReleased(read -> revise(read, guide::update));
-        sending.forEach(read -> revise(read, guide::update));
+        gates.forEachReleased(this::revise);
+        sending.forEach(this::revise);
         if (chores.begin(reviseMisses(), nowNanos)) {
             chores.add(Kind.REVISE_FETCHES, this, reviseMisses());
         }
@@ -96,7 +87,7 @@ final class Steerer {
     private Chore reviseMisses() {
         return Chore.over(misses, (read, nowNanos) -> {
             chores.budget.spend(REVISION_STEPS);
-            revise(read, guide::update);
+            revise(read);
         });
     }
 
@@ -109,8 +100,8 @@ final class Steerer {
         }
     }
 
-    private void revise(Read read, Consumer<Read> revision) {
-        revision.accept(read);
+    private void revise(Read read) {
+        guide.apply(read);
         if (read.stage == Read.Stage.WAITING) {
             gates.touch(read.output.disk).queue.reorder(read);
         } else if (read.stage == Read.Stage.RUNNING) {
@@ -124,15 +115,11 @@ final class Steerer {
     void adjust(Read read) {
         Steering told = read.steering;
         int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
-        long cap = read.yielding && !readAhead.isQueued(read.output) ? read.capBytesPerSecond : 0;
-        if (told.basis() == read.basis
-                && told.label() == read.label
-                && told.priority() == priority
-                && told.rateCapBytesPerSecond() == cap) {
+        if (told.basis() == read.basis && told.label() == read.label && told.priority() == priority) {
             return;
         }
         moves += told.label() != read.label && read.sentBytes > 0 ? 1 : 0;
-        read.steering = new Steering(read.basis, read.label, priority, cap);
+        read.steering = new Steering(read.basis, read.label, priority, 0);
         actions.steer(read.fetch, read.steering);
     }
 }

@@ -161,12 +161,12 @@ final class CrowdedHost extends CacheHost {
         call(kind, () -> scheduler.advised(advice.build(), nowNanos));
     }
 
-    /** Answers the oldest announcement as a controller would, a few hundred transfers in each message. */
+    /** Chooses paths for the oldest announcement, a few hundred transfers in each message. */
     void assign() {
         Transfers batch = unassigned.isEmpty() ? Transfers.getDefaultInstance() : unassigned.remove(0);
-        Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(batch.getFirstSequence());
+        Assignments.Builder rows = Assignments.newBuilder();
         for (int i = 0; i < Math.min(256, batch.getSizeBytesCount()); i++) {
-            rows.addLabel(1).addPriority(1).addRank(i).addRateCapBytesPerSecond(0);
+            rows.addSequence(batch.getFirstSequence() + i).addLabel(1);
         }
         call("assigned", () -> scheduler.assigned(rows.build(), nowNanos));
     }

@@ -81,7 +81,7 @@ public final class CrowdedNight implements Supplier<Map<String, Long>> {
             } else if (trait == Trait.ENCRYPTED || random.nextBoolean()) {
                 host.advise(
                         "advised of a reducer",
-                        Advice.newBuilder().addReducers(reducer(first, end)).setDelayMillis(random.nextInt(100)));
+                        Advice.newBuilder().addReducers(reducer(first, end).setDelayMillis(random.nextInt(100))));
             }
             if (connections.size() < EXECUTORS) {
                 connections.add(new Connection());
@@ -168,7 +168,7 @@ public final class CrowdedNight implements Supplier<Map<String, Long>> {
             case 11 ->
                 host.advise(
                         "advised of a width",
-                        Advice.newBuilder().addReducers(reducer).setGangWidth(1 + random.nextInt(job.partitions)));
+                        Advice.newBuilder().addReducers(reducer.setGangWidth(1 + random.nextInt(job.partitions))));
             case 12, 13 -> host.call("sentEarlier", () -> scheduler.sentEarlier(blocks, now));
             case 14, 15 -> host.call("letPass", () -> scheduler.letPass(blocks, 1, now));
             case 16, 17, 18, 19 ->

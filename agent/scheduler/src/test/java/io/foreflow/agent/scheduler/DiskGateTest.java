@@ -250,25 +250,7 @@ class DiskGateTest {
     }
 
     @Test
-    void anUrgentFetchTakesTheDiskFromARunningOneUntilTheNetworkHoldsItBack() {
-        MapOutput bulk = host.write(0, 300 * MB);
-        MapOutput urgent = host.write(1, 300 * MB);
-        host.order(urgent, bulk);
-        backlog(host, bulk, 3);
-        host.run(1);
-        Pull pull = host.request(urgent, 0);
-        host.assignAll(1);
-        host.run(1);
-        assertThat(300 * MB - pull.remainingBytes).isGreaterThan(140 * MB);
-
-        pull.networkRate = 10 * MB;
-        long before = host.deliveredBytes;
-        host.run(1);
-        assertThat(host.deliveredBytes - before).isGreaterThan(145 * MB);
-    }
-
-    @Test
-    void aFetchThatYieldsToEndlessUrgentOnesStillEndsBeforeSparkTimesOut() {
+    void aFetchBesideEndlessUrgentOnesStillEndsBeforeSparkTimesOut() {
         MapOutput bulk = host.write(0, 600 * MB);
         MapOutput urgent = host.write(1, 300 * MB);
         host.order(urgent, bulk);
@@ -280,7 +262,6 @@ class DiskGateTest {
             if (pull.remainingBytes < 30 * MB) {
                 pull = host.request(urgent, step % 1000);
             }
-            host.assignAll(1);
             host.run(0.1);
         }
 

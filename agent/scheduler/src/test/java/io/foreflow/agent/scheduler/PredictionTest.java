@@ -11,8 +11,10 @@ import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
@@ -21,6 +23,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PredictionTest {
+    private static final StandingPlan SECOND_SPINE_ONLY = StandingPlan.newBuilder()
+            .setSpines(2)
+            .addAllUpWeight(List.of(0f, 1f, 1f, 1f))
+            .addAllDownWeight(List.of(1f, 1f, 1f, 1f))
+            .build();
+
     private final TestHost host = new TestHost();
     private final MapOutput output = host.write(0, 10 * MB);
 
@@ -31,7 +39,7 @@ class PredictionTest {
         host.relay(output, 5, REMOTE);
         host.run(2);
         host.request(output, 5);
-        host.run(1);
+        host.run(2);
 
         assertThat(sizes()).containsExactly(10 * MB, 20 * MB);
         assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 0));
@@ -157,26 +165,86 @@ class PredictionTest {
     }
 
     @Test
-    void aFetchFollowsTheStandingPlanThenItsAssignmentAndNothingAfterALapse() {
-        host.advise(Advice.newBuilder()
-                .setPlan(StandingPlan.newBuilder()
-                        .addAllUpWeight(List.of(0f, 1f, 1f, 1f))
-                        .addAllDownWeight(List.of(1f, 1f, 1f, 1f))));
-        host.relay(output, 2, REMOTE);
-        Pull pull = host.request(output, 1);
-        assertThat(pull.steering).isEqualTo(new Steering(Steering.Basis.STANDING_PLAN, 2, 0, 0));
+    void aFetchFollowsThePlanThenItsAssignmentAndNeitherDuringALapse() {
+        host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
+        Pull pull = host.request(host.write(1, 1000 * MB), 1);
+        assertThat(pull.steering.basis()).isEqualTo(Steering.Basis.ASSIGNMENT);
+        assertThat(pull.steering.label()).isEqualTo(2);
 
         host.run(0.01);
-        host.assignAll(1);
-        assertThat(pull.steering).isEqualTo(new Steering(Steering.Basis.ASSIGNMENT, 1, 3, 0));
+        host.scheduler.assigned(
+                Assignments.newBuilder().addSequence(0).addLabel(1).build(), host.nowNanos);
+        host.run(0.01);
+        assertThat(pull.steering.label()).isEqualTo(1);
         assertThat(host.scheduler.counts().moves()).isEqualTo(1);
 
         host.scheduler.lapsed(host.nowNanos);
         assertThat(pull.steering).isEqualTo(Steering.DEFAULT);
+        host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
         Pull later = host.request(output, 2);
         host.run(1);
         assertThat(later.remainingBytes).isZero();
-        assertThat(later.steering).isEqualTo(Steering.DEFAULT);
+        assertThat(List.of(pull.steering, later.steering)).containsOnly(Steering.DEFAULT);
+
+        host.observations.clear();
+        host.scheduler.restored(host.nowNanos);
+        host.scheduler.advance(host.nowNanos);
+        assertThat(pull.steering.label()).isEqualTo(1);
+        assertThat(host.observations).isEmpty();
+    }
+
+    @Test
+    void aNewSessionVoidsThePlanAndTheAssignmentsAndHearsOfRunningFastTransfers() {
+        host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
+        Pull pull = host.request(host.write(1, 1000 * MB), 1);
+        host.scheduler.assigned(
+                Assignments.newBuilder().addSequence(0).addLabel(1).build(), host.nowNanos);
+        host.scheduler.lapsed(host.nowNanos);
+        host.observations.clear();
+
+        host.scheduler.resumed(host.nowNanos);
+        host.run(0.01);
+        assertThat(pull.steering).isEqualTo(Steering.DEFAULT);
+        assertThat(host.observations).flatMap(Observation::getStartedList).containsExactly(0L);
+
+        host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
+        assertThat(pull.steering.label()).isEqualTo(2);
+    }
+
+    @Test
+    void reducersThatStartedBeforeAShufflesFirstOutputHereArePredictedUnlessTooMuchNewsCameBetween() {
+        MapOutput forgotten = new ListedOutput(Shuffle.of("job", 1), 0, 0, 200, partition -> 20 * MB);
+        MapOutput late = new ListedOutput(Shuffle.of("job", 2), 0, 0, 200, partition -> 30 * MB);
+        MapOutput elsewhere = new ListedOutput(Shuffle.of("job", 3), 0, 0, 200, partition -> MB);
+        host.relay(forgotten, 5, REMOTE);
+        IntStream.range(0, 200).forEach(partition -> host.relay(late, partition, REMOTE));
+        IntStream.range(200, ReducerNews.KEPT_MAX).forEach(partition -> host.relay(elsewhere, partition, REMOTE));
+
+        host.scheduler.outputWritten(forgotten, host.nowNanos);
+        host.scheduler.outputWritten(late, host.nowNanos);
+        host.run(0.1);
+
+        assertThat(sizes()).hasSize(200).containsOnly(30 * MB);
+    }
+
+    @Test
+    void endingsAndShrinkingDemandAreReportedOnceASecond() {
+        MapOutput busy = host.write(1, 2 * MB);
+        IntStream.range(0, 300).forEach(partition -> host.relay(busy, partition, REMOTE));
+        host.run(0.1);
+        host.observations.clear();
+
+        for (int partition = 0; partition < 300; partition++) {
+            host.request(busy, partition);
+            host.run(0.02);
+        }
+        host.run(1.1);
+
+        assertThat(host.endings)
+                .hasSizeBetween(5, 7)
+                .flatMap(Endings::getSequenceList)
+                .hasSize(300);
+        assertThat(host.observations).flatMap(Observation::getDemandsList).hasSizeBetween(4, 7);
     }
 
     @Test

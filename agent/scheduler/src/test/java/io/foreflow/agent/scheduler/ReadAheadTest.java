@@ -69,10 +69,10 @@ class ReadAheadTest {
                 .toList();
         for (int shuffle = 0; shuffle < 3; shuffle++) {
             host.advise(Advice.newBuilder()
-                    .addReducers(reducer(outputs.get(shuffle), 0))
-                    .addReducers(reducer(outputs.get(shuffle), 1))
-                    .setGangWidth(2)
-                    .setDelayMillis(5000 - 1000 * shuffle));
+                    .addReducers(
+                            reducer(outputs.get(shuffle), 0).setGangWidth(2).setDelayMillis(5000 - 1000 * shuffle))
+                    .addReducers(
+                            reducer(outputs.get(shuffle), 1).setGangWidth(2).setDelayMillis(5000 - 1000 * shuffle)));
         }
         host.finishLoad(Load.Outcome.FROM_DISK);
         host.scheduler.lapsed(host.nowNanos);

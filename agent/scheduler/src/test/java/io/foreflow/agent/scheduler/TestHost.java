@@ -10,7 +10,6 @@ import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Size;
 import io.foreflow.wire.Advice;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
@@ -113,18 +112,6 @@ final class TestHost implements HostScheduler.Actions, Reports {
 
     void advise(Advice.Builder advice) {
         scheduler.advised(advice.build(), nowNanos);
-        scheduler.advance(nowNanos);
-    }
-
-    /** Gives everything announced so far this label, and a cap of 2 MB/s. */
-    void assignAll(int label) {
-        for (Transfers batch : List.copyOf(announced)) {
-            Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(batch.getFirstSequence());
-            for (int i = 0; i < batch.getSizeBytesCount(); i++) {
-                rows.addLabel(label).addPriority(3).addRank(0).addRateCapBytesPerSecond(2 * MB);
-            }
-            scheduler.assigned(rows.build(), nowNanos);
-        }
         scheduler.advance(nowNanos);
     }
 

@@ -387,5 +387,13 @@ final class Agent {
             recordSteered();
             looks.leaseChanged();
         }
+
+        @Override
+        public void restored(long nowNanos) {
+            recordSteered();
+            looks.leaseChanged();
+            LOG.info("Guided again by the leader of term {}", term);
+            session.guidance().restored(nowNanos);
+        }
     }
 }

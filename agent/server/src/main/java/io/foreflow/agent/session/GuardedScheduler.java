@@ -105,6 +105,11 @@ public final class GuardedScheduler implements HostScheduler {
     }
 
     @Override
+    public void restored(long nowNanos) {
+        tell(() -> scheduler.restored(nowNanos));
+    }
+
+    @Override
     public void passed(Block block, long bytes, long nowNanos) {
         tell(() -> scheduler.passed(block, bytes, nowNanos));
     }

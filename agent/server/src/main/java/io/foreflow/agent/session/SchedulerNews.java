@@ -93,4 +93,9 @@ final class SchedulerNews implements Observer, Guidance {
         session.unsteerAll();
         scheduler.lapsed(heardNanos);
     }
+
+    @Override
+    public void restored(long nowNanos) {
+        scheduler.restored(session.heard(nowNanos));
+    }
 }

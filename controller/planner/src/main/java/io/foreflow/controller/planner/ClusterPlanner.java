@@ -18,12 +18,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Places each transfer at once by the plan in force, and makes a new plan a few times a second. */
+/** Keeps the cluster's demand and its links' state, and makes a new plan from them up to five times a second. */
 public final class ClusterPlanner implements Planner {
     private static final long ROUND_MIN_NANOS = 200_000_000;
-    /** A plan goes to every host, so larger clusters get fewer. */
-    private static final long ROUND_NANOS_PER_HOST = 500_000;
+    /** Every host reads every plan, so large plans come less often. */
+    private static final long ROUND_NANOS_PER_PLAN_BYTE = 40_000;
 
     private static final long ROUND_MAX_NANOS = 2_000_000_000;
     private static final double ROUNDS_PER_BACKLOG = 250;
@@ -32,8 +33,6 @@ public final class ClusterPlanner implements Planner {
     private static final long PATH_HOLD_NANOS = 1_000_000_000;
     /** Uneven weights also depend on the traffic, so they are worked out again now and then. */
     private static final long PATH_REFRESH_NANOS = 10_000_000_000L;
-    /** A stream that yields keeps this part of its disk, so that its reader never sees silence. */
-    private static final double TRICKLE = 1.0 / 64;
 
     private final PlannerSettings settings;
     private final FlatTopology layout;
@@ -45,11 +44,9 @@ public final class ClusterPlanner implements Planner {
     private final Precedence precedence = new Precedence();
     private final Ordering ordering;
     private final Paths paths;
-    private final Placer placer;
-    private final Mover mover;
+    private final Relabelling relabelling;
     private final FastFlows fastFlows;
     private final BitSet agents = new BitSet();
-    private final BitSet agentsWithoutPlan = new BitSet();
     private final BitSet leaves = new BitSet();
     private final BitSet leavesWithoutRules = new BitSet();
     /** Whether each switch that has ever joined is still there. */
@@ -59,10 +56,8 @@ public final class ClusterPlanner implements Planner {
     private final Accuracy[] accuracy;
 
     private SpineWeights weights;
-    private Advice advice =
-            Advice.newBuilder().setPlan(StandingPlan.getDefaultInstance()).build();
+    private @Nullable StandingPlan published;
     private Runnable pulse = () -> {};
-    private boolean started;
     private long roundNanos;
     private long roundIntervalNanos = ROUND_MIN_NANOS;
 
@@ -84,16 +79,14 @@ public final class ClusterPlanner implements Planner {
         ordering = new Ordering(layout, disks, settings.brakes());
 
         paths = new Paths(layout, ledger);
-        placer = new Placer(layout, paths, settings.order() ? Ranks.FIRST_CLASS : 0);
-        mover = new Mover(layout, ledger, links, paths, placer::assign);
-        fastFlows = new FastFlows(layout, ledger, links, paths, placer::assign);
+        fastFlows = new FastFlows(layout, ledger, links, paths);
+        relabelling = new Relabelling(layout, ledger, paths, fastFlows);
         rules = new Rules[layout.racks];
         Arrays.fill(rules, Rules.getDefaultInstance());
         accuracy = new Accuracy[layout.hosts];
         Arrays.fill(accuracy, Accuracy.getDefaultInstance());
         weights = new SpineWeights(layout, links, ledger, pulse);
         applyWeights();
-        setTrickle();
     }
 
     @Override
@@ -109,7 +102,6 @@ public final class ClusterPlanner implements Planner {
         if (node.role() == NodeId.Role.AGENT && layout.isHost(node.index())) {
             forget(node.index(), nowNanos);
             agents.set(node.index());
-            agentsWithoutPlan.set(node.index());
         } else if (node.role() == NodeId.Role.LEAF && node.index() < layout.racks) {
             leaves.set(node.index());
             leavesWithoutRules.set(node.index());
@@ -142,7 +134,7 @@ public final class ClusterPlanner implements Planner {
     @Override
     public void observed(int host, Observation observation, long nowNanos) {
         for (int i = 0; i < observation.getDemandsCount(); i++) {
-            rankIfNew(shuffles.demanded(host, observation.getDemands(i), nowNanos));
+            shuffles.demanded(host, observation.getDemands(i), nowNanos);
             pulse.run();
         }
         for (int i = 0; i < observation.getReducersCount(); i++) {
@@ -158,28 +150,41 @@ public final class ClusterPlanner implements Planner {
     }
 
     @Override
-    public Assignments choose(int host, Transfers transfers) {
-        return placer.choose(host, transfers);
+    public Advice news(Observation observation) {
+        return shuffles.news(observation.getReducersList());
     }
 
     @Override
-    public void placed(int host, Transfers transfers, Assignments assignments, long nowNanos) {
+    public Assignments choose(int host, Transfers transfers) {
+        Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(transfers.getFirstSequence());
+        for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
+            int destination = transfers.getDestination(i);
+            rows.addLabel(
+                            layout.isHost(destination)
+                                    ? paths.labelOf(host, transfers.getFirstSequence() + i, destination)
+                                    : 0)
+                    .addPriority(0)
+                    .addRank(0)
+                    .addRateCapBytesPerSecond(0);
+        }
+        return rows.build();
+    }
+
+    @Override
+    public void announced(int host, Transfers transfers, long nowNanos) {
         ShuffleState[] named = new ShuffleState[transfers.getShufflesCount()];
         for (int i = 0; i < named.length; i++) {
             named[i] = shuffles.touch(transfers.getShuffles(i), nowNanos);
-            rankIfNew(named[i]);
         }
         for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
             long sequence = transfers.getFirstSequence() + i;
             long sizeBytes = transfers.getSizeBytes(i);
             int destination = transfers.getDestination(i);
-            if (ledger.row(host, sequence) != 0) {
-                ledger.relabel(host, sequence, assignments.getLabel(i));
-            } else if (sizeBytes > 0 && layout.isHost(destination)) {
+            if (ledger.row(host, sequence) == 0 && sizeBytes > 0 && layout.isHost(destination)) {
                 ReducerState reducer = ledger.reducer(
                         named[transfers.getShuffle(i)], transfers.getPartition(i), destination, nowNanos);
                 if (reducer != null) {
-                    ledger.add(host, sequence, reducer, assignments.getLabel(i), sizeBytes);
+                    ledger.add(host, sequence, reducer, paths.labelOf(host, sequence, destination), sizeBytes);
                 }
             }
         }
@@ -200,13 +205,11 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void advance(long nowNanos, Output output) {
-        if (!started) {
-            started = true;
+        if (published == null) {
             roundNanos = sweepNanos = pathNanos = nowNanos;
         }
-        shuffles.relay(output, pulse);
         links.advance(nowNanos);
-        if (nowNanos - roundNanos >= roundIntervalNanos) {
+        if (published == null || nowNanos - roundNanos >= roundIntervalNanos) {
             roundNanos = nowNanos;
             reconsiderPaths(nowNanos);
             replan(nowNanos, output);
@@ -219,13 +222,8 @@ public final class ClusterPlanner implements Planner {
             leavesWithoutRules.stream().filter(leaves::get).forEach(rack -> output.install(rack, rules[rack]));
             leavesWithoutRules.clear();
         }
-        if (!agentsWithoutPlan.isEmpty()) {
-            agentsWithoutPlan.stream().filter(agents::get).forEach(host -> output.advise(host, advice));
-            agentsWithoutPlan.clear();
-        }
-
+        relabelling.advance(pulse);
         fastFlows.send(output);
-        mover.advance(output, pulse);
     }
 
     @Override
@@ -234,7 +232,7 @@ public final class ClusterPlanner implements Planner {
                 .view(
                         pulsed(shuffles.active(nowNanos)),
                         ledger.transfers(),
-                        mover.moves() + fastFlows.moves(),
+                        relabelling.moves() + fastFlows.moves(),
                         agents,
                         switches);
     }
@@ -243,16 +241,8 @@ public final class ClusterPlanner implements Planner {
         return new PulsedList<>(list, pulse);
     }
 
-    private void rankIfNew(ShuffleState shuffle) {
-        // Once its transfers have come, it keeps that rank until the next round.
-        if (settings.order() && shuffle.reducers.isEmpty() && !placer.isPlanned(shuffle.key)) {
-            ordering.rankNewcomer(shuffle);
-            placer.admit(shuffle);
-        }
-    }
-
     private void reconsiderPaths(long nowNanos) {
-        if (mover.isBusy() || nowNanos - pathNanos < PATH_HOLD_NANOS) {
+        if (relabelling.isBusy() || nowNanos - pathNanos < PATH_HOLD_NANOS) {
             return;
         }
         boolean changed = links.settle(nowNanos);
@@ -262,14 +252,14 @@ public final class ClusterPlanner implements Planner {
             if (changed || next.differsFrom(weights)) {
                 weights = next;
                 applyWeights();
-                mover.begin();
+                relabelling.begin();
             }
         }
     }
 
     private void applyWeights() {
         if (settings.paths()) {
-            paths.follow(weights);
+            paths.follow(weights, links.areEven());
         }
         for (int rack : layout.usedRacks) {
             pulse.run();
@@ -282,8 +272,8 @@ public final class ClusterPlanner implements Planner {
     }
 
     private void replan(long nowNanos, Output output) {
-        setTrickle();
-        StandingPlan.Builder plan = StandingPlan.newBuilder();
+        StandingPlan.Builder plan = paths.plan().toBuilder();
+        double backlogSeconds = 0;
         if (settings.order()) {
             List<ShuffleState> active = pulsed(shuffles.active(nowNanos));
             Backlog backlog = new Backlog(layout, links, disks);
@@ -291,24 +281,17 @@ public final class ClusterPlanner implements Planner {
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);
             Shuffles.stage(active, output);
             RunOrder.update(active, disks);
-            roundIntervalNanos = Math.max(
-                    Math.max(ROUND_MIN_NANOS, ROUND_NANOS_PER_HOST * layout.hosts),
-                    Math.min(ROUND_MAX_NANOS, (long) (backlog.longestSeconds() * 1e9 / ROUNDS_PER_BACKLOG)));
+            backlogSeconds = backlog.longestSeconds();
             PlanWriter.addOrder(plan, active);
         }
-        if (settings.paths() && !links.areEven()) {
-            PlanWriter.addWeights(plan, weights);
-        }
         pulse.run();
-        Advice next = Advice.newBuilder().setPlan(plan).build();
-        placer.follow(next.getPlan());
-        if (!next.equals(advice)) {
-            advice = next;
-            agentsWithoutPlan.or(agents);
+        StandingPlan next = plan.build();
+        if (!next.equals(published)) {
+            published = next;
+            output.publish(Advice.newBuilder().setPlan(next).build());
         }
-    }
-
-    private void setTrickle() {
-        placer.setRateCap(settings.rateCaps() ? (long) Math.ceil(TRICKLE * disks.typicalRate()) : 0);
+        long wantedNanos = Math.max(ROUND_NANOS_PER_PLAN_BYTE * next.getSerializedSize(), (long)
+                (backlogSeconds * 1e9 / ROUNDS_PER_BACKLOG));
+        roundIntervalNanos = Math.max(ROUND_MIN_NANOS, Math.min(ROUND_MAX_NANOS, wantedNanos));
     }
 }

@@ -2,34 +2,30 @@ package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.Steering;
 import io.foreflow.wire.Assignments;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 
 /**
- * Chooses a transfer's spine again when its host says that it has started, by the transfers that are then on each link.
- * Hosts say so only of transfers so fast that a few of them fill a link, and which weights therefore spread badly. Each
- * moves once at most, because a move makes TCP send bytes again. See journal/paths-of-fast-flows.md.
+ * Chooses a transfer's spine when its host says that it has started, by the transfers that are then on each link. Hosts say
+ * so only of transfers so fast that a few of them fill a link, and which weights therefore spread badly. A move makes TCP
+ * send bytes again, so the choice stands unless a link fails or is repaired. See journal/paths-of-fast-flows.md.
  */
 final class FastFlows {
     /** A path is as slow as its busier link, but a transfer also hinders those on its other one. */
     private static final double LESS_BUSY_WEIGHT = 0.3;
 
-    private record Move(int host, Assignments assignment) {}
-
     private final FlatTopology layout;
     private final TransferLoad ledger;
     private final Links links;
     private final Paths paths;
-    private final Mover.Assigner assigner;
-    private final List<Move> unsent = new ArrayList<>();
+    private final Int2ObjectMap<Assignments.Builder> unsent = new Int2ObjectLinkedOpenHashMap<>();
     private long moves;
 
-    FastFlows(FlatTopology layout, TransferLoad ledger, Links links, Paths paths, Mover.Assigner assigner) {
+    FastFlows(FlatTopology layout, TransferLoad ledger, Links links, Paths paths) {
         this.layout = layout;
         this.ledger = ledger;
         this.links = links;
         this.paths = paths;
-        this.assigner = assigner;
     }
 
     long moves() {
@@ -39,38 +35,57 @@ final class FastFlows {
     /** May name a transfer that is not live, or that has started before. */
     void started(int host, long sequence) {
         long row = ledger.row(host, sequence);
-        int dealt = TransferLoad.labelOf(row);
-        if (dealt == Steering.HASHED || TransferLoad.hasStarted(row)) {
-            return;
+        if (TransferLoad.labelOf(row) != Steering.HASHED && !TransferLoad.hasStarted(row)) {
+            // Even the label that it has is sent, or the transfer would go on following the weights.
+            assign(host, sequence, leastBusy(host, row));
         }
-        ReducerState reducer = ledger.reducerOf(row);
-        int label = leastBusy(layout.rackOf(host), layout.rackOf(reducer.host), dealt);
-        ledger.start(host, sequence, label);
-        if (label != dealt) {
-            Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(sequence);
-            assigner.assign(rows, reducer, label);
-            unsent.add(new Move(host, rows.build()));
-            moves++;
+    }
+
+    /** For a transfer that has started, once the links' rates have changed. */
+    void reconsider(int host, long sequence) {
+        long row = ledger.row(host, sequence);
+        int own = TransferLoad.labelOf(row);
+        int best = leastBusy(host, row);
+        int source = layout.rackOf(host);
+        int destination = layout.rackOf(ledger.reducerOf(row).host);
+        if (best != own
+                && (links.hasJustFailed(source, destination, own - 1)
+                        || links.isJustRepaired(source, destination, best - 1))) {
+            assign(host, sequence, best);
         }
     }
 
     void forget(int host) {
-        unsent.removeIf(move -> move.host() == host);
+        unsent.remove(host);
     }
 
     void send(Planner.Output output) {
-        unsent.forEach(move -> output.reassign(move.host(), move.assignment()));
+        unsent.int2ObjectEntrySet()
+                .forEach(rows ->
+                        output.reassign(rows.getIntKey(), rows.getValue().build()));
         unsent.clear();
     }
 
-    /** Of equals, the label that was dealt, or else the next after it. */
-    private int leastBusy(int source, int destination, int dealt) {
-        int best = dealt;
+    private void assign(int host, long sequence, int label) {
+        moves += label != TransferLoad.labelOf(ledger.row(host, sequence)) ? 1 : 0;
+        ledger.start(host, sequence, label);
+        unsent.computeIfAbsent(host, key -> Assignments.newBuilder())
+                .addSequence(sequence)
+                .addLabel(label);
+    }
+
+    /** Of equals, the transfer's own label, or else the next after it. */
+    private int leastBusy(int host, long row) {
+        int source = layout.rackOf(host);
+        int destination = layout.rackOf(ledger.reducerOf(row).host);
+        int own = TransferLoad.labelOf(row);
+        int best = own;
         double leastCost = Double.MAX_VALUE;
         for (int i = 0; i < layout.spines; i++) {
-            int spine = (dealt - 1 + i) % layout.spines;
+            int spine = (own - 1 + i) % layout.spines;
             if (paths.share(layout.pair(source, destination), spine + 1) > 0) {
-                double cost = cost(layout.port(source, spine), layout.port(destination, spine));
+                int added = i == 0 && TransferLoad.hasStarted(row) ? 0 : 1;
+                double cost = cost(layout.port(source, spine), layout.port(destination, spine), added);
                 if (cost < leastCost) {
                     best = spine + 1;
                     leastCost = cost;
@@ -80,9 +95,9 @@ final class FastFlows {
         return best;
     }
 
-    private double cost(int upPort, int downPort) {
-        double up = (ledger.up.started[upPort] + 1) / links.upRate[upPort];
-        double down = (ledger.down.started[downPort] + 1) / links.downRate[downPort];
+    private double cost(int upPort, int downPort, int added) {
+        double up = (ledger.up.started[upPort] + added) / links.upRate[upPort];
+        double down = (ledger.down.started[downPort] + added) / links.downRate[downPort];
         return Math.max(up, down) + LESS_BUSY_WEIGHT * Math.min(up, down);
     }
 }

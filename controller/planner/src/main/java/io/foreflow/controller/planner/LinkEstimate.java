@@ -35,6 +35,8 @@ final class LinkEstimate {
 
     private static final double IDLE_RECOVERY = 1.02;
     private static final double WELL_USED = 0.75;
+    /** An even share is no sign of a repair on a link that it has filled this lately. */
+    private static final long CALM_NANOS = 20_000_000_000L;
     /** Keeps a trickle on any live link, or its recovery would never show. */
     private static final double FLOOR = 0.02;
 
@@ -51,6 +53,15 @@ final class LinkEstimate {
     private double capacity;
     /** From when the capacity falls by more than noise until all of it is back, so that it cannot flicker. */
     private boolean weak;
+
+    /** The most that it has carried while it was full, since its capacity last fell. */
+    private double fullRate;
+
+    /** In the last window it was full, and yet carried much less than that. */
+    private boolean dipped;
+
+    /** When it was last full. */
+    private long fullNanos;
 
     private double averageUnseen;
     private double unseen;
@@ -128,7 +139,7 @@ final class LinkEstimate {
         up = true;
         weak = false;
         capacity = nominal;
-        load = averageUnseen = unseen = earlierUnseen = 0;
+        fullRate = load = averageUnseen = unseen = earlierUnseen = 0;
     }
 
     boolean isReported(long nowNanos) {
@@ -178,6 +189,7 @@ final class LinkEstimate {
             List<LinkEstimate> rack) {
         load = rate;
         full = backlogged;
+        dipped &= full;
         double unseenSmoothing = Math.min(smoothing, RUNNING_ERROR * nominal / ownRateError);
         // However long the average, traffic that has stopped is forgotten at once.
         averageUnseen = Math.min(rate, averageUnseen + unseenSmoothing * (rate - ownRate - averageUnseen));
@@ -188,12 +200,25 @@ final class LinkEstimate {
             // It may have been full only while it had the most transfers. Fewer then took at least their part of its
             // capacity.
             double most = Math.min(capacity, rate + (peakOverMean - 1) * (rate - Math.max(0, averageUnseen)));
+            wasFullAt(rate);
+            most = Math.max(most, fullRate);
             capacity = most < capacity / 2 ? most : capacity + smoothing * (most - capacity);
         } else if (isWorthTrying(rack)) {
             capacity *= rate > WELL_USED * capacity ? BUSY_RECOVERY : IDLE_RECOVERY;
         }
         capacity = Math.min(nominal, Math.max(capacity, Math.max(rate, FLOOR * nominal)));
         weak = weak ? capacity < nominal : capacity <= (1 - CAPACITY_NOISE) * nominal;
+    }
+
+    /**
+     * A link with a queue at both ends of a window may have idled in between, so one mild dip is no new fault. A link that
+     * has got worse stays full.
+     */
+    private void wasFullAt(double rate) {
+        boolean dips = rate < (1 - CAPACITY_NOISE) * fullRate;
+        fullRate = (dips && dipped) || rate < fullRate / 2 ? rate : Math.max(rate, fullRate);
+        dipped = dips;
+        fullNanos = heardNanos;
     }
 
     /**
@@ -207,7 +232,8 @@ final class LinkEstimate {
                 .toList();
         double evenLoad =
                 others.stream().mapToDouble(link -> link.load).average().orElse(0);
-        return others.stream().anyMatch(link -> link.full) || load >= evenLoad - LOAD_NOISE * nominal;
+        return others.stream().anyMatch(link -> link.full)
+                || (load >= evenLoad - LOAD_NOISE * nominal && heardNanos - fullNanos >= CALM_NANOS);
     }
 
     private boolean isLate(long nowNanos, long byNanos) {

@@ -23,6 +23,8 @@ final class Links {
     final double[] downRate;
     private final FlatTopology layout;
     private final TransferLoad ledger;
+    private final LinkEvents upEvents;
+    private final LinkEvents downEvents;
     /** Newest first. */
     private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
 
@@ -36,6 +38,8 @@ final class Links {
         upRate = new double[layout.ports()];
         Arrays.fill(upRate, layout.uplinkBytesPerSecond);
         downRate = upRate.clone();
+        upEvents = new LinkEvents(layout.ports(), layout.uplinkBytesPerSecond);
+        downEvents = new LinkEvents(layout.ports(), layout.uplinkBytesPerSecond);
     }
 
     void advance(long nowNanos) {
@@ -83,7 +87,20 @@ final class Links {
         }
         boolean upChanged = settle(up, upRate, nowNanos);
         boolean downChanged = settle(down, downRate, nowNanos);
+        upEvents.settled(upRate, nowNanos);
+        downEvents.settled(downRate, nowNanos);
         return upChanged || downChanged;
+    }
+
+    /** Of a path, in the last call of {@link #settle}. */
+    boolean hasJustFailed(int source, int destination, int spine) {
+        return upEvents.failed.get(layout.port(source, spine))
+                || downEvents.failed.get(layout.port(destination, spine));
+    }
+
+    boolean isJustRepaired(int source, int destination, int spine) {
+        return upEvents.repaired.get(layout.port(source, spine))
+                || downEvents.repaired.get(layout.port(destination, spine));
     }
 
     static boolean areApart(double one, double other) {

@@ -43,7 +43,6 @@ final class Ordering {
     private final SlotQueues slotQueues;
     private final DiskReadings disks;
     private final boolean brakes;
-    private Ranks ranks = Ranks.NONE;
     private double bytesPerSecond;
 
     Ordering(FlatTopology layout, DiskReadings disks, boolean brakes) {
@@ -51,12 +50,6 @@ final class Ordering {
         slotQueues = new SlotQueues(layout.hosts);
         this.disks = disks;
         bytesPerSecond = layout.nicBytesPerSecond;
-    }
-
-    /** For a shuffle whose transfers come before the next round. */
-    void rankNewcomer(ShuffleState shuffle) {
-        shuffle.slackSeconds = (double) shuffle.remainingBytes / bytesPerSecond;
-        ranks.apply(shuffle);
     }
 
     /** Takes the shuffles as {@link Precedence} lines them up, and fills the empty backlog as it goes. */
@@ -94,7 +87,7 @@ final class Ordering {
                 reducer.lifted = reducer.slackSeconds < LIFT_MIN * shuffle.slackSeconds;
             }
         }
-        ranks = Ranks.of(order);
+        Ranks ranks = Ranks.of(order);
         order.forEach(ranks::apply);
     }
 

@@ -1,61 +1,60 @@
 package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.plan.Labels;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
+import io.foreflow.wire.StandingPlan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * Chooses labels so that each rack pair's bytes follow the spine weights, and makes the rules that the labels need. A
- * pair that has no room in its leaf's table stays on hashed routing.
+ * Puts the spine weights into a plan, and makes the rules that its labels need. A pair of racks that has no room in its
+ * leaf's table stays on hashed routing, whatever labels its transfers carry.
  */
 final class Paths {
     private final FlatTopology layout;
     private final TransferLoad ledger;
     /** By pair and spine. All 0 for a pair that is left to hashing. */
     private final float[] shares;
-    /** By pair and spine: bytes placed since the shares were set, over the share. The lowest is next. */
-    private final double[] turns;
 
-    private final Object[] locks;
+    private StandingPlan plan = StandingPlan.getDefaultInstance();
 
     Paths(FlatTopology layout, TransferLoad ledger) {
         this.layout = layout;
         this.ledger = ledger;
         shares = new float[layout.pairs() * layout.spines];
-        turns = new double[shares.length];
-        locks = Stream.generate(Object::new).limit(layout.racks).toArray();
     }
 
-    boolean allPairsFit() {
+    private boolean allPairsFit() {
         return (layout.usedRacks.length - 1) * layout.spines <= layout.ruleCapacity;
     }
 
-    /** Guards the shares and turns of the pairs that start at a rack. The planner's thread may read shares without it. */
-    Object lockOf(int source) {
-        return locks[source];
-    }
-
-    void follow(SpineWeights weights) {
+    /** Until the first call, everything is hashed. */
+    void follow(SpineWeights weights, boolean areEven) {
+        StandingPlan.Builder next = StandingPlan.newBuilder().setSpines(layout.spines);
+        for (int port = 0; !areEven && port < layout.ports(); port++) {
+            next.addUpWeight((float) weights.up[port]).addDownWeight((float) weights.down[port]);
+        }
+        plan = next.build();
         for (int source : layout.usedRacks) {
-            synchronized (lockOf(source)) {
-                follow(weights, source);
-            }
+            setShares(weights, source);
         }
     }
 
-    private void follow(SpineWeights weights, int source) {
+    /** With paths, and no order. */
+    StandingPlan plan() {
+        return plan;
+    }
+
+    private void setShares(SpineWeights weights, int source) {
         double[] pairShares = new double[layout.spines];
         for (int destination : layout.usedRacks) {
             weights.shares(source, destination, pairShares);
             int first = layout.pair(source, destination) * layout.spines;
             for (int spine = 0; spine < layout.spines; spine++) {
                 shares[first + spine] = source == destination ? 0 : (float) pairShares[spine];
-                // Otherwise every pair would begin with spine 0.
-                turns[first + spine] = (spine + source + destination) % layout.spines;
             }
         }
         if (!allPairsFit()) {
@@ -63,25 +62,12 @@ final class Paths {
         }
     }
 
-    /** The caller holds the lock of the pair's source. Until {@link #follow}, everything is hashed. */
-    int choose(int pair, long sizeBytes) {
-        int first = pair * layout.spines;
-        int best = -1;
-        double bestTurn = Double.MAX_VALUE;
-        for (int at = first; at < first + layout.spines; at++) {
-            if (shares[at] > 0) {
-                double turn = turns[at] + (double) sizeBytes / shares[at];
-                if (turn < bestTurn) {
-                    best = at;
-                    bestTurn = turn;
-                }
-            }
-        }
-        if (best < 0) {
-            return Steering.HASHED;
-        }
-        turns[best] = bestTurn;
-        return best - first + 1;
+    /** The label by which the plan and the leaf's rules route a transfer. */
+    int labelOf(int host, long sequence, int destinationHost) {
+        int source = layout.rackOf(host);
+        int destination = layout.rackOf(destinationHost);
+        int label = Labels.of(plan, source, destination, host, sequence);
+        return allPairsFit() || share(layout.pair(source, destination), label) > 0 ? label : Steering.HASHED;
     }
 
     /** The part of a pair's bytes that should carry this label. */

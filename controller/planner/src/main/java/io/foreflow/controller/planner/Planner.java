@@ -10,27 +10,27 @@ import io.foreflow.wire.Rules;
 import io.foreflow.wire.Transfers;
 
 /**
- * Decides order, paths and pacing for the cluster. One thread owns it. It holds nothing durable: each leader starts a
+ * Decides order and paths for the cluster. One thread owns it. It holds nothing durable: each leader starts a
  * new one, and tells it the live transfers again.
  */
 public interface Planner {
     /** Where decisions go that nobody has just asked for. */
     interface Output {
-        void advise(int host, Advice advice);
+        /** Adds an item to the feed that all agents hear. One that joins needs only the last item with a plan. */
+        void publish(Advice advice);
 
-        /** Replaces earlier assignments. */
         void reassign(int host, Assignments assignments);
 
         void install(int rack, Rules rules);
     }
 
     /**
-     * An agent or a switch has a new lease and holds nothing. Whatever the planner knew of that agent is dropped; its
+     * An agent or a switch has a new session and holds nothing. Whatever the planner knew of that agent is dropped; its
      * observations and live transfers follow.
      */
     void joined(NodeId node, long nowNanos);
 
-    /** The node's lease has lapsed. */
+    /** The node's session has ended. A lapse of its lease is nothing to the planner. */
     void left(NodeId node, long nowNanos);
 
     /** The host has been silent for so long that its transfers are cancelled. Its work leaves the plan. */
@@ -39,20 +39,16 @@ public interface Planner {
     void observed(int host, Observation observation, long nowNanos);
 
     /**
-     * Returns one row for each of the batch's, by the plan in force. It alone is safe from any thread, beside any other
-     * call. The owning thread must soon pass the result to {@link #placed}.
+     * The item of the feed that tells of an observation's reducers. It is safe from any thread, beside any other call, so
+     * that news never waits for a round of planning. The observation must still be passed to {@link #observed}.
      */
+    Advice news(Observation observation);
+
+    /** The labels that the plan in force gives a batch. Safe from any thread. */
     Assignments choose(int host, Transfers transfers);
 
-    /** Makes the transfers live. A host's batches come in the order of their sequence numbers. */
-    void placed(int host, Transfers transfers, Assignments assignments, long nowNanos);
-
-    /** Both steps at once. */
-    default Assignments place(int host, Transfers transfers, long nowNanos) {
-        Assignments assignments = choose(host, transfers);
-        placed(host, transfers, assignments, nowNanos);
-        return assignments;
-    }
+    /** Makes the transfers live. They need no answer, since their places follow from the plan. */
+    void announced(int host, Transfers transfers, long nowNanos);
 
     /** May name transfers that the planner never saw. */
     void ended(int host, Endings endings, long nowNanos);

@@ -1,8 +1,7 @@
 package io.foreflow.controller.planner;
 
-import static io.foreflow.common.plan.StandingPlans.TIER_SHIFT;
-
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.plan.StandingPlans;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -12,28 +11,23 @@ import java.util.List;
  * @param classLimits the last rank of each class but the lowest
  */
 record Ranks(int[] classLimits) {
-    static final Ranks NONE = new Ranks(new int[0]);
 
     /** Class 0 is left to control messages, small fetches and those that have waited too long. */
-    static final int FIRST_CLASS = 1;
+    private static final int FIRST_CLASS = 1;
 
     private static final int LIMITS = Steering.CLASSES - FIRST_CLASS - 1;
     /** Ranks move in steps of 9% of the slack, so that they change seldom. */
     private static final double STEPS_PER_NEPER = 8 / Math.log(2);
 
-    /** Nine bits of steps cover any slack. */
-    private static final int TIE_BITS = TIER_SHIFT - 9;
-
-    private static final int TIER_MAX = Integer.MAX_VALUE >> TIER_SHIFT;
     private static final double CLASS_GROWTH = 2;
 
     /** Each class holds twice the reducers of the one above, since links fill up long before the last is served. */
     static Ranks of(List<ShuffleState> shuffles) {
         IntArrayList ranks = new IntArrayList();
         for (ShuffleState shuffle : shuffles) {
-            int shuffleRank = rank(shuffle.tier, shuffle.slackSeconds, shuffle.serial);
+            int shuffleRank = rank(shuffle);
             for (ReducerState reducer : shuffle.reducers.values()) {
-                ranks.add(reducer.lifted ? rank(shuffle.tier, reducer.slackSeconds, reducer.index) : shuffleRank);
+                ranks.add(reducer.lifted ? rank(reducer) : shuffleRank);
             }
         }
         ranks.unstableSort(null);
@@ -45,11 +39,11 @@ record Ranks(int[] classLimits) {
     }
 
     void apply(ShuffleState shuffle) {
-        shuffle.rank = rank(shuffle.tier, shuffle.slackSeconds, shuffle.serial);
+        shuffle.rank = rank(shuffle);
         shuffle.priority = classOf(shuffle.rank);
         for (ReducerState reducer : shuffle.reducers.values()) {
             if (reducer.lifted) {
-                reducer.ownRank = rank(shuffle.tier, reducer.slackSeconds, reducer.index);
+                reducer.ownRank = rank(reducer);
                 reducer.ownPriority = classOf(reducer.ownRank);
             }
         }
@@ -63,9 +57,18 @@ record Ranks(int[] classLimits) {
         return FIRST_CLASS + above;
     }
 
-    private static int rank(int tier, double slackSeconds, int tieBreak) {
-        return Math.min(tier, TIER_MAX) << TIER_SHIFT
-                | (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds)) << TIE_BITS
-                | (tieBreak & ((1 << TIE_BITS) - 1));
+    private static int rank(ShuffleState shuffle) {
+        return StandingPlans.rank(shuffle.tier, stepOf(shuffle.slackSeconds), shuffle.serial);
+    }
+
+    private static int rank(ReducerState reducer) {
+        return StandingPlans.rank(
+                reducer.shuffle.tier,
+                stepOf(reducer.slackSeconds),
+                StandingPlans.tieBreakOf(reducer.shuffle.key, reducer.partition));
+    }
+
+    private static int stepOf(double slackSeconds) {
+        return (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds));
     }
 }

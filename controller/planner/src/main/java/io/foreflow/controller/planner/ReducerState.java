@@ -39,12 +39,4 @@ final class ReducerState {
     static long idOf(int partition, int host) {
         return (long) partition << 32 | host;
     }
-
-    int rank() {
-        return lifted ? ownRank : shuffle.rank;
-    }
-
-    int priority() {
-        return lifted ? ownPriority : shuffle.priority;
-    }
 }

@@ -1,11 +1,10 @@
 package io.foreflow.controller.planner;
 
 import io.foreflow.controller.planner.jobs.JobRule;
-import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalLong;
 
 /** What the planner knows of one shuffle. */
@@ -30,8 +29,8 @@ final class ShuffleState {
     final Long2ObjectOpenHashMap<ReducerState> reducers = new Long2ObjectOpenHashMap<>();
     /** How many have ever been among those. */
     int reducersAnnounced;
-    /** Every reducer that an agent has reported, by first partition. */
-    final Int2ObjectLinkedOpenHashMap<Reducer> hints = new Int2ObjectLinkedOpenHashMap<>();
+    /** The first partition of every reducer that an agent has reported. */
+    final IntSet hints = new IntOpenHashSet();
 
     /** The round in which one of its reducers first ran. */
     OptionalLong launchedNanos = OptionalLong.empty();
@@ -39,10 +38,10 @@ final class ShuffleState {
     /** How many hints there were in the last round. */
     int hintsSeen;
 
-    final List<Reducer> unrelayed = new ArrayList<>();
+    // Other threads read these two, to put them in news.
     final GangWidth gangWidth = new GangWidth();
     /** What {@link RunOrder} has decided for the reducers that start next. */
-    int runDelayMillis;
+    volatile int runDelayMillis;
 
     // What Ordering has decided.
     JobRule rule = JobRule.DEFAULT;

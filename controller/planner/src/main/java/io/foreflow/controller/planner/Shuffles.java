@@ -10,8 +10,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Keeps each shuffle's demand, and relays its reducers to the hosts that hold its output. */
+/** Keeps each shuffle's demand, and says what hosts should know of its reducers. */
 final class Shuffles {
     /**
      * A reducer or shuffle that stands still this long has been given up, or reads from elsewhere. It is several times
@@ -21,14 +22,13 @@ final class Shuffles {
 
     private static final int HINTS_MAX = 1 << 20;
 
-    private record Newcomer(int host, ShuffleState shuffle) {}
-
     /** @param shuffles how many of its shuffles are known */
     private record Job(long startNanos, int shuffles) {}
 
     private final Long2ObjectLinkedOpenHashMap<ShuffleState> byKey = new Long2ObjectLinkedOpenHashMap<>();
-    private final List<ShuffleState> withNewReducers = new ArrayList<>();
-    private final List<Newcomer> newcomers = new ArrayList<>();
+    /** The same, for the threads that make news. */
+    private final Map<Long, ShuffleState> shared = new ConcurrentHashMap<>();
+
     private final Map<String, Job> jobs = new HashMap<>();
 
     /** Those that have ever told of demand. A new planner has nothing to forget of the thousands that join it. */
@@ -41,12 +41,13 @@ final class Shuffles {
         if (shuffle == null) {
             shuffle = new ShuffleState(key, serials++);
             byKey.put(key, shuffle);
+            shared.put(key, shuffle);
         }
         shuffle.activeNanos = nowNanos;
         return shuffle;
     }
 
-    ShuffleState demanded(int host, Demand demand, long nowNanos) {
+    void demanded(int host, Demand demand, long nowNanos) {
         ShuffleState shuffle = touch(demand.getShuffle(), nowNanos);
         if (shuffle.name.isEmpty() && !demand.getName().isEmpty()) {
             name(shuffle, demand.getName(), nowNanos);
@@ -61,20 +62,12 @@ final class Shuffles {
         long[] earlier = bytes == 0 ? shuffle.demand.remove(host) : shuffle.demand.put(host, bytesByDisk);
         shuffle.remainingBytes += bytes - (earlier == null ? 0 : sum(earlier));
         shuffle.totalBytes = Math.max(shuffle.totalBytes, shuffle.remainingBytes);
-        if (earlier == null && bytes > 0 && shuffle.hints.size() > shuffle.unrelayed.size()) {
-            newcomers.add(new Newcomer(host, shuffle));
-        }
-        return shuffle;
     }
 
     void hinted(Reducer reducer, long nowNanos) {
         ShuffleState shuffle = touch(reducer.getShuffle(), nowNanos);
-        if (shuffle.hints.size() < HINTS_MAX
-                && !reducer.equals(shuffle.hints.put(reducer.getFirstPartition(), reducer))) {
-            if (shuffle.unrelayed.isEmpty()) {
-                withNewReducers.add(shuffle);
-            }
-            shuffle.unrelayed.add(reducer);
+        if (shuffle.hints.size() < HINTS_MAX) {
+            shuffle.hints.add(reducer.getFirstPartition());
         }
     }
 
@@ -88,32 +81,16 @@ final class Shuffles {
         }
     }
 
-    void relay(Planner.Output output, Runnable pulse) {
-        for (int i = 0; i < newcomers.size(); i++) {
-            pulse.run();
-            Newcomer newcomer = newcomers.get(i);
-            output.advise(
-                    newcomer.host(),
-                    Advice.newBuilder()
-                            .addAllReducers(newcomer.shuffle().hints.values())
-                            .setGangWidth(newcomer.shuffle().gangWidth.choose())
-                            .build());
+    /** Safe from any thread. */
+    Advice news(List<Reducer> reducers) {
+        Advice.Builder news = Advice.newBuilder();
+        for (Reducer reducer : reducers) {
+            ShuffleState shuffle = shared.get(reducer.getShuffle());
+            news.addReducers(reducer.toBuilder()
+                    .setDelayMillis(shuffle == null ? 0 : shuffle.runDelayMillis)
+                    .setGangWidth(shuffle == null ? 0 : shuffle.gangWidth.choose()));
         }
-        newcomers.clear();
-        for (int i = 0; i < withNewReducers.size(); i++) {
-            pulse.run();
-            ShuffleState shuffle = withNewReducers.get(i);
-            tellHolders(
-                    shuffle,
-                    Advice.newBuilder()
-                            .addAllReducers(shuffle.unrelayed)
-                            .setDelayMillis(shuffle.runDelayMillis)
-                            .setGangWidth(shuffle.gangWidth.choose())
-                            .build(),
-                    output);
-            shuffle.unrelayed.clear();
-        }
-        withNewReducers.clear();
+        return news.build();
     }
 
     /** Drops finished shuffles, and has the predictions for idle reducers cancelled. */
@@ -125,6 +102,7 @@ final class Shuffles {
                     && shuffle.reducers.isEmpty()
                     && nowNanos - shuffle.activeNanos > IDLE_MAX_NANOS) {
                 all.remove();
+                shared.remove(shuffle.key);
                 unname(shuffle);
             }
             Advice.Builder gone = Advice.newBuilder();
@@ -139,7 +117,7 @@ final class Shuffles {
                 }
             }
             if (gone.getGoneCount() > 0) {
-                tellHolders(shuffle, gone.build(), output);
+                output.publish(gone.build());
             }
         }
     }
@@ -158,7 +136,7 @@ final class Shuffles {
                 }
             }
             if (advice.getStageCount() > 0) {
-                tellHolders(shuffle, advice.build(), output);
+                output.publish(advice.build());
             }
         }
     }
@@ -190,10 +168,6 @@ final class Shuffles {
                     shuffle.job,
                     (name, job) -> job.shuffles() == 1 ? null : new Job(job.startNanos(), job.shuffles() - 1));
         }
-    }
-
-    private static void tellHolders(ShuffleState shuffle, Advice advice, Planner.Output output) {
-        shuffle.demand.keySet().forEach(host -> output.advise(host, advice));
     }
 
     private static long sum(long[] values) {

@@ -11,6 +11,7 @@ import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FastFlowsTest {
@@ -18,24 +19,22 @@ class FastFlowsTest {
 
     @Test
     void transfersThatWereDealtOneSpineStartOnDifferentOnes() {
-        cluster.place(0, 1, 0, 2, 16, 500 * MB);
-        assertThat(labelsOf(0, 4, 8, 12)).containsOnly(cluster.labels.get(0));
+        long[] alike = placeOnFirstSpine(0, 4);
 
-        start(0, 0, 4, 8, 12);
+        start(0, alike);
 
-        assertThat(labelsOf(0, 4, 8, 12)).containsExactlyInAnyOrder(1, 2, 3, 4);
+        assertThat(labelsOf(alike)).containsExactlyInAnyOrder(1, 2, 3, 4);
         assertThat(cluster.planner.view(cluster.nowNanos).reassigned()).isEqualTo(3);
     }
 
     @Test
     void anotherRacksTransferOnTheWayDownIsAvoidedUntilItEnds() {
-        cluster.place(0, 1, 0, 2, 8, 500 * MB);
-        int taken = cluster.labels.get(0);
-        int other = cluster.place(4, 1, 0, 2, 4, 500 * MB).getLabelList().indexOf(taken);
+        long[] own = placeOnFirstSpine(0, 2);
+        long other = placeOnFirstSpine(4, 1)[0];
         start(4, other);
 
-        start(0, 0);
-        assertThat(cluster.labels.get(0)).isNotEqualTo(taken);
+        start(0, own[0]);
+        assertThat(labelsOf(own[0])).doesNotContain(1);
 
         cluster.planner.ended(
                 4,
@@ -44,20 +43,19 @@ class FastFlowsTest {
                         .addSequence(other)
                         .build(),
                 cluster.nowNanos);
-        start(0, 4);
-        assertThat(cluster.labels.get(4)).isEqualTo(taken);
+        start(0, own[1]);
+        assertThat(labelsOf(own[1])).containsExactly(1);
     }
 
     @Test
     void theTransfersOfAnAgentThatJoinsAgainNoLongerCount() {
-        cluster.place(0, 1, 0, 2, 1, 500 * MB);
-        int taken = cluster.labels.get(0);
-        start(4, cluster.place(4, 1, 0, 2, 4, 500 * MB).getLabelList().indexOf(taken));
+        long[] own = placeOnFirstSpine(0, 1);
+        start(4, placeOnFirstSpine(4, 1));
 
         cluster.planner.joined(new NodeId(NodeId.Role.AGENT, 4), cluster.nowNanos);
-        start(0, 0);
+        start(0, own);
 
-        assertThat(cluster.labels).containsExactly(taken);
+        assertThat(labelsOf(own)).containsExactly(1);
     }
 
     @Test
@@ -70,18 +68,29 @@ class FastFlowsTest {
 
         start(0, 0, 1, 2, 3, 4, 5);
 
-        assertThat(cluster.labels).containsExactlyInAnyOrder(1, 1, 1, 3, 3, 3);
+        assertThat(cluster.labels()).containsExactlyInAnyOrder(1, 1, 1, 3, 3, 3);
     }
 
     @Test
     void repeatedUnknownAndSameRackStartsChangeNothing() {
         cluster.place(0, 1, 0, 2, 1, 500 * MB);
         cluster.place(0, 1, 1, 1, 1, 500 * MB);
-        int dealt = cluster.labels.get(0);
+        int dealt = cluster.labels().get(0);
 
         start(0, 0, 0, 1, 99, -1, Long.MAX_VALUE);
 
-        assertThat(cluster.labels).containsExactly(dealt, Steering.HASHED);
+        assertThat(cluster.labels()).containsExactly(dealt, Steering.HASHED);
+    }
+
+    @Test
+    void aTransferLeavesALinkThatFailsUnderIt() {
+        long[] own = placeOnFirstSpine(0, 1);
+        start(0, own);
+        cluster.uplinks[0].bytesPerSecond = UPLINK / 10;
+        cluster.uplinks[0].queued = true;
+        cluster.run(5);
+
+        assertThat(labelsOf(own)).doesNotContain(1);
     }
 
     private void start(int host, long... sequences) {
@@ -91,7 +100,19 @@ class FastFlowsTest {
                         .addAllStarted(Arrays.stream(sequences).boxed().toList()));
     }
 
-    private List<Integer> labelsOf(int... sequences) {
-        return Arrays.stream(sequences).mapToObj(cluster.labels::get).toList();
+    /** Returns the sequence numbers of so many transfers to rack 1, which the plan puts on one spine. */
+    private long[] placeOnFirstSpine(int host, int count) {
+        List<Integer> labels = cluster.place(host, 1, 0, 2, 100, 500 * MB);
+        return IntStream.range(0, 100)
+                .filter(at -> labels.get(at) == 1)
+                .limit(count)
+                .asLongStream()
+                .toArray();
+    }
+
+    private List<Integer> labelsOf(long... sequences) {
+        return Arrays.stream(sequences)
+                .mapToObj(sequence -> cluster.labels().get((int) sequence))
+                .toList();
     }
 }

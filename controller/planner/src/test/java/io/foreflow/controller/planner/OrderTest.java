@@ -10,6 +10,7 @@ import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.Demand;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
@@ -30,16 +31,25 @@ class OrderTest {
     private final TestCluster cluster = new TestCluster(100);
 
     @Test
-    void aReducerIsRelayedOnceToEachHolderOfItsShuffleEvenALateOne() {
-        cluster.demand(0, 1, 100 * MB);
-        cluster.demand(1, 2, 100 * MB);
-        cluster.observe(5, Observation.newBuilder().addReducers(REDUCER));
-        cluster.observe(5, Observation.newBuilder().addReducers(REDUCER));
-        cluster.demand(2, 1, 100 * MB);
+    void aReducerIsToldOfOnceHoweverManyHoldItsShuffleAndWithNoRoundOfPlanning() {
+        for (int host = 0; host < 7; host++) {
+            cluster.observe(
+                    host,
+                    Observation.newBuilder()
+                            .addDemands(Demand.newBuilder()
+                                    .setShuffle(1)
+                                    .addBytesByDisk(MB)
+                                    .setGangWidth(1 + host)));
+        }
+        Observation.Builder started = Observation.newBuilder().addReducers(REDUCER);
 
-        assertThat(cluster.advice).containsOnlyKeys(0, 2);
-        assertThat(cluster.advice.values()).allSatisfy(heard -> assertThat(heard)
-                .containsExactly(Advice.newBuilder().addReducers(REDUCER).build()));
+        assertThat(cluster.planner.news(started.build()).getReducersList())
+                .containsExactly(REDUCER.toBuilder().setGangWidth(4).build());
+
+        cluster.observe(5, started);
+        cluster.demand(7, 1, 100 * MB);
+        cluster.run(2);
+        assertThat(cluster.feed).hasSize(2).allMatch(item -> item.hasPlan() && item.getReducersCount() == 0);
     }
 
     @Test
@@ -47,10 +57,13 @@ class OrderTest {
         cluster.demand(0, 1, 100 * MB);
         cluster.place(0, 1, 3, 5, 1, 10 * MB);
         cluster.run(120);
-        assertThat(cluster.advice).isEmpty();
+        assertThat(cluster.feed).flatMap(Advice::getGoneList).isEmpty();
 
         cluster.run(80);
-        assertThat(cluster.advice.get(0).get(0).getGone(0).getFirstPartition()).isEqualTo(3);
+        assertThat(cluster.feed)
+                .flatMap(Advice::getGoneList)
+                .map(Reducer::getFirstPartition)
+                .containsExactly(3);
     }
 
     @Test
@@ -327,10 +340,10 @@ class OrderTest {
     }
 
     private boolean braked(long shuffle) {
-        return cluster.plan.getBraked(StandingPlans.rowOf(cluster.plan, shuffle, 0));
+        return StandingPlans.isBraked(StandingPlans.rowOf(cluster.plan, shuffle, 0));
     }
 
-    private int rank(long shuffle, int partition) {
-        return cluster.plan.getRank(StandingPlans.rowOf(cluster.plan, shuffle, partition));
+    private long rank(long shuffle, int partition) {
+        return StandingPlans.rankOf(StandingPlans.rowOf(cluster.plan, shuffle, partition));
     }
 }

@@ -11,7 +11,9 @@ import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
 import io.foreflow.wire.PortCounters;
+import io.foreflow.wire.Rule;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,7 @@ class PathsTest {
         for (int label = 1; label <= TestCluster.SPINES; label++) {
             assertThat(cluster.shareOfLabel(label)).isEqualTo(0.25);
         }
-        assertThat(cluster.place(0, 1, 1, 1, 3, 10 * MB).getLabelList()).containsOnly(Steering.HASHED);
+        assertThat(cluster.place(0, 1, 1, 1, 3, 10 * MB)).containsOnly(Steering.HASHED);
         assertThat(cluster.rules.get(0).getRulesList()).hasSize(12);
     }
 
@@ -40,9 +42,9 @@ class PathsTest {
         cluster.run(5);
         assertThat(cluster.shareOfLabel(2)).isBetween(0.04, 0.11);
 
-        List<Integer> settled = List.copyOf(cluster.labels);
+        List<Integer> settled = List.copyOf(cluster.labels());
         cluster.run(30);
-        assertThat(cluster.labels).isEqualTo(settled);
+        assertThat(cluster.labels()).isEqualTo(settled);
 
         cluster.uplinks[1].queued = false;
         cluster.run(30);
@@ -65,7 +67,7 @@ class PathsTest {
         for (int second = 0, sequence = 0; second < 10; second++) {
             Endings.Builder endings = Endings.newBuilder().setCause(Cause.COMPLETED);
             for (; endings.getSequenceCount() < 50; sequence++) {
-                if (cluster.labels.get(sequence) == 1) {
+                if (cluster.labels().get(sequence) == 1) {
                     endings.addSequence(sequence);
                 }
             }
@@ -78,11 +80,11 @@ class PathsTest {
 
     @Test
     void aTransferIsNotMovedToALinkThatIsNoBetter() {
-        int label = cluster.place(0, 1, 0, 2, 1, 100_000 * MB).getLabel(0);
+        int label = cluster.place(0, 1, 0, 2, 1, 100_000 * MB).get(0);
         cluster.uplinks[label % TestCluster.SPINES].up = false;
         cluster.run(30);
 
-        assertThat(cluster.labels).containsExactly(label);
+        assertThat(cluster.labels()).containsExactly(label);
     }
 
     @Test
@@ -110,6 +112,8 @@ class PathsTest {
     @Test
     void aFewTransfersLeaveALinkThatDiesAndOnlyAsManyMoveWhenItReturns() {
         cluster.place(0, 1, 0, 2, 4, 1000 * MB);
+        cluster.observe(0, Observation.newBuilder().addAllStarted(List.of(0L, 1L, 2L, 3L)));
+        long atTheStart = cluster.planner.view(cluster.nowNanos).reassigned();
         for (int spine = 0; spine < TestCluster.SPINES; spine++) {
             cluster.uplinks[spine].up = false;
             cluster.run(2);
@@ -117,10 +121,10 @@ class PathsTest {
             cluster.uplinks[spine].up = true;
             cluster.run(30);
 
-            assertThat(cluster.labels).containsExactlyInAnyOrder(1, 2, 3, 4);
-            assertThat(cluster.planner.view(cluster.nowNanos).reassigned()).isEqualTo(2L * (spine + 1));
+            assertThat(cluster.labels()).containsExactlyInAnyOrder(1, 2, 3, 4);
+            assertThat(cluster.planner.view(cluster.nowNanos).reassigned()).isEqualTo(atTheStart + 2L * (spine + 1));
         }
-        assertThat(cluster.place(0, 1, 0, 2, 4, 1000 * MB).getLabelList()).contains(4);
+        assertThat(cluster.place(0, 1, 0, 2, 4, 1000 * MB)).contains(4);
     }
 
     @Test
@@ -147,25 +151,17 @@ class PathsTest {
     }
 
     @Test
-    void aSmallTableIsNeverOverfilledAndEveryLabelHasItsRule() {
+    void aSmallTableIsNeverOverfilledAndHasEveryRuleOfThePairThatNeedsThemMost() {
         TestCluster small = new TestCluster(5);
         small.uplinks[1].queued = true;
         small.uplinks[1].bytesPerSecond = UPLINK / 4;
         small.place(0, 1, 0, 4, 20, 10 * MB);
         small.run(5);
 
-        for (int rack = 0; rack < 3; rack++) {
-            int destination = rack;
-            for (int label : small.place(6, 1, rack, 2 * rack, 20, 10 * MB).getLabelList()) {
-                assertThat(label == Steering.HASHED
-                                || small.rules.get(3).getRulesList().stream()
-                                        .anyMatch(rule ->
-                                                rule.getLabel() == label && rule.getDestinationRack() == destination))
-                        .isTrue();
-            }
-        }
         assertThat(small.rules.values()).allMatch(table -> table.getRulesCount() <= 5);
-        assertThat(small.rules.get(0).getRulesList()).isNotEmpty().allMatch(rule -> rule.getDestinationRack() == 2);
-        assertThat(small.labels).doesNotContain(Steering.HASHED);
+        assertThat(small.rules.get(0).getRulesList())
+                .allMatch(rule -> rule.getDestinationRack() == 2)
+                .map(Rule::getLabel)
+                .containsAll(small.labels());
     }
 }

@@ -2,6 +2,7 @@ package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.Labels;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.jobs.JobRule;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Four racks of two hosts under four spines. It keeps what the planner has told each node. */
 final class TestCluster implements Planner.Output {
@@ -42,10 +44,12 @@ final class TestCluster implements Planner.Output {
     final RunLog runs = new RunLog();
     final ClusterPlanner planner;
     final Uplink[] uplinks = {new Uplink(), new Uplink(), new Uplink(), new Uplink()};
-    final Map<Integer, List<Advice>> advice = new HashMap<>();
+    final List<Advice> feed = new ArrayList<>();
     final Map<Integer, Rules> rules = new HashMap<>();
-    /** Of host 0's transfers, by sequence number. */
-    final List<Integer> labels = new ArrayList<>();
+    /** The leader's own choices, by host and sequence number. */
+    private final Map<List<Long>, Integer> chosen = new HashMap<>();
+
+    private final Map<List<Long>, Integer> destinations = new HashMap<>();
 
     StandingPlan plan = StandingPlan.getDefaultInstance();
     List<JobRule> jobRules = List.of();
@@ -92,7 +96,8 @@ final class TestCluster implements Planner.Output {
         planner.advance(nowNanos, this);
     }
 
-    Assignments place(int host, long shuffle, int partition, int destination, int count, long sizeBytes) {
+    /** Returns the labels that the host works out. */
+    List<Integer> place(int host, long shuffle, int partition, int destination, int count, long sizeBytes) {
         Transfers.Builder transfers =
                 Transfers.newBuilder().setFirstSequence(sequences[host]).addShuffles(shuffle);
         for (int i = 0; i < count; i++) {
@@ -103,12 +108,26 @@ final class TestCluster implements Planner.Output {
                     .addDisk(0)
                     .addSizeBytes(sizeBytes);
         }
-        sequences[host] += count;
-        Assignments assignments = planner.place(host, transfers.build(), nowNanos);
-        if (host == 0) {
-            labels.addAll(assignments.getLabelList());
+        planner.announced(host, transfers.build(), nowNanos);
+        for (int i = 0; i < count; i++) {
+            destinations.put(List.of((long) host, sequences[host]++), destination);
         }
-        return assignments;
+        return labels(host, sequences[host] - count);
+    }
+
+    /** Of host 0's transfers, by sequence number. */
+    List<Integer> labels() {
+        return labels(0, 0);
+    }
+
+    private List<Integer> labels(int host, long from) {
+        return LongStream.range(from, sequences[host])
+                .mapToObj(sequence -> {
+                    List<Long> name = List.of((long) host, sequence);
+                    return chosen.getOrDefault(
+                            name, Labels.of(plan, host / 2, destinations.get(name) / 2, host, sequence));
+                })
+                .toList();
     }
 
     void run(int seconds) {
@@ -128,22 +147,19 @@ final class TestCluster implements Planner.Output {
     }
 
     double shareOfLabel(int label) {
-        return (double) labels.stream().filter(other -> other == label).count() / labels.size();
+        return (double) labels().stream().filter(other -> other == label).count() / labels().size();
     }
 
     @Override
-    public void advise(int host, Advice next) {
-        if (next.hasPlan()) {
-            plan = next.getPlan();
-        } else {
-            advice.computeIfAbsent(host, key -> new ArrayList<>()).add(next);
-        }
+    public void publish(Advice next) {
+        plan = next.hasPlan() ? next.getPlan() : plan;
+        feed.add(next);
     }
 
     @Override
     public void reassign(int host, Assignments assignments) {
-        for (int i = 0; host == 0 && i < assignments.getLabelCount(); i++) {
-            labels.set((int) assignments.getFirstSequence() + i, assignments.getLabel(i));
+        for (int i = 0; i < assignments.getLabelCount(); i++) {
+            chosen.put(List.of((long) host, assignments.getSequence(i)), assignments.getLabel(i));
         }
     }
 

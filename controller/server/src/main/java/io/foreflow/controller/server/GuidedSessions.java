@@ -18,6 +18,7 @@ final class GuidedSessions implements Planner.Output {
     private final AdvicePacer pacer;
     private final int firstLeafSlot;
     private final @Nullable Session[] sessions;
+    private @Nullable Advice plan;
 
     GuidedSessions(Roster roster, long nowNanos) {
         pacer = new AdvicePacer(nowNanos);
@@ -29,6 +30,9 @@ final class GuidedSessions implements Planner.Output {
     void add(Session session) {
         sessions[session.slot] = session;
         countOf(session).incrementAndGet();
+        if (plan != null && session.isAgent()) {
+            pacer.add(session.slot, plan);
+        }
     }
 
     boolean contains(Session session) {
@@ -51,8 +55,13 @@ final class GuidedSessions implements Planner.Output {
     }
 
     @Override
-    public void advise(int host, Advice advice) {
-        pacer.add(host, advice);
+    public void publish(Advice advice) {
+        plan = advice.hasPlan() ? advice : plan;
+        for (int host = 0; host < firstLeafSlot; host++) {
+            if (sessions[host] != null) {
+                pacer.add(host, advice);
+            }
+        }
     }
 
     int adviceBacklog() {

@@ -142,14 +142,13 @@ final class PlannerFeed {
                 }
                 for (int i = 0; i < report.batches().size(); i++) {
                     planHold.announced(report.batches().get(i).getSizeBytesCount(), nowNanos);
-                    planner.placed(
-                            session.slot,
-                            report.batches().get(i),
-                            report.assignments().get(i),
-                            nowNanos);
+                    planner.announced(session.slot, report.batches().get(i), nowNanos);
                 }
             } else if (request instanceof PeerEvent.Observed observed) {
                 planner.observed(session.slot, observed.observation(), nowNanos);
+                if (observed.observation().getReducersCount() > 0) {
+                    guidedSessions.publish(planner.news(observed.observation()));
+                }
                 if (observed.observation().hasReport()) {
                     agentReports.accept(observed.observation().getReport(), session.slot);
                 }
@@ -172,7 +171,7 @@ final class PlannerFeed {
         guidedSessions.add(session);
         term.planner.joined(session.node, nowNanos);
         replay.forEach((batch, chosen) -> {
-            term.planner.placed(session.slot, batch, chosen, nowNanos);
+            term.planner.announced(session.slot, batch, nowNanos);
             pulse();
         });
         return replay.live.size();

@@ -14,6 +14,7 @@ import io.foreflow.wire.Report;
 import io.foreflow.wire.Transfers;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,15 @@ class ReportReaderTest {
                         .count());
         Planner planner = Fixtures.planner();
         planner.joined(NodeId.parse("agent0").orElseThrow(), 0);
-        assertThat(planner.place(0, batch, 0).getLabelCount()).isEqualTo(batch.getSizeBytesCount());
+        planner.announced(0, batch, 0);
+        assertThat(planner.view(0).liveTransfers())
+                .isEqualTo(IntStream.range(0, batch.getSizeBytesCount())
+                        .filter(row -> batch.getSizeBytes(row) > 0
+                                && Integer.compareUnsigned(
+                                                batch.getDestination(row),
+                                                Fixtures.TOPOLOGY.hosts().size())
+                                        < 0)
+                        .count());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.foreflow.controller.switches;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.Labels;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.Planner;
@@ -14,6 +15,7 @@ import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Rules;
+import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ final class SteadyFabric implements Planner.Output {
         int spine;
         double leftBytes;
         boolean sending = true;
+        boolean isAssigned;
     }
 
     /** The range of spine 0's weight, and how many running transfers were moved. */
@@ -75,6 +78,7 @@ final class SteadyFabric implements Planner.Output {
     private final List<Flow> flows = new ArrayList<>();
     private final Map<Long, Flow> bySequence = new HashMap<>();
     private final ArrayDeque<Flow> waiting = new ArrayDeque<>();
+    private StandingPlan plan = StandingPlan.getDefaultInstance();
     private int moves;
     private double flowRate;
     private double flowSeconds;
@@ -88,6 +92,7 @@ final class SteadyFabric implements Planner.Output {
         delayMillis = random.nextLong(100, 5101 - refreshMillis);
         Arrays.setAll(refreshDueMillis, spine -> random.nextLong(refreshMillis));
         Arrays.fill(shown, new Port(true, 0, 0, 0));
+        planner.advance(0, this);
     }
 
     /** Each would take {@code share} of an uplink for about {@code seconds}, if nothing hindered it. */
@@ -198,7 +203,9 @@ final class SteadyFabric implements Planner.Output {
                 .build();
         flow.sequence = sequences++;
         flow.leftBytes = (double) sizeBytes;
-        flow.spine = planner.place(0, transfer, nowNanos()).getLabel(0) - 1;
+        flow.isAssigned = false;
+        flow.spine = Labels.of(plan, 0, 1, 0, flow.sequence) - 1;
+        planner.announced(0, transfer, nowNanos());
         bySequence.put(flow.sequence, flow);
         return flow;
     }
@@ -210,16 +217,28 @@ final class SteadyFabric implements Planner.Output {
     @Override
     public void reassign(int host, Assignments assignments) {
         for (int i = 0; i < assignments.getLabelCount(); i++) {
-            Flow flow = bySequence.get(assignments.getFirstSequence() + i);
-            if (flow != null && flow.spine != assignments.getLabel(i) - 1) {
-                flow.spine = assignments.getLabel(i) - 1;
-                moves += flow.sending ? 1 : 0;
+            Flow flow = bySequence.get(assignments.getSequence(i));
+            if (flow != null) {
+                flow.isAssigned = true;
+                move(flow, assignments.getLabel(i));
             }
         }
     }
 
     @Override
-    public void advise(int host, Advice advice) {}
+    public void publish(Advice advice) {
+        if (advice.hasPlan()) {
+            plan = advice.getPlan();
+            bySequence.values().stream()
+                    .filter(flow -> !flow.isAssigned)
+                    .forEach(flow -> move(flow, Labels.of(plan, 0, 1, 0, flow.sequence)));
+        }
+    }
+
+    private void move(Flow flow, int label) {
+        moves += flow.sending && flow.spine != label - 1 ? 1 : 0;
+        flow.spine = label - 1;
+    }
 
     @Override
     public void install(int rack, Rules rules) {}

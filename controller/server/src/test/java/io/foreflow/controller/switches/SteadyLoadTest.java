@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under a steady load, with counters that are 0.1 to 5 s old and refreshed port by port, paths and weights settle and stay. */
 class SteadyLoadTest {
@@ -151,9 +150,6 @@ class SteadyLoadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only a transfer on a weak link can show that it is still weak",
-            withExceptions = AssertionError.class)
     void aFewLargeTransfersBesideAWeakLinkStopMoving() {
         assertThat(IntStream.range(0, 20))
                 .allMatch(seed -> settle(fewBesideAWeakLink(seed)).moves() == 0);

@@ -62,6 +62,11 @@ abstract class SchedulerWrapper implements HostScheduler, HostScheduler.Actions 
     }
 
     @Override
+    public void restored(long nowNanos) {
+        inner.restored(nowNanos);
+    }
+
+    @Override
     public void requested(Fetch fetch, long nowNanos) {
         inner.requested(fetch, nowNanos);
     }

@@ -172,8 +172,11 @@ class SimulationTest {
     }
 
     @Test
-    void theProductIsPlacedOnlyAsFastAsItsControllerAnswers() {
-        Tuning slow = new Tuning(Duration.ofSeconds(4), Tuning.DEFAULT.planner(), Tuning.DEFAULT.scheduler());
+    void theProductIsPlacedOnlyOnceItHasAPlan() {
+        // The first plan takes half of the round trip, and so comes half way through the night.
+        Duration roundTrip =
+                Duration.ofMillis((long) (1000 * run(NIGHT, Policy.FOREFLOW).makespanS()));
+        Tuning slow = new Tuning(roundTrip, Tuning.DEFAULT.planner(), Tuning.DEFAULT.scheduler());
 
         assertThat(run(NIGHT, Policy.FOREFLOW).placement().placedShare()).isGreaterThan(0.9);
         assertThat(new Simulation(scenario(NIGHT), Policy.FOREFLOW, slow)

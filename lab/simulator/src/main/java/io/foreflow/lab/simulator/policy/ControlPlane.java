@@ -3,7 +3,6 @@ package io.foreflow.lab.simulator.policy;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.plan.Reports;
-import io.foreflow.controller.planner.AdvicePacer;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.clock.World;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays the controller around the production {@link Planner}, which runs in the controller's zone. Leases and elections
@@ -29,7 +29,6 @@ import java.util.function.Supplier;
  */
 final class ControlPlane implements CentralPolicy, Planner.Output {
     private static final long ADVANCE_NANOS = 50_000_000;
-    private static final long RELEASE_NANOS = 10_000_000;
     private static final long CENSUS_NANOS = 250_000_000;
 
     private final Clock clock;
@@ -40,8 +39,13 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
     private final boolean mayLoseLeases;
     private final Map<NodeId, SimulatedSession> sessions = new LinkedHashMap<>();
     private final List<Agent> agents = new ArrayList<>();
+    /** Of the messages that have just arrived together. */
+    private final Advice.Builder news = Advice.newBuilder();
+
     private Planner planner;
-    private AdvicePacer pacer = new AdvicePacer(0);
+    /** The last item with a plan, for agents that join. */
+    private @Nullable Advice plan;
+
     private boolean planning;
     /** As the hub knows it. */
     private boolean inOffice;
@@ -76,7 +80,6 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
             sessions.put(new NodeId(Role.SPINE, spine), wiring.connect(0));
         }
         clock.every(ADVANCE_NANOS, this::advance);
-        clock.every(RELEASE_NANOS, this::releaseAdvice);
         world.hub().clock().every(CENSUS_NANOS, this::countLiveTransfers);
         new PortCounterFeed(world.hub().clock(), racks, this::counted).start();
     }
@@ -100,7 +103,7 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
         toController.execute(() -> {
             planning = nowInOffice;
             planner = planning ? planner : planners.get();
-            pacer = planning ? pacer : new AdvicePacer(clock.nowNanos());
+            plan = planning ? plan : null;
         });
     }
 
@@ -111,8 +114,9 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
     }
 
     @Override
-    public void advise(int host, Advice advice) {
-        pacer.add(host, advice);
+    public void publish(Advice advice) {
+        plan = advice.hasPlan() ? advice : plan;
+        agents.forEach(agent -> agent.advise(advice));
     }
 
     @Override
@@ -134,16 +138,13 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
     }
 
     private void advance() {
-        if (planning && pacer.backlog() == 0) {
+        if (news.getReducersCount() > 0) {
+            publish(news.build());
+            news.clear();
+        }
+        if (planning) {
             planner.advance(clock.nowNanos(), this);
         }
-        releaseAdvice();
-    }
-
-    private void releaseAdvice() {
-        pacer.release(
-                clock.nowNanos(), (host, advice) -> agents.get(host).session.toNode(() -> gates.get(host)
-                        .advised(advice)));
     }
 
     private void countLiveTransfers() {
@@ -162,6 +163,9 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
             session.controllerEnd.setLeased(leased);
             if (leased) {
                 planner.joined(node, clock.nowNanos());
+                if (plan != null && node.role() == Role.AGENT) {
+                    agents.get(node.index()).advise(plan);
+                }
             } else {
                 planner.left(node, clock.nowNanos());
             }
@@ -187,8 +191,13 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
             this.session = session;
         }
 
+        /** In the controller's zone. */
+        void advise(Advice advice) {
+            session.toNode(() -> gates.get(host).advised(advice));
+        }
+
         void resume() {
-            live.batches().forEach(this::place);
+            live.batches().forEach(this::send);
             gates.get(host).resumed();
         }
 
@@ -198,7 +207,7 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
             if (mayLoseLeases) {
                 live.add(transfers);
             }
-            place(transfers);
+            send(transfers);
         }
 
         @Override
@@ -212,11 +221,14 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
 
         @Override
         public void observed(Observation observation) {
-            session.toController(() -> planner.observed(host, observation, clock.nowNanos()));
+            session.toController(() -> {
+                news.mergeFrom(planner.news(observation));
+                planner.observed(host, observation, clock.nowNanos());
+            });
         }
 
-        private void place(Transfers transfers) {
-            session.toController(() -> reassign(host, planner.place(host, transfers, clock.nowNanos())));
+        private void send(Transfers transfers) {
+            session.toController(() -> planner.announced(host, transfers, clock.nowNanos()));
         }
     }
 }

@@ -1,0 +1,76 @@
+package io.foreflow.agent.scheduler;
+
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Sifts the news of the whole cluster's reducers. News of a shuffle that this host does not hold is kept for a while, since
+ * it is said only once, and Hadoop's reducers start before the last maps have ended.
+ */
+final class ReducerNews {
+    /** About 4 MB of heap, and half a minute's news on the largest clusters. Older reducers show by their requests. */
+    static final int KEPT_MAX = 65_536;
+
+    private static final int PASSED_ON_PER_CALL_MAX = 64;
+
+    interface Listener {
+        void started(LocalShuffle shuffle, Reducer reducer, long nowNanos);
+    }
+
+    private final Inventory inventory;
+    private final Listener listener;
+    /** By shuffle, with the one that has been quiet longest first. */
+    private final Long2ObjectLinkedOpenHashMap<Queue<Reducer>> kept = new Long2ObjectLinkedOpenHashMap<>();
+    /** What was kept of shuffles that have since appeared here. */
+    private final Queue<Queue<Reducer>> overdue = new ArrayDeque<>();
+
+    private int keptCount;
+
+    ReducerNews(Inventory inventory, Listener listener) {
+        this.inventory = inventory;
+        this.listener = listener;
+    }
+
+    void heard(Reducer reducer, long nowNanos) {
+        LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
+        if (shuffle != null) {
+            listener.started(shuffle, reducer, nowNanos);
+        } else {
+            keep(reducer);
+        }
+    }
+
+    void outputWritten(LocalShuffle shuffle) {
+        Queue<Reducer> reducers = kept.remove(shuffle.id.key());
+        if (reducers != null) {
+            keptCount -= reducers.size();
+            overdue.add(reducers);
+        }
+    }
+
+    /** Returns the time until more is due. */
+    long advance(long nowNanos) {
+        for (int i = 0; i < PASSED_ON_PER_CALL_MAX && !overdue.isEmpty(); i++) {
+            heard(overdue.element().remove(), nowNanos);
+            if (overdue.element().isEmpty()) {
+                overdue.remove();
+            }
+        }
+        return overdue.isEmpty() ? Long.MAX_VALUE : 0;
+    }
+
+    private void keep(Reducer reducer) {
+        kept.computeIfAbsent(reducer.getShuffle(), key -> new ArrayDeque<>(1));
+        kept.getAndMoveToLast(reducer.getShuffle()).add(reducer);
+        if (++keptCount > KEPT_MAX) {
+            keptCount--;
+            Queue<Reducer> quietest = kept.get(kept.firstLongKey());
+            quietest.remove();
+            if (quietest.isEmpty()) {
+                kept.removeFirst();
+            }
+        }
+    }
+}
