@@ -96,6 +96,7 @@ WORKS = {
     "tiny-blocks": Work(["repartition:900:800:8000"], TUNED_RDD, "reduce"),
     "mixed": Work(["window:120:240:4000", "repartition:24:48:3000", "skewed-join:96:300:3000"], stagger_s=4),
     "roomy": Work(["repartition:720:400:20000"], TUNED_RDD, "reduce", memory_mb=2000),
+    "roomy-tiny-blocks": Work(["repartition:1500:1200:20000"], TUNED_RDD, "reduce", memory_mb=2000),
     "self-join": Work(["self-join:240:360:6000"]),
     "star": Work(["star:180:500:7000"]),
     "wide-join": Work(["skewed-join:360:1500:7000"]),
