@@ -86,7 +86,10 @@ final class Kernel {
 
     /** Frees the clean pages that lie wholly in the range and that no socket holds, and starts to write dirty ones. */
     static void dontNeed(RegularFile file, long start, long end) {
-        posix_fadvise(file.descriptor(), start, end - start, FADV_DONTNEED);
+        // A length of 0 would mean the rest of the file.
+        if (start < end) {
+            posix_fadvise(file.descriptor(), start, end - start, FADV_DONTNEED);
+        }
     }
 
     /** Turns the kernel's own read-ahead off for this descriptor. */

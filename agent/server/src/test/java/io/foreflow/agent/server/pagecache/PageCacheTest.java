@@ -93,6 +93,19 @@ class PageCacheTest {
         assertThat(DiskFiles.loadedBytes(file, 4 * MIB, 8 * MIB)).isEqualTo(4 * MIB);
     }
 
+    /** To Linux, a length of 0 means the rest of the file. */
+    @Test
+    void droppingAnEmptyBlockDropsNothing() throws IOException {
+        DiskFiles.evict(file);
+        load(0, 8 * MIB);
+
+        cache.drop(new Range(0, file, 5 * MIB, 0));
+        cache.drop(new Range(0, file, 0, 4 * MIB));
+
+        await().until(() -> DiskFiles.loadedBytes(file, 0, 4 * MIB) == 0);
+        assertThat(DiskFiles.loadedBytes(file, 4 * MIB, 8 * MIB)).isEqualTo(4 * MIB);
+    }
+
     @Test
     void aLoadFailsOnWhatIsMissingOrIsNoFile() throws Exception {
         assertThat(load(2, 24 * MIB - 1)).isEqualTo(Outcome.FAILED);
