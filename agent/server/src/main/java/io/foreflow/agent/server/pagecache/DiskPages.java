@@ -24,7 +24,14 @@ import org.slf4j.LoggerFactory;
  * only while one of them works on it, so a deleted file's space is freed at once.
  */
 final class DiskPages {
-    private static final long DROP_ROUND_MILLIS = 30;
+    /** A round opens each file that it drops from. A disk reads only a few MB in this time, so little lingers. */
+    private static final long DROP_ROUND_MILLIS = 100;
+
+    /** Most refreshes find nothing missing, so they are only sampled, this far apart. */
+    private static final long SAMPLE_NANOS = 20_000_000;
+
+    /** Once one has found something missing, all are made for this long. */
+    private static final long ALERT_NANOS = 2_000_000_000;
 
     /** Later than this, a refresh would mostly bring back blocks that have been served and dropped meanwhile. */
     private static final long REFRESH_LIFE_NANOS = 30_000_000;
@@ -38,6 +45,10 @@ final class DiskPages {
     private final PendingDrops drops = new PendingDrops();
     private final AtomicBoolean isDropping = new AtomicBoolean();
     private final AtomicLong lostBytes;
+    private volatile long lostNanos = System.nanoTime() - ALERT_NANOS;
+
+    /** The event loop's. */
+    private long sampledNanos = System.nanoTime() - SAMPLE_NANOS;
 
     /** Set by the first read, since only the disk's own threads may touch it. */
     private volatile @Nullable Device device;
@@ -66,10 +77,17 @@ final class DiskPages {
 
     CompletableFuture<Void> refresh(Path path, long start, long end) {
         long askedNanos = System.nanoTime();
+        if (askedNanos - sampledNanos < SAMPLE_NANOS && askedNanos - lostNanos > ALERT_NANOS) {
+            return CompletableFuture.completedFuture(null);
+        }
+        sampledNanos = askedNanos;
         return CompletableFuture.runAsync(
                 () -> {
-                    if (System.nanoTime() - askedNanos < REFRESH_LIFE_NANOS) {
-                        lostBytes.addAndGet(Math.max(0, startReading(path, start, end)));
+                    long nowNanos = System.nanoTime();
+                    long missingBytes = nowNanos - askedNanos < REFRESH_LIFE_NANOS ? startReading(path, start, end) : 0;
+                    if (missingBytes > 0) {
+                        lostNanos = nowNanos;
+                        lostBytes.addAndGet(missingBytes);
                     }
                 },
                 refresher);

@@ -15,13 +15,13 @@ final class PendingDrops {
     record Drop(Path file, long start, long end, int round) {}
 
     /** A stretch is dropped in its rounds 0, 1, 3, 7 and so on up to this one. */
-    private static final int LAST_ROUND = 63;
+    private static final int LAST_ROUND = 15;
 
     /** A long one gets more, since its first drop only starts to write it, and a busy disk writes this much in a round. */
-    private static final long WRITTEN_BYTES_PER_ROUND = 200_000;
+    private static final long WRITTEN_BYTES_PER_ROUND = 700_000;
 
     /** By then the kernel has written it of its own accord. */
-    private static final int LAST_ROUND_OF_LONGEST = 2047;
+    private static final int LAST_ROUND_OF_LONGEST = 511;
 
     private final Map<Path, List<Drop>> dropsByFile = new HashMap<>();
 

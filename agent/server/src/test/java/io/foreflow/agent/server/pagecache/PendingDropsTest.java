@@ -17,7 +17,7 @@ class PendingDropsTest {
         drops.add(FILE, 0, 100);
         assertThat(IntStream.range(0, 200)
                         .filter(round -> !drops.nextRound(FILE).isEmpty()))
-                .containsExactly(0, 1, 3, 7, 15, 31, 63);
+                .containsExactly(0, 1, 3, 7, 15);
         assertThat(drops.files()).isEmpty();
     }
 
@@ -27,7 +27,7 @@ class PendingDropsTest {
 
         assertThat(IntStream.range(0, 3000)
                         .filter(round -> !drops.nextRound(FILE).isEmpty()))
-                .endsWith(63, 127, 255, 511);
+                .endsWith(31, 63, 127, 255);
         assertThat(drops.files()).isEmpty();
     }
 
