@@ -16,9 +16,14 @@ final class FallbackCheck {
 
     /** The events in which an agent acts on a leader's word, from {@code first_us} to {@code last_us}. */
     static final Map<String, String> DEEDS = new TreeMap<>(Map.of(
-            "steered", "steered a chunk",
-            "capped", "capped a fetch's rate",
-            "ordered", "ordered fetches by a plan"));
+            "steered",
+            "steered a chunk",
+            MarkedPackets.EVENT,
+            "had a marked packet leave",
+            "capped",
+            "capped a fetch's rate",
+            "ordered",
+            "ordered fetches by a plan"));
 
     private final Recording recording;
     private final Transfers transfers;
@@ -62,7 +67,7 @@ final class FallbackCheck {
                     break;
                 }
                 long lastUs = Math.min(steered.number("last_us"), endUs);
-                findings.fellBackAfter(awakeUs(agent, fault.earliestUs(), lastUs));
+                findings.fellBackAfter(awakeUs(steered, fault.earliestUs(), lastUs));
                 if (isLate(
                         steered,
                         fault.latestUs() + skewUs,
@@ -74,7 +79,7 @@ final class FallbackCheck {
         }
     }
 
-    /** A kernel goes on marking what it has been given until it is told, so this is a figure and no promise. */
+    /** Routers are read only now and then, and see packets that have waited in a host's queue, so this is a figure and no promise. */
     private void measureMarkedPackets(Fault fault) {
         long endUs = recording.all("took_office").stream()
                 .mapToLong(HistoryEvent::atUs)
@@ -169,7 +174,7 @@ final class FallbackCheck {
     }
 
     private boolean isLate(HistoryEvent steered, long sinceUs, long sentUs, String since) {
-        long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered.node(), sinceUs, sentUs);
+        long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered, sinceUs, sentUs);
         if (lateUs > LIMIT_US) {
             findings.violation(
                     Promise.FALLBACK, steered, "%s %d ms after %s".formatted(describe(steered), lateUs / 1000, since));
@@ -181,12 +186,13 @@ final class FallbackCheck {
         return deed.node() + " " + DEEDS.get(deed.name());
     }
 
-    /** The time between two instants, less the sender's own pauses. */
-    private long awakeUs(String agent, long fromUs, long toUs) {
+    /** The time between two instants, less the sender's own pauses. A packet's sender is its machine, whatever the agent does. */
+    private long awakeUs(HistoryEvent deed, long fromUs, long toUs) {
+        boolean isPacket = deed.name().equals(MarkedPackets.EVENT);
         return toUs
                 - fromUs
                 - faults.stream()
-                        .filter(fault -> fault.pauses(agent))
+                        .filter(fault -> fault.pauses(deed.node()) && !(isPacket && fault.strikesAgentAlone()))
                         .mapToLong(fault -> fault.overlapUs(fromUs, toUs))
                         .sum();
     }

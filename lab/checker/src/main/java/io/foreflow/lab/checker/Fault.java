@@ -29,6 +29,10 @@ record Fault(HistoryEvent began, List<String> nodes, long earliestUs, long lates
         return nodes.stream().anyMatch(node -> node.startsWith("controller"));
     }
 
+    boolean strikesAgentAlone() {
+        return began.text("target").endsWith("/agent");
+    }
+
     boolean pauses(String node) {
         return began.text("kind").equals("pause") && nodes.contains(node);
     }

@@ -35,10 +35,10 @@ final class Recording {
         try (Stream<Path> files = Files.list(directory)) {
             return new Recording(
                     directory,
-                    files.filter(Recording::isHistory).sorted().toList().parallelStream()
+                    MarkedPackets.blameAgents(files.filter(Recording::isHistory).sorted().toList().parallelStream()
                             .flatMap(file -> eventsOf(file).stream())
                             .sorted(Comparator.comparingLong(HistoryEvent::atUs))
-                            .toList());
+                            .toList()));
         } catch (IOException e) {
             throw BadInputException.ofFile(directory + ": cannot be read", e);
         }

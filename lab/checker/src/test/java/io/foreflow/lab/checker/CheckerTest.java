@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -248,6 +249,34 @@ class CheckerTest {
                 """;
         assertThat(judge(CLEAN + unanswered.formatted(event, lastMs)).breaks(Promise.FALLBACK))
                 .isEqualTo(broken);
+    }
+
+    /** The agent's last answered nonce is of 1605 ms. */
+    @ParameterizedTest
+    @CsvSource({
+        "1185, , false",
+        "1186, , true",
+        "1805, , false",
+        "1806, , true",
+        "2700, rack0/host0, false",
+        "2700, rack0/host0/agent, true"
+    })
+    void aMarkedPacketIsJudgedWhateverItsAgentSays(int sentMs, @Nullable String paused, boolean broken)
+            throws IOException {
+        String packet = "%1$d forwarder0 sent_marked 'first_us':%1$d000,'last_us':%1$d000\n".formatted(sentMs);
+        String pause =
+                "1700 lab fault_began 'fault':1,'kind':'pause','target':'%s','nodes':['agent0'],'from_us':1700000,'removes_controller':false";
+
+        assertThat(judge(CLEAN + packet + (paused == null ? "" : pause.formatted(paused)))
+                        .breaks(Promise.FALLBACK))
+                .isEqualTo(broken);
+    }
+
+    @Test
+    void theFallbackLastsUntilTheLastMarkedPacket() throws IOException {
+        assertThat(judge(CLEAN + "1180 forwarder0 sent_marked 'first_us':1160000,'last_us':1170000")
+                        .fallbackMaxMs())
+                .isEqualTo(171);
     }
 
     @Test
