@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.protocol.Events.Reason;
+import io.foreflow.hook.rig.Fetcher;
+import io.foreflow.hook.rig.HadoopLine;
 import io.foreflow.hook.rig.Jvm;
 import io.foreflow.hook.rig.Line;
+import io.foreflow.hook.rig.MapOutputs;
 import io.foreflow.hook.rig.MockAgent;
 import io.foreflow.hook.rig.Reducer;
 import io.foreflow.hook.rig.Shuffle;
@@ -37,6 +40,42 @@ class PromptnessIT extends OnHost {
         assertThat(agent.awaitHeard("passed", 2))
                 .extracting(event -> event.fields().get(2))
                 .containsExactly(Reason.LIMIT, Reason.LIMIT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HADOOP_3_3,STOP", "HADOOP_3_5,STOP", "HADOOP_3_5,KILL"})
+    void aHeldReplyGoesWithin200MsOfTheAgentsEnd(HadoopLine line, String signal) throws Exception {
+        MapOutputs outputs = host.start(line, false).mapOutputs(20, 1000);
+        host.fetcher().ask(outputs).expect(outputs);
+        try (Jvm agent = host.agentProcess()) {
+            Fetcher fetcher = host.fetcher().ask(outputs);
+            await().until(() -> agent.ask().equals("20"));
+            assertThat(fetcher.in.available()).isZero();
+
+            agent.signal(signal);
+            long startNanos = System.nanoTime();
+            fetcher.expect(outputs, 0, 1);
+            long millis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+
+            System.out.println(line + " " + signal + ": " + millis + " ms");
+            assertThat(millis).isLessThan(200);
+            fetcher.expect(outputs, 1, 20);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"HADOOP_3_3,true", "HADOOP_3_5,false"})
+    void aReplyThatIsHeldForLongerThanItsReducersTimeoutArrives(HadoopLine line, boolean encrypted) throws Exception {
+        MapOutputs outputs = host.start(line, encrypted).mapOutputs(4, 1000);
+        MockAgent agent = host.agent(Duration.ofMillis(500), Duration.ofSeconds(4));
+        Fetcher fetcher = host.fetcher().ask(outputs);
+        fetcher.socket.setSoTimeout(1500);
+
+        fetcher.expect(outputs);
+
+        assertThat(agent.awaitHeard("passed", 4))
+                .extracting(event -> event.fields().get(2))
+                .containsOnly(Reason.LIMIT);
     }
 
     /** The server listens on a dual-stack socket, where the JDK's own option leaves IPv4 unmarked. */

@@ -141,6 +141,7 @@ public final class Gate {
 
     /** The server is about to write a chunk's answer. Returns null if nobody is to hear of it. */
     public @Nullable Answer answering(long key, int chunk) {
+        mark.takeOffIfLapsed();
         Stream stream = open(key);
         if (stream == null) {
             return null;
@@ -157,10 +158,22 @@ public final class Gate {
         return !holds.isEmpty();
     }
 
+    /**
+     * The socket is about to be closed, after which the kernel sends what is left in it, and nobody can take its mark off. Any
+     * thread may call it, and it never throws.
+     */
+    public void closing() {
+        try {
+            mark.takeOff();
+        } catch (Throwable e) {
+            // The server's close must go on. A socket that takes no mark has been reported.
+        }
+    }
+
     /** It never throws. */
     public void closed() {
         try {
-            mark.forget();
+            mark.takeOff();
             holds.takeAll();
             finish();
         } catch (Throwable e) {
@@ -361,11 +374,17 @@ public final class Gate {
             return chunk <= stream.lastHeld;
         }
 
+        /** It never throws. */
         public void progressed(long bytes) {
-            backlog.moved();
-            if (bytes - toldBytes >= PROGRESS_BYTES && !stream.ended) {
-                toldBytes = bytes;
-                stream.progressed(chunk, bytes);
+            try {
+                mark.takeOffIfLapsed();
+                backlog.moved();
+                if (bytes - toldBytes >= PROGRESS_BYTES && !stream.ended) {
+                    toldBytes = bytes;
+                    stream.progressed(chunk, bytes);
+                }
+            } catch (Throwable e) {
+                standAside(e, null);
             }
         }
 

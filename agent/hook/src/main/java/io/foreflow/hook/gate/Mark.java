@@ -10,7 +10,7 @@ final class Mark {
     private final Gate gate;
     private final Book book;
     private final Connection connection;
-    private int dscp;
+    private volatile int dscp;
 
     Mark(Gate gate, Book book, Connection connection) {
         this.gate = gate;
@@ -29,9 +29,11 @@ final class Mark {
         }
     }
 
-    /** The socket is closed, and its descriptor may soon be another's. */
-    synchronized void forget() {
-        dscp = 0;
+    /** After a pause of the whole server, the connection's thread may run before the one that keeps the lease. */
+    void takeOffIfLapsed() {
+        if (dscp != 0 && !book.lease().allowsMarks(book.clockNanos.getAsLong())) {
+            takeOff();
+        }
     }
 
     private void set(int wanted) {

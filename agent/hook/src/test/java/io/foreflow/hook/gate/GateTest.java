@@ -3,6 +3,7 @@ package io.foreflow.hook.gate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Orders;
 import java.lang.reflect.Proxy;
@@ -18,6 +19,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gate under a made-up clock, with a server that answers at once. */
 class GateTest {
@@ -168,6 +171,27 @@ class GateTest {
         assertThat(rig.dscp).isZero();
     }
 
+    /** After a pause of the whole server, its own threads may wake before the one that keeps the lease. */
+    @ParameterizedTest(name = "in mid-answer: {0}")
+    @ValueSource(booleans = {false, true})
+    void aServerThatWakesTakesItsMarkOffBeforeItSendsMore(boolean inMidAnswer) {
+        rig.gate.opened(1, 2, new byte[0]);
+        Gate.Answer first = rig.gate.answering(1, 0);
+        rig.gate.order(46, rig.lease);
+        rig.passMillis(5, true);
+        first.progressed(1);
+        assertThat(rig.dscp).isEqualTo(46);
+
+        rig.elapsedNanos += MILLISECONDS.toNanos(Orders.LEASE_MILLIS);
+        if (inMidAnswer) {
+            first.progressed(2);
+        } else {
+            rig.gate.answering(1, 1);
+        }
+
+        assertThat(rig.dscp).isZero();
+    }
+
     @Test
     void oneClientGetsAQuarterOfTheMemoryAndThenGoesUnheld() {
         rig.gate.opened(1, 100_000, new byte[100]);
@@ -224,6 +248,37 @@ class GateTest {
             failed += run.heard.contains("stoodAside") ? 1 : 0;
         }
         assertThat(failed).isBetween(500, 2000);
+    }
+
+    /** The server keeps one to three maps open, and reducers hang up, beside all that goes wrong above. */
+    @Test
+    void everyWriteOfAReplyIsSentInOrderOrElseDiscardedOnce() {
+        int discarded = 0;
+        for (int seed = 0; seed < 3000; seed++) {
+            Random random = new Random(seed);
+            Rig run = new Rig();
+            ToyShuffleHandler server = new ToyShuffleHandler(new Replies(run.book, run), random);
+            run.eventsUntilError = random.nextBoolean() ? random.nextInt(40) : -1;
+            server.answer(1 + random.nextInt(20));
+            for (int step = random.nextInt(30); step > 0; step--) {
+                run.streams.forEach(stream -> run.release(stream, random.nextInt(10) - 3));
+                run.passMillis(5, true);
+                server.finishAWrite();
+            }
+            boolean abandoned = random.nextInt(3) == 0;
+            if (!abandoned) {
+                run.passMillis(Orders.LEASE_MILLIS + 5, false);
+                server.finishAll();
+                assertThat(server.isDone()).as("seed %d", seed).isTrue();
+            }
+            run.eventsUntilError = -1;
+            server.close();
+
+            assertThat(server.gone).as("seed %d", seed).isEqualTo(server.written);
+            assertThat(run.book.spentBytes()).as("seed %d", seed).isZero();
+            discarded += server.discards > 0 ? 1 : 0;
+        }
+        assertThat(discarded).isGreaterThan(100);
     }
 
     private static void play(Rig run, Random random) {

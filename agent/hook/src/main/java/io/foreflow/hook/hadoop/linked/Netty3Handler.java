@@ -70,6 +70,12 @@ final class Netty3Handler extends SimpleChannelHandler {
     }
 
     @Override
+    public void closeRequested(ChannelHandlerContext context, ChannelStateEvent event) {
+        replies.gate().closing();
+        context.sendDownstream(event);
+    }
+
+    @Override
     public void channelClosed(ChannelHandlerContext context, ChannelStateEvent event) {
         replies.closed();
         context.sendUpstream(event);

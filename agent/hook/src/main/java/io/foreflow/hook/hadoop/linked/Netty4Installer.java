@@ -3,6 +3,7 @@ package io.foreflow.hook.hadoop.linked;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.hadoop.Replies;
 import io.foreflow.hook.netty.linked.NettyConnection;
+import io.foreflow.hook.netty.linked.Unmarking;
 import io.netty.channel.Channel;
 import java.util.function.BiConsumer;
 
@@ -23,6 +24,7 @@ public final class Netty4Installer implements BiConsumer<Object, Object> {
         if (channel.pipeline().get(NAME) == null) {
             Replies replies = new Replies(book, new NettyConnection(channel));
             channel.pipeline().addBefore("shuffle", NAME, new Netty4Handler(replies));
+            Unmarking.install(channel, replies.gate());
         }
     }
 }

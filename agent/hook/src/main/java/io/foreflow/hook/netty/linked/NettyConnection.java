@@ -41,6 +41,7 @@ public final class NettyConnection implements Connection {
         if (!channel.isOpen()) {
             return;
         }
+        Unmarking.noteMark(channel, dscp);
         if (!channel.config().setOption(ChannelOption.IP_TOS, JdkSockets.trafficClass(dscp))) {
             throw new UnsupportedOperationException(channel.getClass().getName());
         }

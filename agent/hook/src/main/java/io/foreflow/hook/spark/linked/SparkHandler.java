@@ -4,6 +4,7 @@ import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Gate;
 import io.foreflow.hook.netty.linked.NettyConnection;
 import io.foreflow.hook.netty.linked.Progress;
+import io.foreflow.hook.netty.linked.Unmarking;
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.spark.Spark;
 import io.netty.channel.Channel;
@@ -49,6 +50,11 @@ final class SparkHandler extends ChannelDuplexHandler {
                 new NettyConnection(channel),
                 request -> pass(channel, request),
                 () -> channel.writeAndFlush(signOfLife()));
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        Unmarking.install(context.channel(), gate);
     }
 
     private void pass(Channel channel, Object request) {

@@ -1,0 +1,58 @@
+package io.foreflow.hook;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.foreflow.hook.protocol.Orders;
+import io.foreflow.hook.rig.Fetcher;
+import io.foreflow.hook.rig.HadoopLine;
+import io.foreflow.hook.rig.MapOutputs;
+import io.foreflow.hook.rig.MockAgent;
+import java.nio.channels.FileChannel;
+import org.awaitility.core.ConditionTimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The kernel goes on sending what a socket holds when no lease can reach that socket any more. */
+class LastMarksIT extends OnHost {
+    /** Netty 3 takes a short file for no error, and waits for more of it. */
+    @ParameterizedTest(name = "{0}, after a failed read: {1}")
+    @CsvSource({"HADOOP_3_3,false", "HADOOP_3_5,false", "HADOOP_3_5,true"})
+    void aSocketThatIsClosedWithBytesUnsentLosesItsMark(HadoopLine line, boolean readFails) throws Exception {
+        MapOutputs outputs = host.start(line, false).mapOutputs(2, 300_000);
+        MockAgent agent = host.agent();
+        Fetcher fetcher = host.fetcher().ask(outputs);
+        host.mark(agent, 10);
+        if (readFails) {
+            try (FileChannel file = FileChannel.open(outputs.dataFile(1), WRITE)) {
+                file.truncate(0);
+            }
+        }
+
+        agent.orders().release(agent.awaitHeard("asked", 2).get(0).number(0), Orders.ALL);
+        agent.awaitHeard("disconnected", 1);
+
+        assertThat(host.dscp()).isZero();
+        fetcher.expect(outputs, 0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the server's own process can change its sockets",
+            withExceptions = ConditionTimeoutException.class)
+    void aPausedServersSocketLosesItsMark() throws Exception {
+        MapOutputs outputs = host.start(HadoopLine.HADOOP_3_5, false).mapOutputs(1, 20_000_000);
+        MockAgent agent = host.agent();
+        host.fetcher().ask(outputs);
+        host.mark(agent, 10);
+
+        host.server().signal("STOP");
+        agent.close();
+
+        await().atMost(1, SECONDS).until(() -> host.dscp() == 0);
+    }
+}

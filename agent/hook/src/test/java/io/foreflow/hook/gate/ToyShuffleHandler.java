@@ -1,0 +1,110 @@
+package io.foreflow.hook.gate;
+
+import io.foreflow.hook.hadoop.Replies;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+
+/** Writes one reply as Hadoop's server does: each map that ends makes it write another, perhaps before that write returns. */
+final class ToyShuffleHandler {
+    final List<Replies.Write> written = new ArrayList<>();
+    final List<Replies.Write> gone = new ArrayList<>();
+    int discards;
+
+    private final Replies replies;
+    private final Random random;
+    private final Queue<Runnable> inSocket = new ArrayDeque<>();
+    private int unwritten;
+    private int unfinished;
+
+    ToyShuffleHandler(Replies replies, Random random) {
+        this.replies = replies;
+        this.random = random;
+    }
+
+    void answer(int maps) {
+        unwritten = maps;
+        unfinished = maps;
+        replies.requested("/mapOutput?map=" + "m,".repeat(maps - 1) + "m&reduce=0");
+        replies.accepted();
+        for (int open = random.nextInt(3); open >= 0; open--) {
+            writeMap();
+        }
+    }
+
+    void finishAWrite() {
+        if (!inSocket.isEmpty()) {
+            inSocket.remove().run();
+        }
+    }
+
+    void finishAll() {
+        while (!inSocket.isEmpty()) {
+            finishAWrite();
+        }
+    }
+
+    boolean isDone() {
+        return unfinished == 0;
+    }
+
+    void close() {
+        replies.closed();
+    }
+
+    private void writeMap() {
+        if (unwritten > 0) {
+            unwritten--;
+            Header header = new Header();
+            write(header, header::sendRest);
+            Body body = new Body();
+            write(body, () -> body.send(null));
+        }
+    }
+
+    private void write(Replies.Write write, Runnable straightOn) {
+        written.add(write);
+        if (replies.expectsMaps()) {
+            replies.written(write);
+        } else {
+            straightOn.run();
+        }
+    }
+
+    private class Part implements Replies.Write {
+        @Override
+        public void discard() {
+            gone.add(this);
+            discards++;
+        }
+    }
+
+    private final class Header extends Part implements Replies.Header {
+        @Override
+        public void trickle() {}
+
+        @Override
+        public void sendRest() {
+            gone.add(this);
+        }
+    }
+
+    private final class Body extends Part implements Replies.Body {
+        @Override
+        public void send(Gate.Answer answer) {
+            gone.add(this);
+            inSocket.add(() -> {
+                if (answer != null) {
+                    answer.finished(1);
+                }
+                unfinished--;
+                writeMap();
+            });
+            if (random.nextBoolean()) {
+                finishAll();
+            }
+        }
+    }
+}
