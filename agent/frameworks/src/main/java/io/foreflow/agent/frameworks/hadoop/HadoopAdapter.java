@@ -133,13 +133,14 @@ public final class HadoopAdapter implements Adapter {
 
     /** Not for the loop. Empty until an index is whole. */
     private Optional<Found> read(Volume disk, LocalDirs.MapFile file, boolean old) {
+        Part.Data place =
+                new Part.Data(disk.number(), Objects.requireNonNull(file.path().getParent()));
         Optional<? extends Part> part = file.kind() == Part.Kind.DATA
-                ? Optional.of(new Part.Data(
-                        disk.number(), Objects.requireNonNull(file.path().getParent())))
+                ? Optional.of(place)
                 : SpillIndex.read(
                                 file.path(),
                                 deployment.quota().roomFor(file.map().application()))
-                        .map(offsets -> new Part.Index(offsets, old));
+                        .map(offsets -> new Part.Index(offsets, old, place));
         return part.map(found -> new Found(file, found));
     }
 

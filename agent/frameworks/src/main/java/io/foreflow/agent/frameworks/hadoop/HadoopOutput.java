@@ -3,17 +3,21 @@ package io.foreflow.agent.frameworks.hadoop;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.Part;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A map's {@code file.out} and its index, which are often on different disks. */
 final class HadoopOutput extends IndexedOutput {
     private final Path directory;
+    private final Part.@Nullable Data indexPlace;
     private final boolean old;
     private final BooleanSupplier hooked;
 
     HadoopOutput(Attempt map, Part.Index index, Part.Data data, BooleanSupplier hooked) {
         super(map.shuffle(), (long) map.task() << Integer.SIZE | map.number(), data.disk(), index.offsets());
         directory = data.directory();
+        indexPlace = index.place();
         old = index.old();
         this.hooked = hooked;
     }
@@ -47,6 +51,16 @@ final class HadoopOutput extends IndexedOutput {
     @Override
     public boolean hasSlowStartingReducers() {
         return true;
+    }
+
+    /** The server reads a request's indexes before the hook can hold anything, on a thread that other connections share. */
+    @Override
+    public Optional<IndexPath> indexPath() {
+        return Optional.ofNullable(indexPlace)
+                .map(place -> new IndexPath(
+                        place.disk(),
+                        place.directory().resolve(LocalDirs.nameOf(Part.Kind.INDEX)),
+                        SpillIndex.sizeBytes(partitions())));
     }
 
     @Override

@@ -18,6 +18,10 @@ final class SpillIndex {
 
     private SpillIndex() {}
 
+    static long sizeBytes(int partitions) {
+        return (long) partitions * RECORD_BYTES + Long.BYTES;
+    }
+
     /** Empty if the file is gone, unfinished or damaged. */
     static Optional<Offsets> read(Path path, Offsets.Room room) {
         try (RegularFile file = RegularFile.open(path)) {

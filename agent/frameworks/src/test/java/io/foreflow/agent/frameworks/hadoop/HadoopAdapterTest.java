@@ -11,6 +11,7 @@ import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.OddFiles;
+import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
@@ -96,13 +97,15 @@ class HadoopAdapterTest implements Observer {
         assertThat(adapter.sight().unresolvedBlocks()).isEqualTo(1);
 
         Path data = append("0/" + OUTPUT + "/file.out", new byte[210]);
-        append("1/" + OUTPUT + "/file.out.index", index(10, 200));
+        Path index = append("1/" + OUTPUT + "/file.out.index", index(10, 200));
         List<Block> known = blocksOf(Calls.Opening::resolve);
 
         assertThat(known)
                 .extracting(Block::firstPartition, Block::endPartition, Block::sizeBytes)
                 .containsExactly(tuple(1, 2, 200L));
         assertThat(adapter.fileOf(known.get(0).output())).isEqualTo(data);
+        assertThat(((IndexedOutput) known.get(0).output()).indexPath())
+                .contains(new IndexedOutput.IndexPath(1, index, Files.size(index)));
         assertThat(events).containsExactly("2 partitions, 210 bytes, disk 0");
     }
 
