@@ -24,8 +24,6 @@
     <module>agent/hook-door</module>
     <module>agent/hook</module>
     <module>agent/hook/spark4</module>
-    <module>agent/proxy</module>
-    <module>agent/reducer</module>
     <module>agent/server</module>
     <module>controller/planner</module>
     <module>controller/raft</module>

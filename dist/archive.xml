@@ -12,9 +12,9 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../agent/foreflow-reducer.jar</source>
-      <outputDirectory>agent</outputDirectory>
-      <fileMode>0644</fileMode>
+      <source>src/main/yarn/node-health.sh</source>
+      <outputDirectory>yarn</outputDirectory>
+      <fileMode>0755</fileMode>
     </file>
     <file>
       <source>../agent/foreflow-hook.jar</source>
@@ -43,6 +43,9 @@
       <outputDirectory>.</outputDirectory>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
+      <excludes>
+        <exclude>yarn/node-health.sh</exclude>
+      </excludes>
     </fileSet>
     <!-- These two take no file, and only make an entry. -->
     <fileSet>

@@ -17,12 +17,6 @@
       <artifactId>foreflow-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-reducer</artifactId>
-      <version>${project.version}</version>
-      <scope>provided</scope>
-    </dependency>
   </dependencies>
 
   <build>

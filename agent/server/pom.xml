@@ -30,11 +30,6 @@
     </dependency>
     <dependency>
       <groupId>io.foreflow</groupId>
-      <artifactId>foreflow-proxy</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.foreflow</groupId>
       <artifactId>foreflow-hook-door</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,6 +1,7 @@
-# Host 0 of a Spark standalone cluster. The other hosts differ in `host` and in their certificates.
+# Host 0. The other hosts differ in `host` and in their certificates.
 host: 0
 topology: topology.yaml
+# On YARN, Hadoop's directory, such as /etc/hadoop/conf.
 framework_conf: /opt/spark/conf
 # Where it meets the hook in the shuffle service. `foreflow hook` prints the JVM option that loads one.
 hook: /run/foreflow

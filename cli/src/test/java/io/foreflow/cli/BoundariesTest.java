@@ -42,21 +42,6 @@ class BoundariesTest {
     }
 
     @Test
-    void onlyAProcessThatIsStartingNamesTheChunkTransport() {
-        noClasses()
-                .that()
-                .resideInAnyPackage(PRODUCT)
-                .and()
-                .resideOutsideOfPackages(packages("agent.tunnel"))
-                .and()
-                .haveNameNotMatching(".*\\.(Agent|FallbackForwarder)")
-                .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(packages("agent.tunnel"))
-                .check(ALL);
-    }
-
-    @Test
     void theProductImportsNoFramework() {
         noClasses()
                 .that()

@@ -59,6 +59,8 @@ final class Binder {
                 map.put(text(entry.getKeyNode(), name), bind(Key.elementOf(type), entry.getValueNode(), name));
             }
             return map;
+        } else if (raw == Ignored.class) {
+            return new Ignored();
         } else if (Key.isSection(raw)) {
             return section(raw, node, name);
         }

@@ -15,22 +15,11 @@ public interface Adapter extends AutoCloseable {
     /**
      * What the adapter sees, and what it has missed since it opened.
      *
-     * @param unresolvedBlocks blocks that were passed on unlabelled, because their files were not found
-     * @param opaqueConnections connections that the proxy could not parse, as when they are encrypted
+     * @param unresolvedBlocks blocks that were left unscheduled, because their files were not found
      * @param rescans directories that were listed again, because events were lost
      * @param limited the applications that have lately gone without help because of one of the agent's limits
      */
-    record Sight(
-            int outputs,
-            long unresolvedBlocks,
-            long opaqueConnections,
-            long rescans,
-            List<LimitsReached.Reached> limited) {
-        public Sight plus(long moreUnresolved, long moreOpaque) {
-            return new Sight(
-                    outputs, unresolvedBlocks + moreUnresolved, opaqueConnections + moreOpaque, rescans, limited);
-        }
-    }
+    record Sight(int outputs, long unresolvedBlocks, long rescans, List<LimitsReached.Reached> limited) {}
 
     /** Starts watching files and logs, and reports the map outputs that are already there. */
     void watch();
@@ -42,9 +31,6 @@ public interface Adapter extends AutoCloseable {
     default Optional<Calls> callsOf(String framework) {
         return Optional.empty();
     }
-
-    /** Calls have passed unheard, so what earlier ones told it may be out of date. */
-    default void missedCalls() {}
 
     /** The data file of an output that this adapter reported. */
     Path fileOf(MapOutput output);

@@ -16,7 +16,6 @@ public final class FleetStatus {
     private static final Map<String, String> REASONS = new TreeMap<>(Map.of(
             "observed_bytes", "observed",
             "pass_through_bytes", "passed through",
-            "encrypted_bytes", "encrypted",
             "unlabelled_bytes", "not matched to a file"));
 
     private FleetStatus() {}

@@ -31,7 +31,7 @@ public final class VerdictCommand implements Callable<Integer> {
                 } else {
                     String why = answer.failure()
                             .map(failure -> "no answer (" + failure + ")")
-                            .orElse("it measures nothing, as when it only forwards or is too old");
+                            .orElse("it measures nothing");
                     agents.get(i).report(Reply.text(503, why + ", so it is left out"));
                 }
             }

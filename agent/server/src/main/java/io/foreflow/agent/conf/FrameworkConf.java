@@ -79,20 +79,21 @@ public final class FrameworkConf {
         return spark("spark.master").filter("yarn"::equals).isPresent();
     }
 
-    /** Whether Spark's shuffle service, if it has one, runs in a NodeManager. */
+    /** Whether the shuffle service, if there is one, runs in a NodeManager. */
     public boolean isOnYarn() {
-        return framework == Framework.YARN || isSparkOnYarn();
+        return framework != Framework.SPARK || isSparkOnYarn();
     }
 
     /** Without Spark's defaults it is taken to have one. */
     public boolean hasShuffleService() {
-        return !hasSparkDefaults()
+        return framework == Framework.HADOOP
+                || !hasSparkDefaults()
                 || spark("spark.shuffle.service.enabled")
                         .filter("true"::equalsIgnoreCase)
                         .isPresent();
     }
 
-    /** The JVM options of the process that holds Spark's shuffle service, with the variables that are in doubt unexpanded. */
+    /** The JVM options of the process that holds the shuffle service, with the variables that are in doubt unexpanded. */
     public String serviceOptions() {
         Stream<Value> values = !isOnYarn()
                 ? workerOptions()

@@ -10,10 +10,6 @@ record ConfValues(Function<String, Optional<String>> lookup, Findings findings) 
         return lookup.apply(key);
     }
 
-    boolean isOn(String key) {
-        return get(key).filter("true"::equalsIgnoreCase).isPresent();
-    }
-
     Optional<Long> number(String key) {
         return parse(key, Long::parseLong);
     }
@@ -33,15 +29,6 @@ record ConfValues(Function<String, Optional<String>> lookup, Findings findings) 
             findings.add(Level.WARN, key + " is close to the longest that a request may be held", "set it to " + safe);
         } else {
             findings.ok(key + " outlasts the usual holds");
-        }
-    }
-
-    void checkReadable(String encryptionKey) {
-        if (isOn(encryptionKey)) {
-            findings.add(
-                    Level.WARN,
-                    encryptionKey + " hides fetches from the agent, which cannot then gate them by disk",
-                    "turn it off where the network is trusted, or expect less gain");
         }
     }
 }

@@ -28,18 +28,19 @@ public final class DoctorCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agent's settings.")
     private Path file;
 
-    @Option(names = "--canary", description = "Jobs are opting in one by one, so others may go around the agent.")
-    private boolean canary;
+    /** It does nothing. The manual of 0.2.0 had it, and so do scripts. */
+    @Option(names = "--canary", hidden = true)
+    boolean canary;
 
     @Override
     public Integer call() {
-        Findings findings = examine(
-                SettingsFile.read(file, AgentConfig.class).value(), FileChecks.Kernel.RUNNING, Instant.now(), canary);
+        Findings findings =
+                examine(SettingsFile.read(file, AgentConfig.class).value(), FileChecks.Kernel.RUNNING, Instant.now());
         findings.all().forEach(finding -> System.out.printf("%-4s  %s%n", finding.level(), finding.text()));
         return findings.all().stream().anyMatch(finding -> finding.level() == Level.FAIL) ? 1 : 0;
     }
 
-    static Findings examine(AgentConfig config, FileChecks.Kernel kernel, Instant now, boolean canary) {
+    static Findings examine(AgentConfig config, FileChecks.Kernel kernel, Instant now) {
         Findings findings = new Findings();
         Topology topology = Topology.read(config.topology());
         new PortChecks(config, findings).run(topology);
@@ -53,16 +54,21 @@ public final class DoctorCommand implements Callable<Integer> {
         Optional<FrameworkConf> conf = config.frameworkConf()
                 .map(directory ->
                         FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name)));
-        Optional<Path> hook = config.hookDirectory().filter(directory -> framework.name() != Framework.HADOOP);
-        hook.ifPresent(directory -> {
-            JsonNode status = new RunningAgent(config, findings).ask("/api/status");
-            if (status.isMissingNode()) {
-                // A service manager may make it only as the agent starts.
-                fileChecks.checkWritable(directory, Level.WARN);
-            }
-            new HookChecks(directory.toFile(), status, findings).run(conf);
-        });
-        new FrameworkChecks(config.gateway(), hook.isPresent(), canary, findings).run(conf);
+        JsonNode status = new RunningAgent(config, findings).ask("/api/status");
+        if (status.isMissingNode()) {
+            // A service manager may make it only as the agent starts.
+            fileChecks.checkWritable(config.hook(), Level.WARN);
+        }
+        new HookChecks(config.hook().toFile(), status, findings).run(conf);
+        if (conf.isEmpty()) {
+            findings.add(Level.WARN, "the framework's settings were not checked", "set 'framework_conf'");
+        }
+        conf.filter(found -> found.framework() != Framework.HADOOP)
+                .ifPresent(found -> new SparkChecks(found, findings).run());
+        conf.filter(found -> found.framework() != Framework.SPARK)
+                .ifPresent(found -> new HadoopChecks(found, findings).run());
+        config.gateway()
+                .ifPresent(left -> findings.add(Level.FAIL, AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         return findings;
     }
 }

@@ -12,7 +12,7 @@ import java.util.jar.JarFile;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** Checks that Spark's shuffle server loads the hook: by its settings, and by the hooks that are connected now. */
+/** Checks that the shuffle server loads the hook: by its settings, and by the hooks that are connected now. */
 final class HookChecks {
     private static final Pattern OPTION = Pattern.compile("-javaagent:(\\S*foreflow-hook[^\\s/=]*\\.jar)(?:=(\\S*))?");
 
@@ -51,10 +51,12 @@ final class HookChecks {
                 : conf.isOnYarn() ? "YARN_NODEMANAGER_OPTS in yarn-env.sh" : "SPARK_WORKER_OPTS in spark-env.sh";
         String fix = "add what 'foreflow hook --dir " + directory + "' prints to " + where;
         if (OPTION.matcher(needed).find() || COMMAND.matcher(needed).find()) {
-            findings.ok("Spark's settings load the hook");
+            findings.ok("the framework's settings load the hook");
         } else if (status.path("hooks").asInt() > 0) {
             findings.add(
-                    Level.WARN, "no setting was found that loads the hook, so a restart of Spark may lose it", fix);
+                    Level.WARN,
+                    "no setting was found that loads the hook, so a restart of the server may lose it",
+                    fix);
         } else {
             findings.add(Level.FAIL, "no setting was found that loads the hook, so the agent sees no fetch", fix);
         }

@@ -45,10 +45,7 @@ final class RunningAgent {
             findings.add(
                     Level.FAIL,
                     "another agent, host " + status.path("host") + ", has the status port",
-                    "run one agent on a host"
-                            + (config.gateway().isInUse()
-                                    ? ", and list every shuffle port under its 'gateway.services'"
-                                    : ""));
+                    "run one agent on a host");
         }
         JsonNode problems = ask("/api/problems");
         if (!problems.isArray() && !problems.isNull()) {
@@ -58,7 +55,6 @@ final class RunningAgent {
                 .problems()
                 .forEach(problem ->
                         findings.add(Level.FAIL, problem, "mend that and, if it remains, restart the agent"));
-        compare("addresses", config.describeAddresses(), Level.FAIL);
         compare("disks", AgentConfig.describeDisks(config.findFramework()), Level.WARN);
         compare("controllers", config.describeControllers(), Level.FAIL);
         if (!config.controllers().isEmpty()) {

@@ -2,7 +2,6 @@ package io.foreflow.agent.hooks;
 
 import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.frameworks.Calls;
-import io.foreflow.agent.measure.ConnectionMeter;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.common.model.Block;
@@ -32,7 +31,7 @@ final class Hook implements HookListener {
 
     private static final long ANSWER_BYTES_MAX = 1L << 40;
 
-    private record Client(Calls calls, HookedConnection connection, boolean isProxied) {}
+    private record Client(Calls calls, HookedConnection connection) {}
 
     final int uid;
     final Orders orders;
@@ -45,8 +44,6 @@ final class Hook implements HookListener {
     private final OptionalInt guest;
 
     private final Recovery recovery;
-    /** For answers that belong to no labelled stream. */
-    private final ConnectionMeter unlabelled;
 
     private final Set<Calls> served = new HashSet<>();
     private final Long2ObjectMap<Client> clients = new Long2ObjectOpenHashMap<>();
@@ -68,7 +65,6 @@ final class Hook implements HookListener {
         this.guest = trusted ? OptionalInt.empty() : OptionalInt.of(uid);
         this.memory = memory;
         this.recovery = new Recovery(session, hooks.timers, memory, guest);
-        this.unlabelled = session.meter().connected();
     }
 
     /** Until then it has no lease, and so holds nothing. */
@@ -141,7 +137,7 @@ final class Hook implements HookListener {
                     () -> hooks.paths.tcpInfo(server, client),
                     hooks.timers::nanoTime);
             HookedConnection hooked = new HookedConnection(session, hooks.paths, hooks.paths.hostOf(client), socket);
-            clients.put(connection, new Client(calls.get(), hooked, hooks.isProxied(server, client)));
+            clients.put(connection, new Client(calls.get(), hooked));
         }
     }
 
@@ -159,13 +155,11 @@ final class Hook implements HookListener {
         }
         HookedStream stream = new HookedStream(number, chunks, client.connection, session, orders);
         stream.beginAt(asked, answered);
-        stream.countBytes = this::countUnlabelled;
+        stream.countBytes = session.meter()::sentUnlabelled;
         client.connection.streams.add(stream);
         streams.put(number, stream);
-        if (client.isProxied
-                || session.mode() == Mode.PASS_THROUGH
-                || !session.trial().includes(opening.shuffle())) {
-            stream.countBytes = client.isProxied ? bytes -> {} : session.meter()::passedThrough;
+        if (session.mode() == Mode.PASS_THROUGH || !session.trial().includes(opening.shuffle())) {
+            stream.countBytes = session.meter()::passedThrough;
             decided.add(stream);
             return;
         }
@@ -196,7 +190,7 @@ final class Hook implements HookListener {
         long likelyBytes = Math.min(bytes, ANSWER_BYTES_MAX);
         tell(stream, known -> known.answered(chunk, likelyBytes));
         if (!streams.containsKey(stream) && bytes > 0) {
-            countUnlabelled(likelyBytes);
+            session.meter().sentUnlabelled(likelyBytes);
         }
     }
 
@@ -257,7 +251,6 @@ final class Hook implements HookListener {
         closed = true;
         served.forEach(calls -> calls.hooked(false));
         recovery.close();
-        unlabelled.closed();
         memory.giveAll();
         state.closed(why);
         hooks.closed(this);
@@ -290,10 +283,6 @@ final class Hook implements HookListener {
             hooks.refusedStream();
             letGo(number);
         }
-    }
-
-    private void countUnlabelled(long bytes) {
-        unlabelled.answered(bytes, session.nowNanos());
     }
 
     private void letGo(long number) {

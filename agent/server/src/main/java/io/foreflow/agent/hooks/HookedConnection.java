@@ -45,16 +45,12 @@ final class HookedConnection implements Source {
     }
 
     @Override
-    public void steer(Steering steering, boolean large) {
+    public void steer(Steering steering) {
         if (!closed) {
             mark = mark.or(() -> paths.marksTo(clientHost).map(marks -> marks.on(socket)));
             mark.ifPresent(present -> present.steer(steering, session.nowNanos()));
         }
     }
-
-    /** Spark's blocks are paced by when they are loaded and released, and the scheduler caps none of them. */
-    @Override
-    public void cap(long bytesPerSecond) {}
 
     @Override
     public void flush() {

@@ -20,7 +20,7 @@ final class HookedSocket implements SocketMarks.Socket {
     private final LongSupplier clockNanos;
     private final TcpInfoReader tcp = new TcpInfoReader();
 
-    private volatile long orderedNanos;
+    private long orderedNanos;
     private int confirmed;
 
     HookedSocket(IntConsumer order, Supplier<Optional<ByteBuffer>> tcpInfo, LongSupplier clockNanos) {
@@ -47,7 +47,7 @@ final class HookedSocket implements SocketMarks.Socket {
 
     /** Nobody would notice a stall of a socket that the agent cannot see, as in a container's own network. */
     @Override
-    public boolean beginMarks() {
+    public boolean isMarkable() {
         return !flight().equals(Flight.CLOSED);
     }
 

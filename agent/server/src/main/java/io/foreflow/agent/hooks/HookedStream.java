@@ -1,10 +1,10 @@
 package io.foreflow.agent.hooks;
 
-import io.foreflow.agent.frameworks.UnheldFetches;
 import io.foreflow.agent.session.Answers;
 import io.foreflow.agent.session.OpenRequest;
 import io.foreflow.agent.session.ServedConnection;
 import io.foreflow.agent.session.Session;
+import io.foreflow.agent.session.UnheldFetches;
 import io.foreflow.common.model.Block;
 import io.foreflow.hook.protocol.Orders;
 import java.util.List;
@@ -197,12 +197,11 @@ final class HookedStream {
         }
 
         @Override
-        protected boolean send() {
+        protected void send() {
             if (chunk >= gone) {
                 gone = chunk + 1;
                 orders.release(number, chunk);
             }
-            return true;
         }
     }
 }

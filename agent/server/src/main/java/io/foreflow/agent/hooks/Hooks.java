@@ -11,7 +11,6 @@ import io.foreflow.hook.protocol.Events.Reason;
 import io.foreflow.hook.protocol.Orders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 
 /** Makes the hooks on this host a source for the session, and keeps their leases. The event loop owns it. */
 public final class Hooks {
@@ -48,7 +46,6 @@ public final class Hooks {
     final Timers timers;
     final Paths paths;
 
-    private final BiPredicate<InetSocketAddress, InetSocketAddress> proxied;
     private final Set<Hook> connected = new LinkedHashSet<>();
     private final Map<String, Long> letGo = new TreeMap<>();
     private final Allowance heap;
@@ -61,17 +58,10 @@ public final class Hooks {
     private volatile List<HookStatus.Server> servers = List.of();
     private long refusedStreams;
 
-    /** {@code proxied} says, of a server's and a client's address, whether the session hears of their connection otherwise. */
-    public Hooks(
-            Session session,
-            Timers timers,
-            Paths paths,
-            long heapBytes,
-            BiPredicate<InetSocketAddress, InetSocketAddress> proxied) {
+    public Hooks(Session session, Timers timers, Paths paths, long heapBytes) {
         this.session = session;
         this.timers = timers;
         this.paths = paths;
-        this.proxied = proxied;
         this.heapBytes = heapBytes;
         this.heap = new Allowance(heapBytes);
         this.guestsHeap = heap.part(heapBytes / 2);
@@ -171,10 +161,6 @@ public final class Hooks {
                         && session.scheduler().expectsTransfers(session.nowNanos()));
         int gatherMillis = holds ? 0 : isEager ? EAGER_GATHER_MILLIS : IDLE_GATHER_MILLIS;
         hook.orders.renew(holds, gatherMillis, paths.marksMillis(timers.nanoTime()));
-    }
-
-    boolean isProxied(InetSocketAddress server, InetSocketAddress client) {
-        return proxied.test(server, client);
     }
 
     void letGo(Reason reason) {

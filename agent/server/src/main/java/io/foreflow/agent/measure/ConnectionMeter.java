@@ -3,7 +3,6 @@ package io.foreflow.agent.measure;
 import io.foreflow.common.model.Block;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Measures one connection from an executor, whose tasks share it. */
 public final class ConnectionMeter {
@@ -13,7 +12,6 @@ public final class ConnectionMeter {
     final FetchMeter host;
 
     private final Map<ReducerId, WaitingReducer> reducers = new HashMap<>();
-    private @Nullable EncryptedExchanges encrypted;
     private Wait pace = Wait.READING;
 
     ConnectionMeter(FetchMeter host) {
@@ -49,45 +47,17 @@ public final class ConnectionMeter {
             for (WaitingReducer reducer : reducers.values()) {
                 reducer.update(nowNanos);
             }
-            if (encrypted != null) {
-                encrypted.pacedBy(wait, nowNanos);
-            }
-        }
-    }
-
-    /** The rest cannot be parsed. The application is empty if the connection never named one. */
-    public void becameOpaque(String application, long nowNanos) {
-        encrypted = new EncryptedExchanges(host, application, pace, nowNanos);
-        host.waiting.add(this);
-    }
-
-    /** The client has sent bytes that are no known request. */
-    public void asked(long nowNanos) {
-        if (encrypted != null) {
-            encrypted.asked(nowNanos);
-        }
-    }
-
-    /** The server has sent bytes that are no known fetch's payload. */
-    public void answered(long bytes, long nowNanos) {
-        if (encrypted != null) {
-            encrypted.answered(bytes, nowNanos);
-        } else {
-            host.totals.unlabelledBytes += bytes;
         }
     }
 
     /** Call it after every fetch has ended. */
     public void closed() {
-        if (encrypted != null) {
-            encrypted.endExchange();
-        }
         host.waiting.remove(this);
     }
 
     void stoppedWaiting(ReducerId reducer) {
         reducers.remove(reducer);
-        if (reducers.isEmpty() && encrypted == null) {
+        if (reducers.isEmpty()) {
             host.waiting.remove(this);
         }
     }
@@ -98,8 +68,5 @@ public final class ConnectionMeter {
 
     void sample(long nowNanos) {
         reducers.values().forEach(reducer -> reducer.sample(nowNanos));
-        if (encrypted != null) {
-            encrypted.sample(nowNanos);
-        }
     }
 }

@@ -30,9 +30,7 @@ public final class FetchMeter implements Observer {
 
     final Totals totals = new Totals();
     /** Not behind a composite registry once bound, which would allocate at each fetch. */
-    Histograms parsed = Histograms.of("parsed", new CompositeMeterRegistry());
-
-    Histograms encrypted = Histograms.of("encrypted", new CompositeMeterRegistry());
+    Histograms histograms = Histograms.of(new CompositeMeterRegistry());
 
     /** Those that may have a fetch open. */
     final Set<ConnectionMeter> waiting = new ReferenceLinkedOpenHashSet<>();
@@ -53,8 +51,7 @@ public final class FetchMeter implements Observer {
 
     /** The histograms record nothing until then. */
     public void bindTo(MeterRegistry metrics) {
-        parsed = Histograms.of("parsed", metrics);
-        encrypted = Histograms.of("encrypted", metrics);
+        histograms = Histograms.of(metrics);
     }
 
     public ConnectionMeter connected() {
@@ -69,6 +66,11 @@ public final class FetchMeter implements Observer {
                 noteChange(account);
             }
         }
+    }
+
+    /** A server has sent bytes that are no known block's. */
+    public void sentUnlabelled(long bytes) {
+        totals.unlabelledBytes += bytes;
     }
 
     public void passedThrough(long bytes) {

@@ -24,7 +24,7 @@ public final class FetchTiming {
         if (!sent && !ended) {
             sent = true;
             FetchMeter host = reducer.connection.host;
-            host.parsed.hold().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
+            host.histograms.hold().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
             host.held(nowNanos - arrivedNanos);
             reducer.sent(nowNanos);
         }
@@ -32,7 +32,7 @@ public final class FetchTiming {
 
     /** Another fetch has ended, which arrived and was sent together with this one, and has no timing of its own. */
     public void companionEnded(long bytes, long nowNanos) {
-        reducer.connection.host.parsed.hold().record(0, TimeUnit.NANOSECONDS);
+        reducer.connection.host.histograms.hold().record(0, TimeUnit.NANOSECONDS);
         count(bytes, false, nowNanos);
     }
 
@@ -45,7 +45,7 @@ public final class FetchTiming {
 
     private void count(long bytes, boolean readAhead, long nowNanos) {
         FetchMeter host = reducer.connection.host;
-        host.parsed.fetch().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
+        host.histograms.fetch().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
         host.totals.fetched(bytes, managed, readAhead);
         reducer.account.totals.fetched(bytes, managed, readAhead);
     }

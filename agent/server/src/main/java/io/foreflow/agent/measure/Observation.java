@@ -152,7 +152,7 @@ public final class Observation {
         Totals totals = meter.totals;
         Mark now = new Mark(
                 nowNanos,
-                totals.observedBytes + totals.encryptedBytes,
+                totals.observedBytes,
                 totals.unlabelledBytes,
                 totals.waitNanos[Wait.READING.ordinal()],
                 totals.waitNanos[Wait.SENDING.ordinal()],

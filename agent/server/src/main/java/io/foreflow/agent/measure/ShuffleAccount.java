@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 
 /** What this host has measured of one shuffle. */
 final class ShuffleAccount {
-    static final int NO_DISK = -1;
 
     final String name;
     final Totals totals = new Totals();
@@ -41,7 +40,7 @@ final class ShuffleAccount {
 
     void waited(Wait wait, int disk, long nanos, long nowNanos) {
         totals.waitNanos[wait.ordinal()] += nanos;
-        if (wait != Wait.SENDING && disk != NO_DISK) {
+        if (wait != Wait.SENDING) {
             waitNanosByDisk.addTo(disk, nanos);
         }
         if (!fetched) {

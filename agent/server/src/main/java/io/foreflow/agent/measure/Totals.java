@@ -9,7 +9,6 @@ final class Totals {
     long managedBytes;
     long observedBytes;
     long passThroughBytes;
-    long encryptedBytes;
     long unlabelledBytes;
     long readAheadBytes;
 
@@ -24,7 +23,6 @@ final class Totals {
                 .setManagedBytes(managedBytes)
                 .setObservedBytes(observedBytes)
                 .setPassThroughBytes(passThroughBytes)
-                .setEncryptedBytes(encryptedBytes)
                 .setUnlabelledBytes(unlabelledBytes)
                 .build();
     }

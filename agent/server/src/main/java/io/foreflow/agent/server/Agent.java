@@ -2,7 +2,6 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
-import io.foreflow.agent.frameworks.wire.Parser;
 import io.foreflow.agent.hooks.AgentUser;
 import io.foreflow.agent.hooks.HookStatus;
 import io.foreflow.agent.hooks.Hooks;
@@ -11,10 +10,6 @@ import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.measure.AccountArchive;
 import io.foreflow.agent.measure.Observation;
 import io.foreflow.agent.process.RelayKeeper;
-import io.foreflow.agent.proxied.Interception;
-import io.foreflow.agent.proxy.Fabric;
-import io.foreflow.agent.proxy.Gateway;
-import io.foreflow.agent.proxy.ListeningSockets;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Schedulers;
 import io.foreflow.agent.server.pagecache.PageCache;
@@ -25,7 +20,6 @@ import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
 import io.foreflow.agent.session.Trial;
-import io.foreflow.agent.tunnel.LeafLink;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
@@ -61,7 +55,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One host's agent: its hooks, gateway, adapter, scheduler and link to the controllers, all on one event loop. It ends with its process. */
+/** One host's agent: its hooks, adapter, scheduler and link to the controllers, all on one event loop. It ends with its process. */
 final class Agent {
     private static final long METRICS_NANOS = 1_000_000_000;
     private static final long ARCHIVE_NANOS = 5_000_000_000L;
@@ -90,9 +84,7 @@ final class Agent {
     private final Paths paths;
     private final Hooks hooks;
     private final AgentUser user = AgentUser.ofThisProcess();
-    private final Interception interception;
-    private final Gateway gateway;
-    private final ServiceHealth service;
+    private final ServiceHealth service = new ServiceHealth();
     private final AccountArchive archive;
     private final CompletableFuture<Void> archived;
     private final LeaderReports leaderReports;
@@ -141,28 +133,16 @@ final class Agent {
         this.marks = marksFor(topology);
         this.session = new Session(
                 timers,
-                new Session.Limits(config.scheduler().largeFetch().bytes(), this::readAheadMaxBytes),
+                config.scheduler().memory().map(Size::bytes).orElse(Long.MAX_VALUE),
                 cache,
                 () -> marks.ifPresent(SocketMarks::clearAll),
                 actions -> Schedulers.create(config.scheduler(), topology, config.host(), actions, control, history),
                 observer -> Adapters.open(framework, timers::afterIo, observer));
         this.operatorMode = new OperatorMode(state, loop, stateDisk, this::applyMode);
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
-        this.hooks =
-                new Hooks(session, timers, paths, Runtime.getRuntime().maxMemory() / 3, config.gateway()::mayCarry);
+        this.hooks = new Hooks(session, timers, paths, Runtime.getRuntime().maxMemory() / 3);
         paths.follow(topology);
-        this.interception = new Interception(
-                session,
-                Parser.over(session.adapter()),
-                timers,
-                config.scheduler().memory(),
-                config.gateway().window(),
-                () -> marks,
-                control::isLeased);
-        this.gateway =
-                new Gateway(config.gateway(), topology, config.host(), LeafLink.over(network), loop, interception);
         this.looks = new ConnectionHistory(history, session);
-        this.service = new ServiceHealth(loop, timers, config.gateway());
         this.archive = new AccountArchive(state.map(StateDirectory::accounts), session.meter(), incarnation, stateDisk);
         this.archived = stopped.thenCompose(onLoop ->
                 archive.save(timers.nanoTime()).completeOnTimeout(null, LAST_ARCHIVE_MILLIS, TimeUnit.MILLISECONDS));
@@ -171,13 +151,12 @@ final class Agent {
     }
 
     void start() {
+        config.gateway()
+                .ifPresent(left -> LOG.error("{}. Fix: {}", AgentConfig.GATEWAY_IGNORED, AgentConfig.GATEWAY_FIX));
         Problems problems = new Problems();
         problems.keepTrying("The saved mode is ignored", operatorMode::restore);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
-        gateway.start(ListeningSockets.OWN);
-        config.hookDirectory()
-                .ifPresent(directory -> problems.keepTrying(
-                        "No hook can reach the agent", () -> hooks.open(directory, framework.disks(), stopped)));
+        problems.keepTrying("No hook can reach the agent", () -> hooks.open(config.hook(), framework.disks(), stopped));
         problems.watch("A hook has stood aside", hooks::problem);
         problems.watch("The agent cannot read private shuffle files", () -> hooks.unreadableTo(user));
         relay.follow(config, firstTopology);
@@ -185,7 +164,7 @@ final class Agent {
         problems.watch("The topology file is ignored", topologyWatch::refusal);
         problems.watch(HostScheduler.FAILURE, session.scheduler()::problem);
         statusServer
-                .healthUnless(loop, this::problem)
+                .healthUnless(loop, service::problem)
                 .json("/api/status", loop, this::status)
                 .json("/api/disks", Runnable::run, () -> AgentConfig.describeDisks(framework))
                 .json("/api/verdict", loop, observation::summary)
@@ -229,10 +208,8 @@ final class Agent {
         control.start(new Leases());
         session.start();
         hooks.start();
-        gateway.bindTo(statusServer.metrics());
         session.meter().bindTo(statusServer.metrics());
         session.scheduler().bindTo(statusServer.metrics());
-        service.start();
         marks.ifPresent(this::startMarks);
         AgentMetrics metrics =
                 new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
@@ -240,7 +217,7 @@ final class Agent {
         timers.every(Observation.PERIOD_NANOS, () -> observation.tick(session.mode() == Mode.OBSERVE));
         if (history.isKept()) {
             timers.every(HISTORY_NANOS, () -> {
-                recordSteered();
+                steered.recordIn(history, term);
                 looks.sample(term, timers.nanoTime());
             });
         }
@@ -254,7 +231,6 @@ final class Agent {
         loop.execute(() -> {
             session.scheduler().topologyChanged(topology);
             paths.follow(topology);
-            gateway.follow(topology);
             followMarks(topology);
             control.topologyChanged(summary);
             control.relaysChanged(relays);
@@ -277,7 +253,6 @@ final class Agent {
 
     private void startMarks(SocketMarks present) {
         present.bindTo(statusServer.metrics());
-        present.startGuard();
         timers.every(SocketMarks.REVIEW_NANOS, () -> present.review(timers.nanoTime()));
     }
 
@@ -286,11 +261,6 @@ final class Agent {
         session.setMode(mode);
         session.setTrial(trial);
         cache.lookAfter(mode == Mode.ACTIVE && trial.isAll() ? session.adapter().taskFiles() : List.of());
-    }
-
-    private long readAheadMaxBytes() {
-        long memoryBytes = config.scheduler().memory().map(Size::bytes).orElse(Long.MAX_VALUE);
-        return memoryBytes - interception.reservedBytes(memoryBytes);
     }
 
     private void publish(AgentMetrics metrics) {
@@ -308,10 +278,6 @@ final class Agent {
         }
     }
 
-    private String problem() {
-        return gateway.isLinked() ? service.problem().orElse("") : "the agent is not linked to its leaf";
-    }
-
     private AgentStatus status() {
         return status(session.meter().sample(timers.nanoTime()));
     }
@@ -323,12 +289,11 @@ final class Agent {
                 Scalars.format(session.mode()),
                 session.trial().applications(),
                 String.valueOf(Agent.class.getPackage().getImplementationVersion()),
-                problem(),
+                service.problem(),
                 network.certificateExpiry(),
                 config.host(),
                 incarnation,
-                gateway.isLinked(),
-                gateway.connections() + hooks.connections(),
+                hooks.connections(),
                 hooked.working(),
                 hooked,
                 session.heldRequests(),
@@ -341,27 +306,19 @@ final class Agent {
                 fetches.abandoned,
                 fetches.readAheadBytes,
                 session.scheduler().cachedBytes(),
-                interception.transit().heldBytes(),
                 session.longestTurnNanos() / 1e9,
                 session.scheduler().disks(),
                 session.scheduler().counts(),
                 session.scheduler().cacheCounts(),
-                interception.sight(),
+                session.adapter().sight(),
                 control.status());
     }
 
-    private void recordSteered() {
-        gateway.fabric()
-                .flatMap(Fabric::takeSteered)
-                .ifPresent(run -> steered.add(run.chunks(), run.firstNanos(), run.lastNanos()));
-        steered.recordIn(history, term);
-    }
-
-    /** Passes guidance on, and keeps the tunnel and the history in step with the lease. */
+    /** Passes guidance on, and keeps the history in step with the lease. */
     private final class Leases implements Guidance {
         @Override
         public void resumed(long nowNanos) {
-            recordSteered();
+            steered.recordIn(history, term);
             looks.leaseChanged();
             term = control.status().session().term();
             LOG.info("Guided by the leader of term {}", term);
@@ -381,16 +338,15 @@ final class Agent {
 
         @Override
         public void lapsed(long nowNanos) {
-            gateway.fabric().ifPresent(Fabric::unsteer);
             session.guidance().lapsed(nowNanos);
             LOG.info("The lease has lapsed: on default routing");
-            recordSteered();
+            steered.recordIn(history, term);
             looks.leaseChanged();
         }
 
         @Override
         public void restored(long nowNanos) {
-            recordSteered();
+            steered.recordIn(history, term);
             looks.leaseChanged();
             LOG.info("Guided again by the leader of term {}", term);
             session.guidance().restored(nowNanos);

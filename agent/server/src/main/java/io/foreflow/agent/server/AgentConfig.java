@@ -2,17 +2,16 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.frameworks.FrameworkSettings;
-import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.settings.Ignored;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.protocol.relay.RelaySettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The file that {@code foreflow agent} starts from. */
 public record AgentConfig(
@@ -21,11 +20,8 @@ public record AgentConfig(
 
         @Setting("The topology file.") Path topology,
 
-        @Setting("Where the agent meets the hooks in shuffle servers. It is /run/foreflow unless 'gateway' is in use.")
-        Optional<Path> hook,
-
-        @Setting(value = "The connections that the agent carries itself, as a proxy.", byDefault = "{}")
-        GatewayConfig gateway,
+        @Setting(value = "Where the agent meets the hooks in shuffle servers.", byDefault = "/run/foreflow")
+        Path hook,
 
         @Setting("The framework's configuration directory, from which its disks and logs are found.")
         Optional<Path> frameworkConf,
@@ -59,25 +55,21 @@ public record AgentConfig(
         Optional<Path> history,
 
         @Setting("Where to serve metrics, health and status.")
-        Optional<Address> status) {
+        Optional<Address> status,
+
+        @Setting("The proxy of 0.2.0, which is gone. See [the upgrade](operations.md#upgrading-from-020).")
+        Optional<Ignored> gateway) {
+
+    public static final String GATEWAY_IGNORED =
+            "'gateway' is ignored, since the agent is no proxy any more, so a job that still fetches from its port fails";
+
+    public static final String GATEWAY_FIX =
+            "send jobs to the shuffle service's own port, and then delete 'gateway'. See \"Upgrading from 0.2.0\" in docs/operations.md";
 
     public AgentConfig {
         if (framework.isEmpty() && frameworkConf.isEmpty()) {
             throw new IllegalArgumentException("the file needs the key 'framework_conf' or 'framework'");
         }
-    }
-
-    /** Settings that were written for a proxy alone must name it, since they may be one of several on their machine. */
-    public Optional<Path> hookDirectory() {
-        return gateway.isInUse() ? hook : hook.or(() -> Optional.of(Path.of("/run/foreflow")));
-    }
-
-    /** Where its clients connect and where they are taken, for {@code doctor} to compare with the running agent's. */
-    public List<String> describeAddresses() {
-        return Stream.concat(
-                        gateway.addresses().map(address -> "listen " + address),
-                        gateway.services().stream().map(service -> "server " + service.server()))
-                .toList();
     }
 
     public List<String> describeControllers() {

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 
 /** Publishes an agent's latest status as metrics, so that a scrape never touches the event loop's state. */
 final class AgentMetrics {
-    static final String HEALTHY_HELP = "1 while the agent and the shuffle service behind it work.";
 
     /** A job chooses what its hook says, and each saying is a series. */
     private static final int ASIDES_MAX = 32;
@@ -59,10 +58,7 @@ final class AgentMetrics {
                 .predictedBytes());
         counter("moves", "Path changes of running fetches.", status -> status.counts()
                 .moves());
-        counter("opaque_connections", "Connections that could not be parsed.", status -> status.sight()
-                .opaqueConnections());
         gauge("cached_bytes", "Memory taken by what was read ahead.", AgentStatus::cachedBytes);
-        gauge("in_transit_bytes", "Memory taken by bytes that are not yet delivered.", AgentStatus::inTransitBytes);
         gauge("held_requests", "Requests that wait for a disk.", AgentStatus::heldRequests);
         gauge(
                 "hold_max_seconds",
@@ -73,7 +69,10 @@ final class AgentMetrics {
                 "The longest that the agent's loop was busy or paused, in about the last minute.",
                 AgentStatus::turnLongestS);
         counter("holds_expired", "Requests let go at the longest hold allowed.", AgentStatus::holdsExpired);
-        gauge("healthy", HEALTHY_HELP, status -> status.problem().isEmpty() ? 1 : 0);
+        gauge(
+                "healthy",
+                "1 while the agent and its host's shuffle service work.",
+                status -> status.problem().isEmpty() ? 1 : 0);
         // Prometheus's client keeps the ending only for a name with a dot before it.
         Gauge.builder("foreflow.agent.info", () -> 1)
                 .description("Always 1.")
@@ -86,7 +85,6 @@ final class AgentMetrics {
         traffic("managed", Traffic::managedBytes);
         traffic("observed", Traffic::observedBytes);
         traffic("pass_through", Traffic::passThroughBytes);
-        traffic("encrypted", Traffic::encryptedBytes);
         traffic("unlabelled", Traffic::unlabelledBytes);
         waits("held", Waits::heldS);
         waits("reading", Waits::readingS);

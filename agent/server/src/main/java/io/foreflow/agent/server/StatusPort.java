@@ -22,7 +22,6 @@ final class StatusPort {
                 .ifPresent(state -> problems.keepTrying(
                         "Operators' commands are refused", () -> token.getAndSet(Optional.of(state.ensureToken()))));
         server.json("/api/problems", Runnable::run, problems::list)
-                .json("/api/addresses", Runnable::run, config::describeAddresses)
                 .json("/api/controllers", Runnable::run, config::describeControllers);
         config.status()
                 .ifPresent(address -> problems.keepTrying(

@@ -4,7 +4,7 @@ import io.foreflow.agent.session.ServedFetch.Stage;
 import io.foreflow.common.model.Steering;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the server's answers on one connection: tells the scheduler how each goes, and steers and paces it as told. */
+/** Follows the server's answers on one connection: tells the scheduler how each goes, and steers it as told. */
 public final class Answers {
     /**
      * A fetch ends when its last byte has been written, and from then on nobody revises its class. Later jobs may take
@@ -22,7 +22,6 @@ public final class Answers {
     private @Nullable ServedFetch written;
 
     private long writtenNanos;
-    private long capBytesPerSecond;
     private boolean heldBack;
     private boolean wasHeldBack;
 
@@ -43,7 +42,6 @@ public final class Answers {
         streaming = request.fetches.get(block);
         written = null;
         streaming.runUnreleased(session);
-        source.rehash();
         applySteering();
         session.wantsTurn(connection);
     }
@@ -54,10 +52,6 @@ public final class Answers {
         if (streaming == null && oldest != null) {
             blockStarted(oldest, 0);
         }
-    }
-
-    public boolean isInBlock() {
-        return streaming != null;
     }
 
     /** More of the block that was last started has gone to the client. */
@@ -72,28 +66,13 @@ public final class Answers {
     /** The server has sent the whole answer, or refused. */
     public void answered(OpenRequest request, boolean complete) {
         if (open.answered(request)) {
-            end(request, complete);
+            request.fetches.forEach(fetch -> end(fetch, complete));
         }
     }
 
     /** Whether the answers go only as fast as the client takes them. Smooth it over about 30 ms. */
     public void heldBack(boolean held) {
         heldBack = held;
-    }
-
-    /** The client has sent something whose reply will come behind all that the server has been asked for. */
-    public void replyAwaited() {
-        OpenRequest ahead = open.lastSent();
-        if (ahead != null) {
-            ahead.delaysReply = true;
-            applyCap();
-        }
-    }
-
-    void end(OpenRequest request, boolean complete) {
-        for (ServedFetch fetch : request.fetches) {
-            end(fetch, complete);
-        }
     }
 
     void steer(ServedFetch fetch, Steering steering) {
@@ -111,31 +90,8 @@ public final class Answers {
     /** Puts into effect what the scheduler last said of the running fetch, if the mode allows. */
     void applySteering() {
         if (streaming != null) {
-            source.steer(session.isActive() ? streaming.steering : Steering.DEFAULT, session.isLarge(streaming));
-            applyCap();
+            source.steer(session.isActive() ? streaming.steering : Steering.DEFAULT);
         }
-    }
-
-    void rehash(ServedFetch fetch) {
-        if (fetch == streaming && session.isActive()) {
-            source.rehash();
-        }
-    }
-
-    /** A cap slows the whole connection, so it holds only while nothing waits behind the capped fetch. */
-    void applyCap() {
-        long bytesPerSecond =
-                streaming != null && open.count() == 1 && !streaming.open.delaysReply && session.isActive()
-                        ? streaming.steering.rateCapBytesPerSecond()
-                        : 0;
-        if (bytesPerSecond != capBytesPerSecond) {
-            capBytesPerSecond = bytesPerSecond;
-            source.cap(bytesPerSecond);
-        }
-    }
-
-    boolean isCapped() {
-        return capBytesPerSecond > 0;
     }
 
     /** Returns whether the connection has steering left that a later tick must end. */
@@ -152,7 +108,7 @@ public final class Answers {
         }
         wasHeldBack = heldBack;
         if (written != null && nowNanos - writtenNanos >= LAST_BYTES_STEERED_NANOS) {
-            source.steer(Steering.DEFAULT, session.isLarge(written));
+            source.steer(Steering.DEFAULT);
             written = null;
         }
         return written != null;
@@ -163,7 +119,6 @@ public final class Answers {
             streaming = null;
             written = fetch;
             writtenNanos = session.nowNanos();
-            applyCap();
         }
         fetch.end(complete, session);
         session.wantsTurn(connection);

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Looks at the connections every few milliseconds, and records what {@code foreflow check} needs of caps and holds. */
+/** Looks at the connections every few milliseconds, and records what {@code foreflow check} needs of holds. */
 public final class ConnectionHistory {
     private static final long SECOND_NANOS = 1_000_000_000;
 
@@ -16,7 +16,6 @@ public final class ConnectionHistory {
 
     private final History history;
     private final Collection<ServedConnection> connections;
-    private final Obedience capped;
     private final Obedience ordered;
     private Map<ServedConnection, Wait> waits = Map.of();
     private long recordedWaitsNanos = System.nanoTime();
@@ -24,20 +23,16 @@ public final class ConnectionHistory {
     public ConnectionHistory(History history, Session session) {
         this.history = history;
         this.connections = session.busyConnections();
-        capped = new Obedience(history, "capped");
         ordered = new Obedience(history, "ordered");
     }
 
     /** A lease has begun or lapsed. */
     public void leaseChanged() {
-        capped.leaseChanged();
         ordered.leaseChanged();
     }
 
     /** {@code term} is that of the last lease. */
     public void sample(long term, long nowNanos) {
-        capped.look(
-                connections.stream().anyMatch(connection -> connection.answers().isCapped()), term, nowNanos);
         ordered.look(
                 connections.stream()
                         .flatMap(connection -> connection.open.fetches())

@@ -17,9 +17,6 @@ public abstract class OpenRequest {
     /** It goes to the server as soon as those before it in its stream have. */
     boolean released;
 
-    /** The reply to one of the client's calls waits behind its blocks. */
-    boolean delaysReply;
-
     /**
      * @param stream requests of one stream reach the server in the order they came, while streams may overtake each other
      * @param blocks what the server will send, in order. A request with none only keeps its place in its stream
@@ -29,11 +26,11 @@ public abstract class OpenRequest {
         this.blocks = blocks;
     }
 
-    /** Lets the server have it. Returns false if no answer will be heard of. It must not call the session. */
-    protected abstract boolean send();
+    /** Lets the server have it. It must not call the session. */
+    protected abstract void send();
 
     /** When it is sent, whatever the scheduler says. */
-    public final long deadlineNanos() {
+    final long deadlineNanos() {
         return arrivalNanos + (fetches.isEmpty() ? HoldLimit.NANOS : HoldLimit.nanosFor(first()));
     }
 

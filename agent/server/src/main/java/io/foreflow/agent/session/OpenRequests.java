@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +48,9 @@ final class OpenRequests {
         }
     }
 
-    void releaseIf(Predicate<OpenRequest> test) {
-        if (!held.isEmpty()) {
-            held.stream().filter(test).toList().forEach(this::release);
+    void releaseAll() {
+        while (!held.isEmpty()) {
+            release(held.first());
         }
     }
 
@@ -75,11 +73,6 @@ final class OpenRequests {
         return sent.isEmpty() ? null : sent.first();
     }
 
-    @Nullable
-    OpenRequest lastSent() {
-        return sent.isEmpty() ? null : sent.last();
-    }
-
     Stream<ServedFetch> sentFetches() {
         return sent.stream().flatMap(open -> open.fetches.stream());
     }
@@ -87,13 +80,6 @@ final class OpenRequests {
     /** Returns whether the server had it. */
     boolean answered(OpenRequest open) {
         return sent.remove(open);
-    }
-
-    /** Forgets the requests that were sent, and returns them. */
-    List<OpenRequest> giveUpSent() {
-        List<OpenRequest> all = List.copyOf(sent);
-        sent.clear();
-        return all;
     }
 
     int countHeld() {

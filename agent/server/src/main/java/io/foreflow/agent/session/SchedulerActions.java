@@ -10,7 +10,6 @@ import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Steering;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Carries out the scheduler's decisions, on connections and on the cache. None of them calls the scheduler back. */
 final class SchedulerActions implements HostScheduler.Actions {
@@ -20,9 +19,9 @@ final class SchedulerActions implements HostScheduler.Actions {
     private final Session session;
     private final Timers timers;
     private final Cache cache;
-    private final LongSupplier memoryMaxBytes;
+    private final long memoryMaxBytes;
 
-    SchedulerActions(Session session, Timers timers, Cache cache, LongSupplier memoryMaxBytes) {
+    SchedulerActions(Session session, Timers timers, Cache cache, long memoryMaxBytes) {
         this.session = session;
         this.timers = timers;
         this.cache = cache;
@@ -41,11 +40,9 @@ final class SchedulerActions implements HostScheduler.Actions {
         served.owner.answers().steer(served, steering);
     }
 
+    /** A real connection's ports are fixed. Only the simulator's baselines ask for this. */
     @Override
-    public void rehash(Fetch fetch) {
-        ServedFetch served = (ServedFetch) fetch;
-        served.owner.answers().rehash(served);
-    }
+    public void rehash(Fetch fetch) {}
 
     @Override
     public void load(Load load) {
@@ -106,7 +103,7 @@ final class SchedulerActions implements HostScheduler.Actions {
 
     @Override
     public long memoryBytes() {
-        return session.isActive() ? Math.max(0, Math.min(cache.spareBytes(), memoryMaxBytes.getAsLong())) : 0;
+        return session.isActive() ? Math.max(0, Math.min(cache.spareBytes(), memoryMaxBytes)) : 0;
     }
 
     /** The agent has stopped acting. */

@@ -49,7 +49,6 @@ final class SchedulerNews implements Observer, Guidance {
     public void outputRemoved(MapOutput output, long nowNanos) {
         meter.outputRemoved(output, nowNanos);
         outputs.remove(output);
-        session.outputRemoved();
         scheduler.outputRemoved(output, session.heard(nowNanos));
     }
 

@@ -1,13 +1,11 @@
 package io.foreflow.agent.session;
 
-import io.foreflow.agent.frameworks.UnheldFetches;
 import io.foreflow.agent.measure.ConnectionMeter;
 import io.foreflow.agent.scheduler.Connection;
 import io.foreflow.agent.session.ServedFetch.Stage;
 import io.foreflow.common.model.Block;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,6 @@ public final class ServedConnection {
     private final Session session;
     private final ConnectionMeter meter;
     private final Answers answers;
-    private final PassingFetches passing;
 
     ServedConnection(Session session, int clientHost, Source source) {
         this.session = session;
@@ -33,17 +30,10 @@ public final class ServedConnection {
         this.source = source;
         this.meter = session.meter().connected();
         this.answers = new Answers(this, session);
-        this.passing = new PassingFetches(session, meter);
     }
 
     /** A request has come that the server will accept. */
     public void requested(OpenRequest request) {
-        arrived(request);
-        vouchFor(request);
-    }
-
-    /** A request has come that the server may yet refuse. It is held, and the scheduler does not know of it. */
-    public void arrived(OpenRequest request) {
         long nowNanos = session.nowNanos();
         request.arrivalNanos = nowNanos;
         request.fetches = new ArrayList<>(request.blocks.size());
@@ -57,30 +47,15 @@ public final class ServedConnection {
         if (request.fetches.isEmpty()) {
             open.release(request);
         }
-        answers.applyCap();
-        session.wantsTurn(this);
-    }
-
-    /** Puts a request that has only {@link #arrived} in line for its disk. Nothing is read ahead for it. */
-    public void report(OpenRequest request) {
-        request.fetches.forEach(fetch -> fetch.report(session));
-        session.wantsTurn(this);
-    }
-
-    /** The server accepts a request that has only {@link #arrived}, or can be expected to. */
-    public void vouchFor(OpenRequest request) {
-        request.fetches.forEach(fetch -> fetch.vouchFor(session));
+        request.fetches.forEach(fetch -> session.scheduler().requested(fetch, nowNanos));
         session.wantsTurn(this);
     }
 
     /** If these blocks need no holding, returns what is to hear of them. They then make no requests. */
     public @Nullable UnheldFetches letPass(List<Block> blocks) {
-        return passing.letPass(blocks, clientHost);
-    }
-
-    /** Whether the server is in the midst of a block that was let pass. */
-    public boolean isInUnheldBlock() {
-        return passing.isInBlock();
+        boolean passes = session.isActive()
+                && session.scheduler().letPass(blocks, clientHost, session.heard(session.nowNanos()));
+        return passes ? new UnheldFetches(session, meter, blocks) : null;
     }
 
     /** The server has the request though it was not released, and so has all that came before it in its stream. */
@@ -88,12 +63,6 @@ public final class ServedConnection {
         open.releaseUpTo(request);
         sendDue();
         wake();
-    }
-
-    /** Sends these without the scheduler's word, each as soon as those before it in its stream have gone. */
-    public void sendIf(Predicate<OpenRequest> test) {
-        open.releaseIf(test);
-        sendDue();
     }
 
     public Answers answers() {
@@ -105,29 +74,17 @@ public final class ServedConnection {
         return meter;
     }
 
-    /** The requests that are held, and those that the server has yet to answer. */
-    public int countUnanswered() {
-        return open.count();
+    boolean awaitsAnswer() {
+        return open.firstSent() != null;
     }
 
-    public boolean awaitsAnswer() {
-        return open.lastSent() != null;
-    }
-
-    /** The source can follow the connection no further. All that is held is sent, and no answer is awaited. */
-    public void giveUp() {
-        sendIf(request -> true);
-        open.giveUpSent().forEach(request -> answers.end(request, false));
-        passing.giveUp();
-    }
-
+    /** Its source has given up every request first. */
     public void closed() {
-        giveUp();
         meter.closed();
     }
 
     /** Has {@link Source#flush} called after the present batch of events, and ticks begin. */
-    public void wake() {
+    void wake() {
         session.wantsTurn(this);
     }
 
@@ -142,7 +99,7 @@ public final class ServedConnection {
     /** Sends what has been released. Unlike the scheduler's actions, it may call the scheduler. */
     void takeTurn() {
         if (!session.isActive()) {
-            open.releaseIf(request -> true);
+            open.releaseAll();
         }
         sendDue();
         source.flush();
@@ -159,15 +116,13 @@ public final class ServedConnection {
             request.fetches.stream().limit(1).forEach(fetch -> fetch.runUnreleased(session));
             session.wantsTurn(this);
         }
-        boolean sourceIsBusy = source.tick();
-        return answers.tick() || sourceIsBusy || open.count() > 0;
+        return answers.tick() || open.count() > 0;
     }
 
     private void sendDue() {
         for (OpenRequest due = open.takeDue(); due != null; due = open.takeDue()) {
-            if (!due.send()) {
-                answers.end(due, false);
-            } else if (!due.fetches.isEmpty()) {
+            due.send();
+            if (!due.fetches.isEmpty()) {
                 open.sent(due);
                 for (ServedFetch fetch : due.fetches) {
                     fetch.timing.sent(session.nowNanos());

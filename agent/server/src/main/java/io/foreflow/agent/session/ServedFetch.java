@@ -11,7 +11,6 @@ import java.util.List;
 final class ServedFetch extends Fetch {
     /** What the scheduler knows. It may skip stages, and never moves back. */
     enum Stage {
-        UNREPORTED,
         REQUESTED,
         RUNNING,
         ENDED
@@ -24,10 +23,9 @@ final class ServedFetch extends Fetch {
     /** Kept, because asking the block goes through the index. */
     final long sizeBytes;
 
-    Stage stage = Stage.UNREPORTED;
+    Stage stage = Stage.REQUESTED;
     Steering steering = Steering.DEFAULT;
     boolean heldBack;
-    private boolean vouchedFor;
     private long receivedBytes;
 
     ServedFetch(Block block, ServedConnection owner, OpenRequest open, FetchTiming timing) {
@@ -36,28 +34,6 @@ final class ServedFetch extends Fetch {
         this.open = open;
         this.timing = timing;
         this.sizeBytes = block.sizeBytes();
-    }
-
-    void report(Session session) {
-        if (stage == Stage.UNREPORTED) {
-            stage = Stage.REQUESTED;
-            session.scheduler().requested(this, session.nowNanos());
-        }
-    }
-
-    /** The server accepts it, or can be expected to. */
-    void vouchFor(Session session) {
-        vouchedFor = true;
-        if (stage == Stage.UNREPORTED) {
-            report(session);
-        } else if (stage != Stage.ENDED) {
-            session.scheduler().vouchedFor(this, session.nowNanos());
-        }
-    }
-
-    @Override
-    public boolean isVouchedFor() {
-        return vouchedFor;
     }
 
     /** It runs though the scheduler has not released it, as a request's later blocks do. */
@@ -77,13 +53,10 @@ final class ServedFetch extends Fetch {
 
     /** Only the first call counts. */
     void end(boolean complete, Session session) {
-        Stage before = stage;
-        stage = Stage.ENDED;
-        if (before != Stage.ENDED) {
+        if (stage != Stage.ENDED) {
+            stage = Stage.ENDED;
             timing.ended(receivedBytes, wasReadAhead(), session.nowNanos());
             session.counts().ended(complete);
-        }
-        if (before == Stage.REQUESTED || before == Stage.RUNNING) {
             session.scheduler().ended(this, complete, session.nowNanos());
         }
     }

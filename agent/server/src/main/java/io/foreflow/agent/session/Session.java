@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,15 +33,7 @@ public final class Session {
 
     private static final long NO_ALARM = Long.MIN_VALUE;
 
-    /**
-     * The sizes that it goes by.
-     *
-     * @param memoryBytes the most that reading ahead may take now, however much is spare
-     */
-    public record Limits(long largeBytes, LongSupplier memoryBytes) {}
-
     private final Timers timers;
-    private final Limits limits;
     /** Takes the DSCP marks off all sockets at once. Steering alone does not, and misses those that are between fetches. */
     private final Runnable clearMarks;
 
@@ -61,24 +52,23 @@ public final class Session {
     private Mode mode = Mode.ACTIVE;
     private Trial trial = Trial.ALL;
     private long nowNanos;
-    private long removals;
     private long alarmNanos = NO_ALARM;
     private boolean settleRequested;
 
+    /** {@code memoryMaxBytes} is the most that reading ahead may take, however much is spare. */
     public Session(
             Timers timers,
-            Limits limits,
+            long memoryMaxBytes,
             Cache cache,
             Runnable clearMarks,
             Function<HostScheduler.Actions, HostScheduler> newScheduler,
             Function<Observer, Adapter> newAdapter) {
         this.timers = timers;
-        this.limits = limits;
         this.clearMarks = clearMarks;
         this.nowNanos = timers.nanoTime();
         this.longestTurn = new LongestTurn(nowNanos);
         this.meter = new FetchMeter(shuffle -> mode == Mode.PASS_THROUGH || !trial.includes(shuffle), nowNanos);
-        this.actions = new SchedulerActions(this, timers, cache, limits.memoryBytes);
+        this.actions = new SchedulerActions(this, timers, cache, memoryMaxBytes);
         this.scheduler = new GuardedScheduler(newScheduler.apply(actions), () -> timers.execute(this::applyActivity));
         this.news = new SchedulerNews(this, scheduler, meter);
         this.adapter = newAdapter.apply(news);
@@ -99,9 +89,6 @@ public final class Session {
     }
 
     public void setMode(Mode mode) {
-        if (this.mode == Mode.PASS_THROUGH && mode != Mode.PASS_THROUGH) {
-            adapter.missedCalls();
-        }
         this.mode = mode;
         meter.beganPassingThrough();
         applyActivity();
@@ -165,11 +152,6 @@ public final class Session {
         return longestTurn.nanos();
     }
 
-    /** How many outputs have been removed so far. */
-    public long removals() {
-        return removals;
-    }
-
     /** As of the last {@link #readClock}. */
     public long nowNanos() {
         return nowNanos;
@@ -185,14 +167,10 @@ public final class Session {
         return busy;
     }
 
-    /** Puts every fetch back on default routing, at full speed. */
+    /** Puts every fetch back on default routing. */
     void unsteerAll() {
         clearMarks.run();
         busy.forEach(connection -> connection.answers().unsteer());
-    }
-
-    void outputRemoved() {
-        removals++;
     }
 
     void heldTooLong(OpenRequest open) {
@@ -202,10 +180,6 @@ public final class Session {
                     TimeUnit.NANOSECONDS.toSeconds(nowNanos - open.arrivalNanos),
                     counts.heldTooLong);
         }
-    }
-
-    boolean isLarge(ServedFetch fetch) {
-        return fetch.sizeBytes >= limits.largeBytes;
     }
 
     void wantsTurn(ServedConnection connection) {

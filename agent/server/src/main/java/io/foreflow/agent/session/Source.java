@@ -8,21 +8,10 @@ import io.foreflow.common.model.Steering;
  */
 public interface Source {
     /** Sets the path and class of all that the server sends from now on. */
-    void steer(Steering steering, boolean large);
-
-    /** Takes a new flow key, and so perhaps another hashed path. */
-    default void rehash() {}
-
-    /** Limits how fast the server sends. 0 lifts the limit. */
-    void cap(long bytesPerSecond);
+    void steer(Steering steering);
 
     /** All that was due has been sent. */
     void flush();
-
-    /** Comes every few tens of milliseconds while anything is open. Returns whether the source wants more of them anyway. */
-    default boolean tick() {
-        return false;
-    }
 
     /** Whether the server could get a request now, and the client has room for the answer. */
     boolean isFree();

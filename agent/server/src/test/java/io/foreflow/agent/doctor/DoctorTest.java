@@ -1,11 +1,8 @@
 package io.foreflow.agent.doctor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.doctor.Findings.Level;
-import io.foreflow.agent.proxy.GatewayConfig;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.agent.server.HostFiles;
 import io.foreflow.common.model.NodeId;
@@ -16,21 +13,14 @@ import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import java.io.IOException;
-import java.net.Inet4Address;
 import java.net.InetAddress;
-import java.net.NetworkInterface;
 import java.net.ServerSocket;
-import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,10 +51,9 @@ class DoctorTest {
     }
 
     @Test
-    void namesATakenPortAndAServerThatIsDown() throws IOException {
-        host.server.close();
-        try (ServerSocket taken = new ServerSocket(host.port, 1, InetAddress.getLoopbackAddress())) {
-            assertProblems("", "FAIL cannot listen on 127.0.0.1:" + taken.getLocalPort(), "FAIL no server answers");
+    void namesATakenPort() throws IOException {
+        try (ServerSocket taken = new ServerSocket(host.statusPort, 1, InetAddress.getLoopbackAddress())) {
+            assertProblems("", "FAIL cannot listen on 127.0.0.1:" + taken.getLocalPort());
         }
     }
 
@@ -86,76 +75,19 @@ class DoctorTest {
     }
 
     @Test
-    void namesEncryptionThatOnlyTheNodeManagersFilesSet() throws IOException {
-        host.write("conf/spark-env.sh", "HADOOP_CONF_DIR=" + host.directory.resolve("hadoop"));
-        host.write(
-                "hadoop/yarn-site.xml",
-                "<configuration><property name='spark.network.crypto.enabled' value='true'/></configuration>");
-        host.write(
-                "conf/spark-defaults.conf",
-                "spark.master yarn\nspark.shuffle.service.enabled true\nspark.shuffle.service.port " + host.port);
-        assertProblems(
-                "framework: {name: spark, disks: [disk], logs: [work]}", "spark.network.crypto.enabled hides fetches");
+    void namesATimeoutThatAHoldMayReach() throws IOException {
+        host.write("conf/spark-defaults.conf", "spark.shuffle.service.enabled true\nspark.network.timeout 20");
+
+        assertProblems("", "spark.network.timeout is close");
     }
 
     @Test
-    void namesSparkSettingsThatDefeatTheAgent() throws IOException {
-        host.write("conf/spark-defaults.conf", """
-                spark.shuffle.io.retryWait=1
-                spark.network.timeout 1min
-                spark.network.crypto.enabled true
-                """);
-        assertProblems(
-                "",
-                "FAIL Spark's fetches would go around",
-                "retries for only 3000 ms",
-                "spark.network.timeout is close",
-                "hides fetches");
-    }
-
-    @Test
-    void failsForAWorkerThatWouldGiveItsServiceTheAgentsPort() throws IOException {
-        String script = """
-                SPARK_LOCAL_DIRS=%s
-                SPARK_DAEMON_JAVA_OPTS=-Dspark.shuffle.service.port=%d
-                SPARK_WORKER_OPTS="-Dspark.shuffle.service.port=1 -Dspark.shuffle.service.port=%d -Xmx1g"
-                """;
-        Path disk = host.directory.resolve("disk");
-        host.write("conf/spark-env.sh", script.formatted(disk, host.server.getLocalPort(), host.port));
-        assertProblems("", "FAIL a worker that restarts gives its shuffle service port " + host.port);
-
-        host.write("conf/spark-env.sh", script.formatted(disk, host.port, host.server.getLocalPort()));
-        assertThat(problems("")).isEmpty();
-    }
-
-    @Test
-    void namesHadoopSettingsThatDefeatTheAgent() throws IOException {
-        host.write("conf/mapred-site.xml", "<configuration/>");
-        assertProblems(
-                "framework: {name: hadoop, disks: [disk], logs: [work]}",
-                "FAIL no proxy carries Hadoop's shuffle port 13562");
-    }
-
-    @Test
-    void namesAnExecutorsPortThatTheAgentWouldTakeAndSaslEncryption() throws IOException {
-        host.write(
-                "conf/spark-defaults.conf",
-                "spark.authenticate.enableSaslEncryption true\nspark.blockManager.port " + host.port);
-
-        assertProblems("", "FAIL Spark's fetches would go around", "enableSaslEncryption hides fetches");
-    }
-
-    @Test
-    void knowsThatRecoveryTurnsOnHadoopsRetriesAndThatHoldsOutlastAShortReadTimeout() throws IOException {
-        host.write("conf/mapred-site.xml", """
-                <configuration>
-                  <property><name>yarn.nodemanager.recovery.enabled</name><value>true</value></property>
-                  <property><name>mapreduce.reduce.shuffle.read.timeout</name><value>150000</value></property>
-                </configuration>
-                """);
-
-        assertProblems(
-                "framework: {name: hadoop, disks: [disk], logs: [work]}", "FAIL no proxy", "read.timeout is close");
+    void namesTheStepThatTheSettingsOfAProxyNeed() throws IOException {
+        assertProblems("""
+                gateway:
+                  services:
+                    - {port: 13562, listen: "0.0.0.0:13572", server: 13562}
+                  proxy: {front: 13573, listen: 13574, ports: [13562], agent_port: 13572}""", "Upgrading from 0.2.0");
     }
 
     @Test
@@ -190,102 +122,20 @@ class DoctorTest {
     }
 
     @Test
-    void acceptsACanaryAndNotesWhoGoesAroundIt() throws IOException {
-        host.write(
-                "conf/spark-defaults.conf",
-                "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + host.server.getLocalPort());
-        try (Socket executor = new Socket(InetAddress.getLoopbackAddress(), host.server.getLocalPort())) {
-            assertThat(problems(""))
-                    .satisfiesExactly(
-                            note -> assertThat(note).contains("NOTE canary", "spark.shuffle.service.port=" + host.port),
-                            note -> assertThat(note).startsWith("NOTE 1 connection(s) go around"));
-        }
-    }
-
-    @Test
-    void warnsOfAWorkerThatWouldFollowTheDefaultsToTheAgentsPort() throws IOException {
-        host.write("conf/spark-env.sh", "SPARK_LOCAL_DIRS=" + host.directory.resolve("disk"));
-        assertProblems("", "WARN a worker that restarts may take port");
-    }
-
-    @Test
-    void failsForReducersThatSendTheProxyAllTheirHttpOrLackTheJar() throws IOException {
-        String site = """
-                <configuration>
-                  <property name="mapreduce.admin.reduce.child.java.opts" value="%s"/>
-                </configuration>""";
-        host.write("hadoop/mapred-site.xml", site.formatted("-DproxyHost=127.0.0.1 -DproxyPort=1"));
-        assertThat(hadoopFailures()).singleElement().asString().contains("-DproxyHost", "-Dforeflow.proxy=127.0.0.1:1");
-        String options = "-Xbootclasspath/a:" + host.directory + "/foreflow-reducer.jar -Dforeflow.proxy=127.0.0.1:1";
-        String hook = "-Djava.protocol.handler.pkgs=io.foreflow.agent.reducer";
-        host.write("hadoop/mapred-site.xml", site.formatted(options + " " + hook));
-        assertThat(hadoopFailures()).singleElement().asString().contains("cannot be read");
-        Path jar = host.directory.resolve("foreflow-reducer.jar");
-        host.write("foreflow-reducer.jar", "");
-        assertThat(hadoopFailures()).singleElement().asString().contains("cannot be read");
-        writeJar(jar, "another/Program.class");
-        assertThat(hadoopFailures()).singleElement().asString().contains("cannot be read");
-        writeJar(jar, "io/foreflow/agent/reducer/http/Handler.class");
-        assertThat(hadoopFailures()).isEmpty();
-        host.write("hadoop/mapred-site.xml", site.formatted(options));
-        assertThat(hadoopFailures()).singleElement().asString().contains("would go around");
-        host.write("hadoop/mapred-site.xml", site.replace(".reduce.", ".map.").formatted(options + " " + hook));
-        assertThat(hadoopFailures()).singleElement().asString().contains("would go around");
-        host.write(
-                "hadoop/mapred-site.xml",
-                site.replace("admin.reduce.child", "reduce").formatted(options + " " + hook));
-        assertThat(hadoopFailures()).isEmpty();
-    }
-
-    @Test
-    void cutsTheWaitBetweenRetriesToWholeSecondsAsSparkDoes() throws IOException {
-        Files.writeString(
-                host.directory.resolve("conf/spark-defaults.conf"),
-                "\nspark.shuffle.io.retryWait 500ms\nspark.shuffle.io.maxRetries 60",
-                StandardOpenOption.APPEND);
-        assertProblems("", "retries for only 0 ms");
-    }
-
-    private static void writeJar(Path jar, String entry) throws IOException {
-        try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(jar))) {
-            out.putNextEntry(new ZipEntry(entry));
-        }
-    }
-
-    private List<String> hadoopFailures() {
-        Findings findings = new Findings();
-        new HadoopChecks(
-                        FrameworkConf.read(host.directory.resolve("hadoop"), Optional.empty()),
-                        SettingsFile.parse("proxy: {listen: 1, ports: [13562], agent_port: 2}", GatewayConfig.class),
-                        findings)
-                .run(true);
-        return findings.all().stream()
-                .filter(finding -> finding.level() == Level.FAIL)
-                .map(Findings.Finding::text)
-                .toList();
-    }
-
-    @Test
-    void failsWhenExecutorsReallyGoAroundTheAgent() throws IOException {
-        try (Socket executor = new Socket(InetAddress.getLoopbackAddress(), host.server.getLocalPort())) {
-            assertProblems("", "FAIL 1 connection(s) go around the agent now");
-        }
-    }
-
-    @Test
     void knowsThatOnYarnHadoopsFilesChooseSparksPort() throws IOException {
         host.write("conf/spark-env.sh", "HADOOP_CONF_DIR=" + host.directory.resolve("hadoop"));
         host.write(
                 "hadoop/yarn-site.xml",
                 "<configuration><property name='spark.shuffle.service.port' value='%d'/></configuration>"
                         .formatted(host.server.getLocalPort()));
+        host.write("hadoop/yarn-env.sh", "YARN_NODEMANAGER_OPTS=\"$(foreflow hook)\"");
         String defaults =
                 "spark.master yarn\nspark.shuffle.service.enabled true\n%sspark.shuffle.service.port " + host.port;
         String framework = "framework: {name: spark, disks: [disk], logs: [work]}";
         host.write("conf/spark-defaults.conf", defaults.formatted(""));
-        assertProblems(framework, "FAIL Spark's fetches would go around the agent, to the service's own port");
-        host.write("conf/spark-defaults.conf", defaults.formatted("spark.hadoop."));
         assertProblems(framework);
+        host.write("conf/spark-defaults.conf", defaults.formatted("spark.hadoop."));
+        assertProblems(framework, "FAIL Spark's executors fetch from port " + host.port);
     }
 
     @Test
@@ -299,51 +149,25 @@ class DoctorTest {
                     "controllers: [" + controller.getLocalPort() + "]",
                     "FAIL The disk is full",
                     "FAIL no leader guides this host",
-                    "FAIL no agent answers");
+                    "FAIL the running agent takes no hooks");
         }
     }
 
     @Test
-    void blamesOnlyTheServerWhileItsAgentKeepsClientsFromConnecting() throws IOException {
-        host.server.close();
+    void failsForARunningAgentWhoseServiceIsSilent() throws IOException {
         try (StatusServer agent = new StatusServer()
-                .json("/api/status", Runnable::run, () -> Map.of("mode", "active", "host", 0))
+                .json(
+                        "/api/status",
+                        Runnable::run,
+                        () -> Map.of("mode", "active", "host", 0, "problem", "the service is silent"))
+                .get("/api/problems", Runnable::run, query -> Reply.text(503, "the node does not answer"))
                 .listen(Optional.of(Address.loopback(host.statusPort)), Network.PLAIN, Optional.empty())) {
-            assertThat(problems("").toString()).contains("no server answers").doesNotContain("no agent answers");
-        }
-    }
-
-    @Test
-    void failsForARunningAgentWhoseServiceIsSilentOrWhoseAddressesAreNotTheFiles() throws IOException {
-        try (StatusServer agent = new StatusServer()
-                        .json(
-                                "/api/status",
-                                Runnable::run,
-                                () -> Map.of("mode", "active", "host", 0, "problem", "the service is silent"))
-                        .get("/api/problems", Runnable::run, query -> Reply.text(503, "the node does not answer"))
-                        .json("/api/addresses", Runnable::run, () -> List.of("server 127.0.0.1:1"))
-                        .listen(Optional.of(Address.loopback(host.statusPort)), Network.PLAIN, Optional.empty());
-                ServerSocket port = new ServerSocket(host.port, 50, InetAddress.getLoopbackAddress())) {
             assertProblems(
                     "",
                     "FAIL the agent has not said",
                     "FAIL the service is silent",
-                    "FAIL the running agent has other addresses");
+                    "FAIL the running agent takes no hooks");
         }
-    }
-
-    @Test
-    void failsIfTheAgentDoesNotListenAtItsHostsAddress() throws IOException {
-        Optional<InetAddress> own = NetworkInterface.networkInterfaces()
-                .flatMap(NetworkInterface::inetAddresses)
-                .filter(address -> address instanceof Inet4Address && !address.isLoopbackAddress())
-                .findFirst();
-        assumeTrue(own.isPresent(), "this machine has only loopback");
-        host.write(
-                "topology.yaml",
-                "{uplink: 1Gbit/s, hosts: [{name: a, address: %s, rack: 0}]}"
-                        .formatted(own.get().getHostAddress()));
-        assertProblems("", "FAIL the agent listens only on 127.0.0.1");
     }
 
     @Test
@@ -367,7 +191,7 @@ class DoctorTest {
         AgentConfig config =
                 SettingsFile.read(host.agentConfig(moreKeys), AgentConfig.class).value();
         var kernel = new FileChecks.Kernel(host.directory.resolve("inotify"), path -> fileSystem);
-        return DoctorCommand.examine(config, kernel, now, false).all().stream()
+        return DoctorCommand.examine(config, kernel, now).all().stream()
                 .filter(finding -> finding.level() != Level.OK)
                 .map(finding -> finding.level() + " " + finding.text())
                 .toList();

@@ -17,33 +17,25 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.jar.Attributes;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A host with no gateway and no supervisor. */
 class HookChecksTest {
     private static final String SERVICE = "spark.shuffle.service.enabled true\n";
 
     private HostFiles host;
     private Path jar;
     private String option;
-    private String gateway = "{}";
+    private String framework = "spark";
 
     @BeforeEach
     void install(@TempDir Path directory) throws IOException {
         host = new HostFiles(directory);
         host.write("inotify/max_user_watches", "100000\n");
         host.write("inotify/max_queued_events", "16384\n");
-        jar = directory.resolve("foreflow-hook.jar");
-        Manifest manifest = new Manifest();
-        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-        manifest.getMainAttributes().putValue("Premain-Class", "Hook");
-        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        jar = host.hookJar;
         option = "-javaagent:" + jar + "=" + directory.resolve("hook");
         spark("SPARK_WORKER_OPTS=" + option, SERVICE);
     }
@@ -110,6 +102,17 @@ class HookChecksTest {
     }
 
     @Test
+    void wantsTheHookForMapReduceToo() throws IOException {
+        framework = "hadoop";
+        spark("", "spark.master local");
+        host.write("conf/mapred-site.xml", "<configuration/>");
+        assertProblems("prints to YARN_NODEMANAGER_OPTS");
+        host.write("conf/yarn-env.sh", "export YARN_NODEMANAGER_OPTS=" + option);
+        assertProblems();
+        assertProblemsWith(List.of(), "FAIL no shuffle service is connected");
+    }
+
+    @Test
     void failsIfNoHookIsConnectedAndWarnsOfOneThatWasOnlyAttached() throws IOException {
         assertProblemsWith(List.of(), "FAIL no shuffle service is connected");
         spark("", SERVICE);
@@ -131,8 +134,6 @@ class HookChecksTest {
                 "SPARK_WORKER_OPTS='-Dspark.shuffle.service.port=" + server + " " + option + "'",
                 SERVICE + "spark.shuffle.service.port " + host.port);
         assertProblems("FAIL Spark's executors fetch from port " + host.port);
-        gateway = "{services: [{port: %d, listen: %<d, server: %d}]}".formatted(host.port, server);
-        assertProblems();
     }
 
     private static HookStatus.Server server(boolean trusted, HookStatus.Aside... asides) {
@@ -161,20 +162,19 @@ class HookChecksTest {
                 host: 0
                 topology: topology.yaml
                 framework_conf: conf
-                framework: {name: spark, disks: [disk], logs: [work]}
+                framework: {name: %s, disks: [disk], logs: [work]}
                 state: state
                 hook: hook
                 status: %d
-                gateway: %s
-                """.formatted(host.statusPort, gateway));
+                """.formatted(framework, host.statusPort));
         var kernel = new FileChecks.Kernel(host.directory.resolve("inotify"), path -> "ext4");
-        List<String> problems = DoctorCommand.examine(
-                        SettingsFile.read(file, AgentConfig.class).value(), kernel, Instant.now(), false)
-                .all()
-                .stream()
-                .filter(finding -> finding.level() != Level.OK)
-                .map(finding -> finding.level() + " " + finding.text())
-                .toList();
+        List<String> problems =
+                DoctorCommand.examine(SettingsFile.read(file, AgentConfig.class).value(), kernel, Instant.now())
+                        .all()
+                        .stream()
+                        .filter(finding -> finding.level() != Level.OK)
+                        .map(finding -> finding.level() + " " + finding.text())
+                        .toList();
         assertThat(problems).zipSatisfy(List.of(expected), (found, part) -> assertThat(found)
                 .contains(part));
     }

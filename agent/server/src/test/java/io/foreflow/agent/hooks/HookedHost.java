@@ -4,9 +4,10 @@ import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
-import io.foreflow.agent.server.pagecache.PageCache;
+import io.foreflow.agent.server.Cache;
 import io.foreflow.agent.session.FakeTimers;
 import io.foreflow.agent.session.Session;
 import io.foreflow.common.model.CodePoints;
@@ -24,11 +25,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** An agent's session and hooks in a test's own time, with the real scheduler as a first-come gate of two streams. */
 final class HookedHost {
     static final long HEAP_BYTES = 6_000_000;
-    static final int PROXIED_PORT = 7338;
     static final InetSocketAddress SERVER = new InetSocketAddress("127.0.0.1", 7337);
     static final InetSocketAddress CLIENT = new InetSocketAddress("127.0.0.2", 40_000);
 
@@ -47,22 +48,18 @@ final class HookedHost {
     /** What the scheduler answers in place of its own word, by method. */
     final Map<String, Object> answers = new HashMap<>();
 
+    final List<Cache.Range> pendingDrops = new ArrayList<>();
+
     long leaseLeftNanos;
     final SocketMarks marks = new SocketMarks(new CodePoints(2, 1), now -> leaseLeftNanos, now -> {});
-    final Session session = new Session(
-            timers,
-            new Session.Limits(1000, () -> 0),
-            new PageCache(),
-            marks::clearAll,
-            this::overheard,
-            ToyCalls::new);
+    final Session session = new Session(timers, 0, new Pages(), marks::clearAll, this::overheard, ToyCalls::new);
     final ToyCalls calls = (ToyCalls) session.adapter();
     final Hooks hooks;
 
     HookedHost() {
         Paths paths = new Paths(0, () -> Optional.of(marks), now -> leaseLeftNanos);
         paths.follow(TOPOLOGY);
-        hooks = new Hooks(session, timers, paths, HEAP_BYTES, (server, client) -> server.getPort() == PROXIED_PORT);
+        hooks = new Hooks(session, timers, paths, HEAP_BYTES);
         session.start();
         hooks.start();
         timers.every(SocketMarks.REVIEW_NANOS, () -> marks.review(timers.nanoTime()));
@@ -177,6 +174,33 @@ final class HookedHost {
         @Override
         public void mark(long connection, int dscp) {
             marks.add(dscp);
+        }
+    }
+
+    private final class Pages implements Cache {
+        @Override
+        public CompletableFuture<Load.Outcome> load(Range range) {
+            return CompletableFuture.completedFuture(Load.Outcome.FROM_DISK);
+        }
+
+        @Override
+        public boolean queuesLoads() {
+            return true;
+        }
+
+        @Override
+        public long spareBytes() {
+            return 0;
+        }
+
+        @Override
+        public void drop(Range range) {
+            pendingDrops.add(range);
+        }
+
+        @Override
+        public void cancelDrops() {
+            pendingDrops.clear();
         }
     }
 }

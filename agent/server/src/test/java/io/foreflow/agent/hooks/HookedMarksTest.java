@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.agent.hooks.HookedHost.Server;
 import io.foreflow.agent.marks.SocketMarks.Flight;
 import io.foreflow.agent.marks.TcpInfoReader;
+import io.foreflow.agent.session.Mode;
 import io.foreflow.common.model.Steering;
 import io.foreflow.hook.protocol.Events;
 import java.io.IOException;
@@ -52,6 +53,16 @@ class HookedMarksTest {
 
         assertThat(server.marks).containsExactly(ITS_MARK, 0);
         assertThat(server.nextRenewal().marksMillis()).isZero();
+    }
+
+    @Test
+    void aChangeOfModeClearsTheMarkOfAConnectionThatIsBetweenFetches() {
+        steer(remote);
+        server.answer(1, 0);
+
+        host.session.setMode(Mode.OBSERVE);
+
+        assertThat(server.marks).containsExactly(ITS_MARK, 0);
     }
 
     @Test

@@ -10,7 +10,6 @@ import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Trial;
 import io.foreflow.hook.protocol.Events;
-import java.net.InetSocketAddress;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -215,16 +214,6 @@ class HooksTest {
 
         session.setTrial(Trial.ALL);
         assertThat(host.disk().remainingBytes()).isEqualTo(4 * outputBytes);
-    }
-
-    @Test
-    void whatTheProxyHasScheduledIsNotHeldAgain() {
-        server.agent.connected(1, "toy", new InetSocketAddress("127.0.0.1", HookedHost.PROXIED_PORT), CLIENT);
-        server.agent.opened(1, 1, 1, 0, 0, ToyCalls.call("app", 0, 1));
-        server.agent.asked(1, 0, false, false);
-
-        assertThat(server.answer(1, 0).isFree(1)).isTrue();
-        assertThat(host.traffic().totalBytes()).isZero();
     }
 
     @Test

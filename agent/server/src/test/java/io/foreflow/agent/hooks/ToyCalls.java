@@ -124,7 +124,7 @@ final class ToyCalls implements Adapter, Calls {
 
     @Override
     public Sight sight() {
-        return new Sight(outputs.size(), 0, 0, 0, List.of());
+        return new Sight(outputs.size(), 0, 0, List.of());
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.wire.ShuffleReport;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -78,31 +77,6 @@ class FetchMeterTest {
 
         assertThat(meter.sample(31 * S).getHoldLongestMillis()).isEqualTo(7000);
         assertThat(meter.sample(62 * S).getHoldLongestMillis()).isZero();
-    }
-
-    @Test
-    void anEncryptedConnectionWaitsOnlyUntilItsAnswers() {
-        SimpleMeterRegistry registry = new SimpleMeterRegistry();
-        meter.bindTo(registry);
-        connection.becameOpaque("app", 0);
-        connection.asked(10 * S);
-        connection.answered(100, 11 * S);
-        connection.answered(100, 13 * S);
-        meter.sample(40 * S);
-        connection.asked(50 * S);
-        connection.asked(51 * S);
-        connection.answered(100, 52 * S);
-        connection.closed();
-
-        ShuffleReport report = meter.takeUnreported(10, 60 * S).get(0);
-        assertThat(report.getName()).isEqualTo("app/encrypted");
-        assertThat(Waits.of(report.getWaits())).isEqualTo(new Waits(0, 5, 0));
-        assertThat(Traffic.of(report.getTraffic())).isEqualTo(new Traffic(0, 0, 0, 300, 0));
-        assertThat(registry.get("foreflow.agent.fetch")
-                        .tag("connection", "encrypted")
-                        .timer()
-                        .count())
-                .isEqualTo(2);
     }
 
     private static Block block(int disk) {

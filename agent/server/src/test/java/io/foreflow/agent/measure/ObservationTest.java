@@ -73,17 +73,6 @@ class ObservationTest {
     }
 
     @Test
-    void countsEncryptedFetchesLikeAnyOthers() {
-        connection.becameOpaque("app", 0);
-        connection.asked(0);
-        connection.answered(100 * MB, 5 * S);
-        pass(5, 100 * MB, 5000);
-
-        assertThat(observation.summary())
-                .isEqualTo(new Observation.Summary(100 * MB, 0, 5, 5, 0, 100 * MB, 20 * MB, 1, 0, List.of()));
-    }
-
-    @Test
     void countsNeitherBytesNorTimeOfOtherModes() {
         ask(0).ended(40 * MB, false, S);
         pass(1, 40 * MB, 1000);

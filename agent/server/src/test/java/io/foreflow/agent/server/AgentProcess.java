@@ -52,7 +52,7 @@ final class AgentProcess implements AutoCloseable {
 
     /** Returns once the agent has tried to open its status port. */
     Process start(String moreKeys, String... options) throws IOException {
-        files.hookedConfig(moreKeys);
+        files.agentConfig(moreKeys);
         Process agent = ChildJvm.running(AgentProcess.class, List.of(options), "--config", config.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())

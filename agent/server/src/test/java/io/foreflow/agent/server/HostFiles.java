@@ -10,8 +10,11 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 
-/** A host with a Spark installation and no fabric. Its shuffle server is a socket that the test owns. */
+/** A host with a Spark installation whose service loads the hook. */
 public final class HostFiles implements AutoCloseable {
     public static final String TLS =
             "tls: {authority: certs/authority.pem, certificate: certs/agent0.pem, key: certs/agent0.key}";
@@ -19,6 +22,7 @@ public final class HostFiles implements AutoCloseable {
     private static final Ports PORTS = new Ports();
 
     public final Path directory;
+    public final Path hookJar;
     public final ServerSocket server = bind();
     public final int port = PORTS.next();
     public final int statusPort = PORTS.next();
@@ -28,15 +32,20 @@ public final class HostFiles implements AutoCloseable {
 
     public HostFiles(Path directory) throws IOException {
         this.directory = directory;
+        this.hookJar = directory.resolve("foreflow-hook.jar");
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().putValue("Premain-Class", "Hook");
+        new JarOutputStream(Files.newOutputStream(hookJar), manifest).close();
         Files.createDirectories(directory.resolve("disk"));
         Files.createDirectories(directory.resolve("work"));
         SettingsWriter.write(
                 directory.resolve("topology.yaml"), Topology.uniform(1, 2, 1, new Rate(1), new Rate(1), 1));
         write(
                 "conf/spark-env.sh",
-                "export SPARK_LOCAL_DIRS=" + directory.resolve("disk")
-                        + "\nSPARK_WORKER_OPTS=-Dspark.shuffle.service.port=" + server.getLocalPort());
-        write("conf/spark-defaults.conf", "spark.shuffle.service.enabled true\nspark.shuffle.service.port " + port);
+                "export SPARK_LOCAL_DIRS=" + directory.resolve("disk") + "\nSPARK_WORKER_OPTS=-javaagent:" + hookJar
+                        + "=" + directory.resolve("hook"));
+        write("conf/spark-defaults.conf", "spark.shuffle.service.enabled true");
     }
 
     /** Writes the agent's settings, with more keys if given. */
@@ -47,13 +56,9 @@ public final class HostFiles implements AutoCloseable {
                 framework_conf: conf
                 state: %s
                 status: %d
-                gateway: {services: [{port: %d, listen: %d, server: %d}]}
+                hook: hook
                 %s
-                """.formatted(state, statusPort, port, port, server.getLocalPort(), more));
-    }
-
-    public Path hookedConfig(String more) throws IOException {
-        return write("agent.yaml", Files.readString(agentConfig(more)).replaceFirst("gateway: .*", "hook: hook"));
+                """.formatted(state, statusPort, more));
     }
 
     public Path write(String name, String text) throws IOException {

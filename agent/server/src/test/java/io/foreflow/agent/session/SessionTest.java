@@ -25,7 +25,7 @@ class SessionTest {
     private final FakeTimers timers = new FakeTimers();
     private final Session session = new Session(
             timers,
-            new Session.Limits(1000, () -> 0),
+            0,
             new PageCache(),
             () -> {},
             actions -> new PredictiveScheduler(
@@ -36,7 +36,6 @@ class SessionTest {
                     Reports.NONE),
             observer -> Adapters.open(new FrameworkSettings(Framework.SPARK, List.of(), List.of()), timers, observer));
     private int turns;
-    private int ticks;
 
     SessionTest() {
         session.start();
@@ -46,14 +45,14 @@ class SessionTest {
     void connectionsAtRestAreNotVisited() {
         connect().forEach(ServedConnection::wake);
         timers.passMillis(100);
-        ticks = 0;
         turns = 0;
 
         session.setMode(Mode.OBSERVE);
         session.guidance().lapsed(timers.nanoTime());
         timers.passMillis(10_000);
 
-        assertThat(ticks + turns).isZero();
+        assertThat(turns).isZero();
+        assertThat(session.busyConnections()).isEmpty();
     }
 
     @Test
@@ -86,20 +85,11 @@ class SessionTest {
 
     private final class Counted implements Source {
         @Override
-        public void steer(Steering steering, boolean large) {}
-
-        @Override
-        public void cap(long bytesPerSecond) {}
+        public void steer(Steering steering) {}
 
         @Override
         public void flush() {
             turns++;
-        }
-
-        @Override
-        public boolean tick() {
-            ticks++;
-            return false;
         }
 
         @Override

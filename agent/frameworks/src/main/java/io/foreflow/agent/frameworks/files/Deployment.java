@@ -42,7 +42,7 @@ public final class Deployment implements AutoCloseable {
 
     private final Events logEvents = new Events(LOGS_MAX, LOGS_MAX);
 
-    private Deployment(List<Path> disks, List<Path> logs, Executor loop, Quota quota, Function<Path, Lookups> lookups) {
+    Deployment(List<Path> disks, List<Path> logs, Executor loop, Quota quota, Function<Path, Lookups> lookups) {
         Libc.load();
         this.disks = volumes(disks, diskEvents, lookups, loop);
         this.logs = volumes(logs, logEvents, lookups, loop);
@@ -53,11 +53,6 @@ public final class Deployment implements AutoCloseable {
     public static Deployment offLoop(List<Path> disks, List<Path> logs, Executor loop, Quota quota) {
         return new Deployment(disks, logs, loop, quota, root -> new LookupPool(root.toString(), loop, LOOKUP_LIMIT)
                 .probing(new BlockDevice(root)::awaitProgress));
-    }
-
-    /** Reads on the loop, and so finds every file, with its exact offsets, however long that takes. */
-    public static Deployment inline(List<Path> disks, List<Path> logs, Executor loop) {
-        return new Deployment(disks, logs, loop, Quota.unlimited(), root -> Lookups.INLINE);
     }
 
     public List<Volume> disks() {

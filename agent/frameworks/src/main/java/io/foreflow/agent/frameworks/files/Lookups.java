@@ -6,13 +6,6 @@ import java.util.function.Supplier;
 
 /** Reads one disk's files for an event loop, which a saturated disk must not stall. */
 interface Lookups extends AutoCloseable {
-    /** Reads on the caller's thread, for a loop that may wait. */
-    Lookups INLINE = new Lookups() {
-        @Override
-        public <T> void run(Supplier<T> read, Consumer<Optional<T>> then) {
-            then.accept(Optional.of(read.get()));
-        }
-    };
 
     /**
      * Calls {@code then} once, on the loop and perhaps before returning: with what {@code read} gave, or with nothing if

@@ -41,10 +41,6 @@ public final class Quota {
         this.offsetsMax = offsetsMax;
     }
 
-    static Quota unlimited() {
-        return new Quota(1L << 50, 1L << 50);
-    }
-
     public LimitsReached limits() {
         return limits;
     }

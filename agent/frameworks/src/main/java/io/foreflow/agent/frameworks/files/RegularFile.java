@@ -77,11 +77,6 @@ public final class RegularFile implements AutoCloseable {
         return Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS);
     }
 
-    /** Not if its directory is away too, as with its disk, since the file may come back with that. */
-    public static boolean wasDeleted(Path path) {
-        return Files.notExists(path, LinkOption.NOFOLLOW_LINKS) && Files.isDirectory(path.resolveSibling(""));
-    }
-
     public int descriptor() {
         return descriptor;
     }

@@ -2,7 +2,6 @@ package io.foreflow.agent.frameworks.files;
 
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,16 +50,10 @@ public final class Volume {
         toLoop.execute(task);
     }
 
-    /**
-     * A lookup has found this file. Its deletion may have been reported before that, or its directory may have no watch.
-     * {@code ifGone} hears whether it was deleted, and is not just out of sight.
-     */
-    public void confirm(Path file, Consumer<Boolean> ifGone) {
+    /** A lookup has found this file. Its deletion may have been reported before that, or its directory may have no watch. */
+    public void confirm(Path file, Runnable ifGone) {
         if (watcher != null) {
-            watcher.follow(file, () -> {
-                boolean deleted = RegularFile.wasDeleted(file);
-                onLoop(() -> ifGone.accept(deleted));
-            });
+            watcher.follow(file, () -> onLoop(ifGone));
         }
     }
 

@@ -54,13 +54,8 @@ public final class HadoopAdapter implements Adapter {
         return framework.equals("hadoop") ? Optional.of(calls) : Optional.empty();
     }
 
-    /** A reducer on this host has sent the request. */
-    public void sent(Query query) {
-        reducerSeen(query.maps().get(0), query.partition());
-    }
-
     /** Answers now or later, with no blocks unless every one is found. */
-    public void resolve(Query query, Consumer<List<Block>> then) {
+    void resolve(Query query, Consumer<List<Block>> then) {
         find(query, blocks -> {
             unresolvedBlocks += query.maps().size() - blocks.size();
             then.accept(blocks);
@@ -88,7 +83,7 @@ public final class HadoopAdapter implements Adapter {
                 (disk, files) -> {
                     for (Found found : files) {
                         add(found);
-                        disk.confirm(found.file().path(), deleted -> remove(found.file()));
+                        disk.confirm(found.file().path(), () -> remove(found.file()));
                     }
                     // It need not wait for the disks that have none of its files.
                     if (!blocksOf(query).isEmpty()) {
@@ -108,7 +103,6 @@ public final class HadoopAdapter implements Adapter {
         return new Sight(
                 outputs.size(),
                 unresolvedBlocks,
-                0,
                 deployment.rescans(),
                 deployment.limits().recent());
     }

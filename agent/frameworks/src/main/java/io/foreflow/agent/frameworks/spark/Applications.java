@@ -34,13 +34,6 @@ final class Applications {
         return (kept != null ? kept : withoutStores.computeIfAbsent(name, Application::new)).reducers;
     }
 
-    /** Makes no room for an application that is not known. */
-    Optional<Reducers> known(String name) {
-        return Optional.ofNullable(withStores.get(name))
-                .or(() -> Optional.ofNullable(withoutStores.get(name)))
-                .map(application -> application.reducers);
-    }
-
     /** Keeps the application until {@link #release} has been called as often. */
     Maps retain(String name) {
         Application application = withStores.computeIfAbsent(

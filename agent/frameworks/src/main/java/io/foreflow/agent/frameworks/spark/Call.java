@@ -3,29 +3,13 @@ package io.foreflow.agent.frameworks.spark;
 import java.util.List;
 
 /** The calls to a shuffle server that say something about its disks or its clients. */
-public sealed interface Call {
-    /** About what it takes while it waits for its answer. */
-    long heapBytes();
-
-    /** The first step of authentication, which names the application even if the rest will be encrypted. */
-    record Login(String application) implements Call {
-        @Override
-        public long heapBytes() {
-            return heapBytesOf(application);
-        }
-    }
+sealed interface Call {
 
     /** Partitions {@code [firstPartition, endPartition)} of one output. */
     record Chunk(OutputId output, int firstPartition, int endPartition) {}
 
     /** Opens a stream of chunks that one executor wrote, to be asked for by their place in this list. */
     record Open(ExecutorId writer, List<Chunk> chunks) implements Call {
-        private static final int CHUNK_BYTES = 56;
-
-        @Override
-        public long heapBytes() {
-            return heapBytesOf(writer) + (long) CHUNK_BYTES * chunks.size();
-        }
 
         /**
          * As much of its task's range as it shows. A task leaves out each map's empty partitions at either end, and may cut
@@ -49,27 +33,8 @@ public sealed interface Call {
         int shuffle() {
             return chunks.get(0).output().shuffle();
         }
-
-        /** Whether its task reads more than one partition, as when adaptive execution has coalesced them. */
-        public boolean spansPartitions() {
-            return range().end() - range().first() > 1;
-        }
     }
 
     /** Tells the external shuffle service where an executor keeps its files. */
-    record Register(ExecutorId executor, List<String> directories, int subdirectories) implements Call {
-        @Override
-        public long heapBytes() {
-            return heapBytesOf(executor)
-                    + directories.stream().mapToLong(Call::heapBytesOf).sum();
-        }
-    }
-
-    private static long heapBytesOf(ExecutorId executor) {
-        return heapBytesOf(executor.application()) + heapBytesOf(executor.executor());
-    }
-
-    private static long heapBytesOf(String text) {
-        return 48 + 2L * text.length();
-    }
+    record Register(ExecutorId executor, List<String> directories, int subdirectories) implements Call {}
 }

@@ -7,8 +7,6 @@ import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Names;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,10 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * its log, from its registration with the shuffle service or, failing both, from a search for the files that reducers
  * ask for. The event loop owns it, and it reads no file there.
  */
-final class Catalog implements HostBlocks {
+final class Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
     /** A search visits every disk, so a failed one is not repeated at once. */
@@ -47,12 +43,10 @@ final class Catalog implements HostBlocks {
     /** A call whose files are being looked for. It is answered as soon as they are known, whatever other disks do. */
     private final class Pending {
         final Call.Open open;
-        final BiConsumer<List<Block>, Absence> then;
+        final Consumer<List<Block>> then;
         boolean answered;
-        /** The files that the latest look showed not to be where their executor's list puts them. */
-        List<ShuffleFile> lacking = List.of();
 
-        Pending(Call.Open open, BiConsumer<List<Block>, Absence> then) {
+        Pending(Call.Open open, Consumer<List<Block>> then) {
             this.open = open;
             this.then = then;
         }
@@ -61,15 +55,15 @@ final class Catalog implements HostBlocks {
             List<Block> blocks = answered ? List.of() : blocksOf(open);
             if (!blocks.isEmpty()) {
                 answered = true;
-                then.accept(blocks, Absence.NONE_KNOWN);
+                then.accept(blocks);
             }
         }
 
-        void answer(Absence ifUnknown) {
+        void answer() {
             answerIfKnown();
             if (!answered) {
                 answered = true;
-                then.accept(List.of(), ifUnknown);
+                then.accept(List.of());
             }
         }
 
@@ -116,7 +110,6 @@ final class Catalog implements HostBlocks {
                 .forEach(this::drop);
         Store store = storeOf(listing.executor());
         store.listing = listing;
-        store.doubted = false;
         for (Path directory : listing.directories()) {
             deployment.locate(
                     directory,
@@ -127,47 +120,24 @@ final class Catalog implements HostBlocks {
         }
     }
 
-    /** Each is then given up as soon as a call names a file that is not in its directories. */
-    void doubtListings() {
-        stores.values().forEach(store -> store.doubted = store.listing != null);
-    }
-
-    @Override
-    public void registered(ExecutorId executor, List<String> paths, int subdirectories) {
+    void registered(ExecutorId executor, List<String> paths, int subdirectories) {
         Listing.of(executor, paths, subdirectories, Optional.empty()).ifPresent(this::listed);
     }
 
-    @Override
-    public void resolve(Call.Open open, BiConsumer<List<Block>, Absence> then) {
+    void resolve(Call.Open open, Consumer<List<Block>> then) {
         Pending call = new Pending(open, then);
         call.answerIfKnown();
         if (call.answered
                 || !open.chunks().stream().map(Call.Chunk::output).allMatch(storeOf(open.writer()).outputs::admits)) {
-            call.answer(Absence.NONE_KNOWN);
+            call.answer();
             return;
         }
         // The request has overtaken the watcher, or nobody is watching these directories.
-        readFiles(call, () -> search(call, () -> readFiles(call, () -> conclude(call))));
-    }
-
-    @Override
-    public Absence absenceOf(MapOutput output) {
-        return output instanceof SparkOutput spark && spark.store.isDeleted(spark.id)
-                ? absenceFrom(spark.store)
-                : Absence.NONE_KNOWN;
+        readFiles(call, () -> search(call, () -> readFiles(call, call::answer)));
     }
 
     int countOutputs() {
         return stores.values().stream().mapToInt(store -> store.outputs.size()).sum();
-    }
-
-    private boolean namesDeleted(Call.Open open) {
-        return open.chunks().stream().map(Call.Chunk::output).anyMatch(storeOf(open.writer())::isDeleted);
-    }
-
-    /** Of a file that was seen to be deleted. Directories that a search found, or that are in doubt, may be another's. */
-    private static Absence absenceFrom(Store store) {
-        return store.listing != null && !store.doubted ? Absence.CERTAIN : Absence.LIKELY;
     }
 
     /** All of the call's blocks, or none. */
@@ -192,20 +162,12 @@ final class Catalog implements HostBlocks {
                 ? new BlockPaths(deployment.disks().size(), BlockPaths.DEFAULT_SUBDIRECTORIES)
                 : listing.paths();
         Map<Volume, List<Supplier<Optional<Store.Found>>>> reads = new HashMap<>();
-        Queue<ShuffleFile> lacking = new ConcurrentLinkedQueue<>();
         for (ShuffleFile file : call.missingFrom(store)) {
             store.directories.forEach((directory, disk) -> {
                 if (listing == null || listing.directoryOf(file).equals(directory)) {
-                    reads.computeIfAbsent(disk, key -> new ArrayList<>()).add(() -> {
-                        Optional<Path> found = Discovery.find(directory, paths, file);
-                        // One that is only out of sight may be plain to the server. Following links would
-                        // ask access(2), which ignores the agent's capabilities.
-                        if (found.isEmpty()
-                                && Files.notExists(paths.resolve(directory, file.name()), LinkOption.NOFOLLOW_LINKS)) {
-                            lacking.add(file);
-                        }
-                        return found.flatMap(path -> store.read(disk, path, file));
-                    });
+                    reads.computeIfAbsent(disk, key -> new ArrayList<>())
+                            .add(() -> Discovery.find(directory, paths, file)
+                                    .flatMap(path -> store.read(disk, path, file)));
                 }
             });
         }
@@ -217,12 +179,11 @@ final class Catalog implements HostBlocks {
                 (disk, files) -> {
                     for (Store.Found found : files) {
                         store.add(found);
-                        disk.confirm(found.path(), deleted -> store.remove(found.name(), deleted));
+                        disk.confirm(found.path(), () -> store.remove(found.name()));
                     }
                     call.answerIfKnown();
                 },
                 () -> {
-                    call.lacking = listing == null ? List.of() : List.copyOf(lacking);
                     if (!call.answered) {
                         otherwise.run();
                     }
@@ -232,12 +193,9 @@ final class Catalog implements HostBlocks {
     /** Looks for the executor's log, and for its files if it has listed no directories. It has one search at a time. */
     private void search(Pending call, Runnable then) {
         ExecutorId executor = call.open.writer();
-        if (storeOf(executor).doubted && !namesDeleted(call.open)) {
-            drop(storeOf(executor));
-        }
         Store store = storeOf(executor);
         if (System.nanoTime() - store.nextSearchNanos < 0 || store.awaitingSearch.size() == AWAITING_SEARCH_MAX) {
-            conclude(call);
+            call.answer();
             return;
         }
         store.awaitingSearch.add(then);
@@ -280,46 +238,6 @@ final class Catalog implements HostBlocks {
         List<Runnable> waiting = List.copyOf(store.awaitingSearch);
         store.awaitingSearch.clear();
         waiting.forEach(Runnable::run);
-    }
-
-    /**
-     * Says what is known of files that were not found. What the agent remembers may be out of date, so it never suffices for
-     * a refusal: the disks must have just shown that the file is not in its place, nor with an attempt that went unheard.
-     */
-    private void conclude(Pending call) {
-        Store store = storeOf(call.open.writer());
-        if (store.listing == null || call.lacking.isEmpty()) {
-            call.answer(store.listing == null && namesDeleted(call.open) ? Absence.LIKELY : Absence.NONE_KNOWN);
-            return;
-        }
-        ShuffleFile file = call.lacking.stream()
-                .filter(lacking -> store.isDeleted(lacking.output()))
-                .findFirst()
-                .orElse(call.lacking.get(0));
-        List<Volume> disks = deployment.disks();
-        Map<Volume, List<Path>> holders = new HashMap<>();
-        Deployment.lookUp(
-                disks,
-                disk -> Discovery.holders(disk.root(), disks.size(), store.executor.application(), List.of(file))
-                        .getOrDefault(file, List.of()),
-                holders::put,
-                () -> {
-                    if (!holders.values().stream().flatMap(List::stream).allMatch(path -> isAnothers(path, store))) {
-                        call.answer(Absence.NONE_KNOWN);
-                    } else if (holders.size() == disks.size() && store.isDeleted(file.output())) {
-                        call.answer(absenceFrom(store));
-                    } else {
-                        call.answer(Absence.LIKELY);
-                    }
-                });
-    }
-
-    /** Whether an executor other than this store's has listed the directory. */
-    private boolean isAnothers(Path directory, Store store) {
-        return stores.values().stream()
-                .anyMatch(other -> !other.executor.equals(store.executor)
-                        && other.listing != null
-                        && other.listing.directories().contains(directory));
     }
 
     private void claim(Store store, Holder holder) {

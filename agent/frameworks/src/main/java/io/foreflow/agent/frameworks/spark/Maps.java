@@ -12,11 +12,8 @@ interface Maps {
     /** Whether adaptive execution may be coalescing and splitting its partitions. */
     boolean isAdaptive();
 
-    /** Whether it has been seen to reach the shuffle service through the agent. Safe from any thread. */
+    /** Whether the agent hears of its calls to the shuffle service. Safe from any thread. */
     boolean usesAgent();
-
-    /** Whether it has logged in through the agent, and said nothing since that could be read. */
-    boolean isEncrypted();
 
     /** A task's place in its stage, or {@link MapOutput#NO_PLACE}. An output bears its task's id. */
     int placeOf(long task);

@@ -9,54 +9,26 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the bodies of frames. Each method consumes its view, and returns null for anything unknown or malformed. */
-public final class Messages {
+/** Decodes calls to a shuffle server. Each method consumes its bytes, and returns null for anything unknown or malformed. */
+final class Messages {
     private static final int OPEN_BLOCKS = 0;
     private static final int REGISTER_EXECUTOR = 2;
-    private static final int STREAM_HANDLE = 3;
     private static final int FETCH_SHUFFLE_BLOCKS = 9;
-    private static final byte SASL = (byte) 0xEA;
-    private static final byte KEY_EXCHANGE = (byte) 0xFB;
 
     private static final Pattern BLOCK_NAME =
             Pattern.compile("shuffle_(\\d{1,9})_(\\d{1,18})_(\\d{1,9})(?:_(\\d{1,9}))?");
-    private static final Pattern CHUNK_NAME = Pattern.compile("(\\d{1,19})_(\\d{1,9})");
-
-    /** The answer to {@link Call.Open}. */
-    public record StreamHandle(long stream, int chunks) {}
-
-    /** How a chunk that is too large for memory is asked for. */
-    public record ChunkName(long stream, int chunk) {}
 
     private Messages() {}
 
-    public static @Nullable Call call(ByteBuf body) {
+    static @Nullable Call call(ByteBuf body) {
         try {
             return switch (body.readByte()) {
                 case FETCH_SHUFFLE_BLOCKS -> fetchShuffleBlocks(body);
                 case OPEN_BLOCKS -> openBlocks(body);
                 case REGISTER_EXECUTOR -> registerExecutor(body);
-                case SASL, KEY_EXCHANGE -> new Call.Login(string(body));
                 default -> null;
             };
         } catch (IndexOutOfBoundsException e) {
-            return null;
-        }
-    }
-
-    public static @Nullable StreamHandle streamHandle(ByteBuf body) {
-        return body.readableBytes() == 1 + Long.BYTES + Integer.BYTES && body.readByte() == STREAM_HANDLE
-                ? new StreamHandle(body.readLong(), body.readInt())
-                : null;
-    }
-
-    public static @Nullable ChunkName chunkName(ByteBuf fields) {
-        try {
-            Matcher name = CHUNK_NAME.matcher(string(fields));
-            return name.matches()
-                    ? new ChunkName(Long.parseLong(name.group(1)), Integer.parseInt(name.group(2)))
-                    : null;
-        } catch (IndexOutOfBoundsException | NumberFormatException e) {
             return null;
         }
     }

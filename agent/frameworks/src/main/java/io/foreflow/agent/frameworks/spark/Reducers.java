@@ -16,8 +16,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out which partitions of which shuffles one application's tasks on this host will read. A task's own request says
- * so for certain, but seldom passes this host. Its log line comes earlier, but names only a stage and an index. So stages
+ * Works out which partitions of which shuffles one application's tasks on this host will read. A task's log line comes
+ * before its requests, but names only a stage and an index. So stages
  * are matched to shuffles by what follows their start, and indexes to partitions by {@link TaskRanges}. Pure, and owned
  * by the loop.
  */
@@ -62,7 +62,6 @@ final class Reducers implements Maps {
     /** Whether it runs SQL, or a task has read several partitions. If not, a task's index is its partition. */
     private boolean coalesces;
 
-    private volatile boolean loggedIn;
     private volatile boolean callsRead;
 
     Reducers(Profiles profiles, Sink sink) {
@@ -99,22 +98,6 @@ final class Reducers implements Maps {
         }
     }
 
-    /** A task on this host has asked for these partitions, and {@code several} says that it reads more than one. */
-    void requested(int shuffle, int firstPartition, int endPartition, boolean several, long nowNanos) {
-        Range range = new Range(firstPartition, endPartition);
-        coalesces |= several;
-        if (reading(shuffle) == null && !several) {
-            bind(
-                    only(stage -> stage.running.values().stream().anyMatch(task -> task.index == firstPartition)),
-                    shuffle,
-                    nowNanos);
-        }
-        report(shuffle, range, nowNanos);
-        if (!several || endPartition - firstPartition > 1) {
-            learn(shuffle, range, false, nowNanos);
-        }
-    }
-
     /** A task elsewhere has asked this host for its range, or perhaps for only a piece if it is not known to be {@code whole}. */
     void served(int shuffle, Range range, boolean whole, long nowNanos) {
         callsRead = true;
@@ -141,11 +124,7 @@ final class Reducers implements Maps {
         learn(shuffle, range, whole, nowNanos);
     }
 
-    void loggedIn() {
-        loggedIn = true;
-    }
-
-    /** One of its executors has registered with the shuffle service through the agent. */
+    /** One of its executors has registered with the shuffle service. */
     void registered() {
         callsRead = true;
     }
@@ -180,12 +159,7 @@ final class Reducers implements Maps {
 
     @Override
     public boolean usesAgent() {
-        return loggedIn || callsRead;
-    }
-
-    @Override
-    public boolean isEncrypted() {
-        return loggedIn && !callsRead;
+        return callsRead;
     }
 
     @Override

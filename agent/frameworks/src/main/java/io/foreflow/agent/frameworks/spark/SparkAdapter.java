@@ -27,11 +27,9 @@ public final class SparkAdapter implements Adapter {
     public SparkAdapter(Deployment deployment, Observer observer) {
         this.deployment = deployment;
         ShuffleNames shuffles = new ShuffleNames();
-        Deletions deletions = new Deletions();
         this.applications = new Applications(shuffles, deployment.limits(), observer);
         this.catalog = new Catalog(
-                deployment,
-                executor -> new Store(executor, applications, shuffles, deployment.quota(), deletions, observer));
+                deployment, executor -> new Store(executor, applications, shuffles, deployment.quota(), observer));
         this.calls = new SparkCalls(deployment, catalog, applications, shuffles);
     }
 
@@ -58,30 +56,6 @@ public final class SparkAdapter implements Adapter {
         return framework.equals("spark") ? Optional.of(calls) : Optional.empty();
     }
 
-    public HostBlocks blocks() {
-        return catalog;
-    }
-
-    @Override
-    public void missedCalls() {
-        catalog.doubtListings();
-    }
-
-    /** A task on this host has sent the call. */
-    public void sent(Call.Open open) {
-        boolean batched = open.chunks().stream().anyMatch(chunk -> chunk.endPartition() - chunk.firstPartition() > 1);
-        Reducers reducers = applications.reducersOf(open.writer().application());
-        int shuffle = open.shuffle();
-        long nowNanos = System.nanoTime();
-        if (batched || !open.spansPartitions()) {
-            reducers.requested(shuffle, open.range().first(), open.range().end(), batched, nowNanos);
-        } else {
-            for (Call.Chunk chunk : open.chunks()) {
-                reducers.requested(shuffle, chunk.firstPartition(), chunk.endPartition(), true, nowNanos);
-            }
-        }
-    }
-
     @Override
     public Path fileOf(MapOutput output) {
         return ((IndexedOutput) output).dataFile();
@@ -97,7 +71,6 @@ public final class SparkAdapter implements Adapter {
         return new Sight(
                 catalog.countOutputs(),
                 calls.unresolvedBlocks(),
-                0,
                 deployment.rescans(),
                 deployment.limits().recent());
     }
@@ -113,17 +86,5 @@ public final class SparkAdapter implements Adapter {
                 log,
                 listing -> logs.onLoop(() -> catalog.listed(listing)),
                 line -> logs.onLoop(() -> applications.reducersOf(application).logged(line, System.nanoTime())));
-    }
-
-    /** The server has answered the call. */
-    public void accepted(Call call) {
-        if (call instanceof Call.Open open) {
-            calls.served(open);
-        } else if (call instanceof Call.Register register) {
-            calls.registered(register);
-        } else if (call instanceof Call.Login login) {
-            // Anyone can begin to log in, so this makes no room for a new application.
-            applications.known(login.application()).ifPresent(Reducers::loggedIn);
-        }
     }
 }

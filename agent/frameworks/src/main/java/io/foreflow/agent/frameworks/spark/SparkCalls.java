@@ -42,7 +42,7 @@ final class SparkCalls implements Calls {
     @Override
     public void accepted(byte[] call) {
         if (Messages.call(Unpooled.wrappedBuffer(call)) instanceof Call.Register register) {
-            registered(register);
+            applications.reducersOf(register.executor().application()).registered();
             catalog.registered(register.executor(), register.directories(), register.subdirectories());
         }
     }
@@ -54,11 +54,7 @@ final class SparkCalls implements Calls {
                 : Optional.empty();
     }
 
-    void registered(Call.Register register) {
-        applications.reducersOf(register.executor().application()).registered();
-    }
-
-    void served(Call.Open open) {
+    private void served(Call.Open open) {
         applications
                 .reducersOf(open.writer().application())
                 .served(open.shuffle(), open.range(), open.spansMaps(), System.nanoTime());
@@ -116,7 +112,8 @@ final class SparkCalls implements Calls {
 
         @Override
         public void resolve(Consumer<List<Block>> then) {
-            // A server's word counts before its files are read, as they are then known to be fetched through the agent.
+            // A server's word counts before its files are read, as they are then known to be fetched from a hooked
+            // server.
             if (owner.isEmpty()) {
                 served(open);
             }
@@ -136,7 +133,7 @@ final class SparkCalls implements Calls {
         }
 
         private void find(Consumer<List<Block>> then) {
-            catalog.resolve(open, (blocks, absence) -> {
+            catalog.resolve(open, blocks -> {
                 if (blocks.isEmpty() || owner.isEmpty()) {
                     then.accept(blocks);
                 } else {

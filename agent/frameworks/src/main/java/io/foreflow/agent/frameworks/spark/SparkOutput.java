@@ -9,8 +9,8 @@ import java.util.Optional;
 
 /** A data file and its index. Its path is worked out when needed, since there may be 100,000 of these. */
 final class SparkOutput extends IndexedOutput {
-    final OutputId id;
-    final Store store;
+    private final OutputId id;
+    private final Store store;
     private final Path directory;
     private final Part.Data indexPlace;
     private final int place;
@@ -31,13 +31,7 @@ final class SparkOutput extends IndexedOutput {
 
     @Override
     public boolean isFetchedThroughAgent() {
-        // Without requests, nothing shows how adaptive execution has cut the partitions.
-        return store.maps.usesAgent() && !(isFetchedUnseen() && isAdaptive());
-    }
-
-    @Override
-    public boolean isFetchedUnseen() {
-        return store.maps.isEncrypted();
+        return store.maps.usesAgent();
     }
 
     @Override

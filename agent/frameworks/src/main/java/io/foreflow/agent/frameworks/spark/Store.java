@@ -5,7 +5,6 @@ import io.foreflow.agent.frameworks.files.Limit;
 import io.foreflow.agent.frameworks.files.OutputTable;
 import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.agent.frameworks.files.Quota;
-import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.frameworks.files.TreeWatcher;
 import io.foreflow.agent.frameworks.files.Volume;
 import io.foreflow.common.plan.Observer;
@@ -38,15 +37,10 @@ final class Store {
     @Nullable
     Listing listing;
 
-    /** A later attempt at the application may have registered other directories under this name, unheard. */
-    boolean doubted;
-
     long nextSearchNanos = System.nanoTime();
 
     private final Applications applications;
     private final Quota quota;
-    private final Deletions deletions;
-    private final long number;
     private final Map<Path, Runnable> watches = new HashMap<>();
 
     /** So that the outputs in a subdirectory share its path. */
@@ -54,15 +48,7 @@ final class Store {
 
     private volatile boolean closed;
 
-    Store(
-            ExecutorId executor,
-            Applications applications,
-            ShuffleNames shuffles,
-            Quota quota,
-            Deletions deletions,
-            Observer observer) {
-        this.deletions = deletions;
-        this.number = deletions.newStore();
+    Store(ExecutorId executor, Applications applications, ShuffleNames shuffles, Quota quota, Observer observer) {
         this.executor = executor;
         this.applications = applications;
         this.maps = applications.retain(executor.application());
@@ -92,7 +78,6 @@ final class Store {
     void add(Found found) {
         if (!closed) {
             Part part = found.part();
-            deletions.remove(number, found.name().output());
             outputs.add(found.name().output(), part instanceof Part.Data place ? shared(place) : part);
         }
     }
@@ -101,19 +86,11 @@ final class Store {
         return (Part.Data) places.computeIfAbsent(place, same -> same);
     }
 
-    /** A file that is only out of sight, as when its directory cannot be listed, is not {@code deleted}. */
-    void remove(ShuffleFile name, boolean deleted) {
-        if (deleted) {
-            deletions.add(number, name.output());
-        }
+    void remove(ShuffleFile name) {
         if (outputs.get(name.output()) != null) {
             maps.removed(name.output().shuffle());
         }
         outputs.remove(name.output(), name.kind());
-    }
-
-    boolean isDeleted(OutputId id) {
-        return outputs.get(id) == null && deletions.contains(number, id);
     }
 
     /** Watches those of its directories that are not watched yet. {@code ended} hears when the last has been deleted. */
@@ -183,9 +160,7 @@ final class Store {
         public void removed(Path file) {
             ShuffleFile name = ShuffleFile.parse(file.getFileName().toString());
             if (name != null && !closed) {
-                // Spark deletes no subdirectory.
-                boolean deleted = RegularFile.wasDeleted(file);
-                disk.onLoop(() -> remove(name, deleted));
+                disk.onLoop(() -> remove(name));
             }
         }
 

@@ -43,11 +43,6 @@ public final class YarnAdapter implements Adapter {
     }
 
     @Override
-    public void missedCalls() {
-        spark.missedCalls();
-    }
-
-    @Override
     public Path fileOf(MapOutput output) {
         // Both kinds of output know their own file.
         return spark.fileOf(output);
@@ -65,7 +60,6 @@ public final class YarnAdapter implements Adapter {
         return new Sight(
                 one.outputs() + other.outputs(),
                 one.unresolvedBlocks() + other.unresolvedBlocks(),
-                0,
                 deployment.rescans(),
                 deployment.limits().recent());
     }
@@ -73,13 +67,5 @@ public final class YarnAdapter implements Adapter {
     @Override
     public void close() {
         deployment.close();
-    }
-
-    public Adapter spark() {
-        return spark;
-    }
-
-    public Adapter hadoop() {
-        return hadoop;
     }
 }

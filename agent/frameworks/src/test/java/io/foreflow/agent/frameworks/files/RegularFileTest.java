@@ -42,7 +42,7 @@ class RegularFileTest {
         Path disk = Files.createSymbolicLink(root.resolve("disk"), root.resolve("real"));
         assertThatIOException().isThrownBy(() -> RegularFile.open(disk.resolve("job/file")));
 
-        Deployment.inline(List.of(disk), List.of(), Runnable::run).close();
+        InlineLookups.over(disk).close();
         try (RegularFile file = RegularFile.open(disk.resolve("job/file"))) {
             assertThat(file.sizeBytes()).isEqualTo(4);
         }

@@ -5,25 +5,26 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Adapters;
+import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
-import io.foreflow.agent.frameworks.Transcript;
 import io.foreflow.agent.frameworks.files.Part;
-import io.foreflow.agent.frameworks.wire.Conversation;
-import io.foreflow.agent.frameworks.wire.Parser;
+import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -80,37 +81,22 @@ class LargeHostTest implements Observer {
         loop.shutdown();
     }
 
-    /** One call for each block, which is the worst case. Returns the time, with the encoding and the transcript's. */
+    /** One call for each block, which is the worst case. Returns the time, with that of the encoding. */
     private static long fetchEveryOutput(Adapter adapter, ExecutorService loop, int partition) throws Exception {
-        Transcript transcript = new Transcript();
         long startedNanos = System.nanoTime();
-        Conversation conversation = Parser.over(adapter).serve(transcript);
+        Calls calls = adapter.callsOf("spark").orElseThrow();
+        BlockingQueue<List<Long>> sizes = new LinkedBlockingQueue<>();
         for (int first = 0; first < OUTPUTS; first += CALLS_AT_ONCE) {
-            int[] maps = IntStream.range(first, first + CALLS_AT_ONCE).toArray();
-            loop.execute(() -> {
-                for (int map : maps) {
-                    conversation.fromClient(
-                            Unpooled.wrappedBuffer(Wire.call(map, Wire.fetch(EXECUTOR, 0, map, false, partition))));
-                    conversation.fromServer(Unpooled.wrappedBuffer(Wire.handle(map, map, 1)));
-                    conversation.fromClient(Unpooled.wrappedBuffer(Wire.ask(map, 0)));
-                }
-            });
-            await().pollDelay(Duration.ZERO)
-                    .pollInterval(Duration.ofMillis(1))
-                    .pollInSameThread()
-                    .until(() -> loop.submit(transcript.requests::size).get() == maps.length);
-            loop.submit(() -> {
-                        Arrays.stream(maps)
-                                .forEach(
-                                        map -> conversation.fromServer(Unpooled.wrappedBuffer(Wire.chunk(map, 0, 10))));
-                        assertThat(transcript.requests)
-                                .allMatch(request -> request.blocks().get(0).sizeBytes() == 10);
-                        transcript.requests.clear();
-                        transcript.events.clear();
-                    })
-                    .get();
+            IntStream maps = IntStream.range(first, first + CALLS_AT_ONCE);
+            loop.execute(() -> maps.forEach(
+                    map -> calls.opening(Wire.fetch(EXECUTOR, 0, map, false, partition), OptionalInt.empty())
+                            .orElseThrow()
+                            .resolve(blocks -> sizes.add(
+                                    blocks.stream().map(Block::sizeBytes).toList()))));
+            for (int call = 0; call < CALLS_AT_ONCE; call++) {
+                assertThat(sizes.poll(10, TimeUnit.SECONDS)).containsExactly(10L);
+            }
         }
-        loop.submit(conversation::close).get();
         return System.nanoTime() - startedNanos;
     }
 

@@ -3,6 +3,7 @@ package io.foreflow.agent.frameworks.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.files.Deployment;
+import io.foreflow.agent.frameworks.files.InlineLookups;
 import io.foreflow.agent.frameworks.files.LimitsReached;
 import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
@@ -19,12 +20,12 @@ import org.junit.jupiter.api.Test;
 class LongLivedApplicationTest implements Observer {
     private static final Path DISK = Path.of("/disk");
 
-    private final Deployment deployment = Deployment.inline(List.of(DISK), List.of(), Runnable::run);
+    private final Deployment deployment = InlineLookups.over(DISK);
     private final ShuffleNames shuffles = new ShuffleNames();
     private final Applications applications = new Applications(shuffles, deployment.limits(), this);
     private final List<Store> stores = new ArrayList<>();
     private final Catalog catalog = new Catalog(deployment, executor -> {
-        stores.add(new Store(executor, applications, shuffles, deployment.quota(), new Deletions(), this));
+        stores.add(new Store(executor, applications, shuffles, deployment.quota(), this));
         return stores.get(stores.size() - 1);
     });
 
@@ -48,8 +49,8 @@ class LongLivedApplicationTest implements Observer {
         for (int small = 0; small < 3000; small++) {
             start("small-" + small).close();
         }
-        assertThat(applications.known("server")).containsSame((Reducers) server.maps);
-        assertThat(applications.known("small-0")).isEmpty();
+        assertThat(applications.reducersOf("server")).isSameAs(server.maps);
+        assertThat(applications.reducersOf("small-0")).isNotSameAs(stores.get(1).maps);
     }
 
     @Test
@@ -59,7 +60,7 @@ class LongLivedApplicationTest implements Observer {
             start("other-" + other).directories.clear();
         }
         assertThat(server.isClosed()).isFalse();
-        assertThat(applications.known("other-0")).isEmpty();
+        assertThat(applications.reducersOf("other-0")).isNotSameAs(stores.get(1).maps);
     }
 
     @Test

@@ -22,7 +22,7 @@ class ReducersTest {
         running(5, "1.0");
         needs(0);
         assertThat(heard).containsExactly("0:4-5", "0:5-6");
-        reducers.requested(0, 4, 5, false, nowNanos);
+        needs(0);
         running(9, "1.0");
         assertThat(heard).containsExactly("0:4-5", "0:5-6", "0:9-10");
     }
@@ -62,35 +62,30 @@ class ReducersTest {
     }
 
     @Test
-    void waitsForARequestWhenTwoStagesStartTogether() {
+    void doesNotGuessWhenTwoStagesStartTogether() {
         running(1, "7.0");
         running(4, "1.0");
         needs(0);
         assertThat(heard).isEmpty();
-        reducers.requested(0, 4, 5, false, nowNanos);
-        running(2, "7.0");
-        running(6, "1.0");
-        assertThat(heard).containsExactly("0:4-5", "0:6-7");
     }
 
     @Test
     void believesNoIndexInARetriedStage() {
         running(0, "1.1");
         needs(0);
-        reducers.requested(0, 17, 18, false, nowNanos);
-        assertThat(heard).containsExactly("0:17-18");
+        assertThat(heard).isEmpty();
     }
 
     @Test
     void stopsBelievingTheLogWhenPartitionsAreCoalesced() {
         running(1, "1.0");
         needs(0);
-        reducers.requested(0, 22, 44, true, nowNanos);
+        reducers.served(0, new TaskRanges.Range(22, 44), true, nowNanos);
         running(2, "1.0");
         nowNanos += 3 * SECOND;
         running(3, "2.0");
         needs(1);
-        assertThat(heard).containsExactly("0:1-2", "0:22-44");
+        assertThat(heard).containsExactly("0:1-2");
     }
 
     @Test

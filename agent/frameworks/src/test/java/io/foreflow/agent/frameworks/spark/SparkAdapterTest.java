@@ -5,34 +5,28 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Adapters;
+import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.OddFiles;
-import io.foreflow.agent.frameworks.Transcript;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.agent.frameworks.files.TaskFiles;
-import io.foreflow.agent.frameworks.wire.Conversation;
-import io.foreflow.agent.frameworks.wire.Parser;
-import io.foreflow.agent.frameworks.wire.Request;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Observer;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -40,6 +34,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -51,7 +46,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SparkAdapterTest implements Observer {
     private static final ExecutorId EXECUTOR = new ExecutorId("app-1", "0");
@@ -62,7 +56,6 @@ class SparkAdapterTest implements Observer {
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
     private final Map<Long, MapOutput> outputs = new ConcurrentHashMap<>();
     private final List<String> reducers = new CopyOnWriteArrayList<>();
-    private final Map<Adapter, Parser> parsers = new ConcurrentHashMap<>();
     private List<Path> directories;
     private int subdirectories = 64;
     private Adapter adapter;
@@ -135,7 +128,7 @@ class SparkAdapterTest implements Observer {
         logStart();
         Path index = write(directories, 1, 10);
         Path spill = Files.createFile(index.resolveSibling("temp_local_" + new UUID(1, 2)));
-        converse(Wire.call(1, Wire.register(EXECUTOR, directories)), Wire.reply(1, new byte[0]));
+        register(EXECUTOR, directories);
         loop.submit(adapter::watch).get();
         await().until(() -> outputs.size() == 1);
         TaskFiles files =
@@ -207,8 +200,7 @@ class SparkAdapterTest implements Observer {
         }
         stall.release();
         await().until(() -> outputs.size() == 1000 && !outputs.containsKey(0L));
-        assertThat(loop.submit(() -> parser().amend(adapter.sight())).get().rescans())
-                .isPositive();
+        assertThat(loop.submit(() -> adapter.sight()).get().rescans()).isPositive();
     }
 
     @Test
@@ -216,7 +208,7 @@ class SparkAdapterTest implements Observer {
         write(directories, 5, 10);
         write(blockManagers("b"), 5, 99);
         loop.submit(adapter::watch).get();
-        converse(Wire.call(1, Wire.register(EXECUTOR, directories)), Wire.reply(1, new byte[0]));
+        register(EXECUTOR, directories);
         await().until(() -> outputs.size() == 1);
         assertThat(fetch(5)).containsExactly("asked 1-2 of 10");
     }
@@ -281,8 +273,7 @@ class SparkAdapterTest implements Observer {
         write(directories, 5, 10);
         write(blockManagers("b"), 5, 99);
         assertThat(fetch(5)).isEmpty();
-        assertThat(loop.submit(() -> parser().amend(adapter.sight())).get().unresolvedBlocks())
-                .isEqualTo(1);
+        assertThat(loop.submit(() -> adapter.sight()).get().unresolvedBlocks()).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -330,103 +321,7 @@ class SparkAdapterTest implements Observer {
     }
 
     @Test
-    void findsALaterAttemptWhoseRegistrationItHasMissed() throws Exception {
-        write(directories, 5, 10);
-        loop.submit(adapter::watch).get();
-        converse(Wire.call(1, Wire.register(EXECUTOR, directories)), Wire.reply(1, new byte[0]));
-        assertThat(fetch(5)).containsExactly("asked 1-2 of 10");
-
-        List<Path> second = List.of(Files.createDirectories(root.resolve("d0/spark-2/executor-2/blockmgr-b")));
-        write(second, 6, 20);
-        loop.submit(adapter::missedCalls).get();
-
-        assertThat(fetch(6)).containsExactly("asked 1-2 of 20");
-    }
-
-    @Test
-    void knowsTheFirstOfThousandsOfDeletedOutputsForChunksAndDownloads() throws Exception {
-        logStart();
-        List<Path> indexes = new ArrayList<>();
-        for (int map = 0; map < 1500; map++) {
-            indexes.add(write(directories, map, 1));
-        }
-        loop.submit(adapter::watch).get();
-        await().until(() -> outputs.size() == indexes.size());
-        Files.delete(indexes.get(0));
-        await().until(() -> !outputs.containsKey(0L));
-        for (Path index : indexes) {
-            Files.deleteIfExists(index);
-        }
-        await().until(outputs::isEmpty);
-
-        for (byte[] ask : List.of(Wire.ask(50, 0), Wire.askStreamed("50_0"))) {
-            Request request = requestOfMap0(ask);
-            assertThat(loop.submit(request::mayCloseConnection).get()).isTrue();
-            assertThat(loop.submit(request::isSurelyGone).get()).isTrue();
-        }
-    }
-
-    /** As when its disk is unmounted for a moment. */
-    @Test
-    void takesNoFileForDeletedWhoseDirectoryWasAway() throws Exception {
-        logStart();
-        Path directory = write(directories, 0, 1).getParent().getParent();
-        loop.submit(adapter::watch).get();
-        await().until(() -> outputs.size() == 1);
-        Files.move(directory, root.resolve("away"));
-        await().until(outputs::isEmpty);
-        // Long enough for the watcher to give the directory up.
-        Thread.sleep(3000);
-        Files.move(root.resolve("away"), directory);
-
-        Transcript transcript = new Transcript();
-        converse(
-                transcript, Wire.call(1, Wire.fetch(EXECUTOR, 0, 0, false, 1)), Wire.handle(1, 50, 1), Wire.ask(50, 0));
-
-        assertThat(transcript.requests).allMatch(request -> !request.blocks().isEmpty());
-    }
-
-    @Test
-    void refusesNoFileThatIsBackInADirectoryThatItNoLongerWatches() throws Exception {
-        Path directory = writeAndDeleteMap0().getParent().getParent();
-        place(List.of(directory), "shuffle_0_7_0.index", new byte[16]);
-        place(List.of(directory), "shuffle_0_7_0.data", new byte[0]);
-        await().until(() -> outputs.containsKey(7L));
-        OddFiles.deleteTree(directory);
-        await().until(outputs::isEmpty);
-
-        write(directories, 0, 1);
-
-        assertThat(doubtsAboutMap0()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void neitherRefusesNorDelaysAFileOfALaterAttemptThatItHasNotHeardOf(boolean firstHadThatName) throws Exception {
-        if (firstHadThatName) {
-            writeAndDeleteMap0();
-        } else {
-            logStart();
-        }
-
-        write(blockManagers("second"), 0, 1);
-
-        assertThat(doubtsAboutMap0()).isEmpty();
-    }
-
-    @Test
-    void anotherExecutorsFileOfTheSameNameLeavesADeletionCertain() throws Exception {
-        writeAndDeleteMap0();
-        List<Path> others = blockManagers("other");
-        write(others, 0, 1);
-        converse(Wire.call(1, Wire.register(new ExecutorId("app-2", "0"), others)), Wire.reply(1, new byte[0]));
-
-        assertThat(doubtsAboutMap0()).containsExactly("surely gone");
-    }
-
-    /** The file may have been written again, unseen. */
-    @Test
-    void refusesNothingFromADiskThatIsTooSlowToLookAt() throws Exception {
+    void givesUpOnADiskThatIsTooSlowToLookAt() throws Exception {
         loop.submit(adapter::close).get();
         Deployment deployment = Deployment.offLoop(
                 List.of(root.resolve("d0"), root.resolve("d1")),
@@ -440,73 +335,10 @@ class SparkAdapterTest implements Observer {
             Deployment.lookUp(deployment.disks(), disk -> recovered.join(), (disk, unused) -> {}, () -> {});
         }
         try {
-            assertThat(doubtsAboutMap0()).isEmpty();
+            assertThat(fetch(0)).isEmpty();
         } finally {
             recovered.complete(true);
         }
-    }
-
-    @Test
-    void aDeletionIsForgottenOnceItsFileIsWrittenAgain() throws Exception {
-        Path directory = writeAndDeleteMap0().getParent().getParent();
-        write(directories, 0, 1);
-        await().until(() -> outputs.size() == 1);
-        Request held = requestOfMap0(Wire.ask(50, 0));
-
-        Files.move(directory, root.resolve("away"));
-        await().until(outputs::isEmpty);
-
-        assertThat(loop.submit(held::mayCloseConnection).get()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "only a log tells a new agent where the file would be",
-            withExceptions = AssertionError.class)
-    void suspectsAnEarlierDeletionWithoutALogToo() throws Exception {
-        write(directories, 1, 1);
-        fetch(1);
-
-        Transcript transcript = new Transcript();
-        converse(
-                transcript, Wire.call(1, Wire.fetch(EXECUTOR, 0, 0, false, 1)), Wire.handle(1, 50, 1), Wire.ask(50, 0));
-
-        assertThat(transcript.requests).isNotEmpty();
-    }
-
-    /** The client goes or the server restarts, before a reply's head or after it. A server that finds no file looks the same. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, Wire.HEAD_BYTES})
-    void suspectsNoFileBecauseAConnectionEndedBeforeItCame(int bytesThatCame) throws Exception {
-        write(List.of(Files.createDirectories(root.resolve("unlisted/blockmgr-1"))), 0, 1);
-        Conversation cut = askForMap0(new Transcript());
-        loop.submit(() -> {
-                    cut.fromServer(Unpooled.wrappedBuffer(Wire.chunk(50, 0, 100), 0, bytesThatCame));
-                    cut.close();
-                })
-                .get();
-
-        assertThat(doubtsAboutMap0()).isEmpty();
-    }
-
-    /** The files that it finds may be another application's, of the same names. Map 0's would be beside map 2's. */
-    @Test
-    void suspectsNoFileByWhereOthersOfItsNamesAre() throws Exception {
-        write(directories, 2, 1);
-        fetch(2);
-        write(List.of(Files.createDirectories(root.resolve("unlisted/blockmgr-1"))), 0, 1);
-
-        assertThat(doubtsAboutMap0()).isEmpty();
-    }
-
-    @Test
-    void suspectsNoFileThatBelongsInADirectoryOutOfItsSight() throws Exception {
-        directories = List.of(Files.createDirectories(root.resolve("unlisted/blockmgr-1")), directories.get(1));
-        write(directories, 1, 1);
-        assertThat(fetch(1)).isNotEmpty();
-        write(directories, 0, 1);
-
-        assertThat(doubtsAboutMap0()).isEmpty();
     }
 
     /** The lookup finds both files, and the loop hears of that only after it has heard of their deletion. */
@@ -528,14 +360,10 @@ class SparkAdapterTest implements Observer {
                         },
                         new Quota(40, 1000)),
                 this);
-        converse(Wire.call(1, Wire.register(EXECUTOR, directories)), Wire.reply(1, new byte[0]));
+        register(EXECUTOR, directories);
         Path index = write(directories, 0, 1);
         delaying.set(true);
-        Conversation conversation = parser().serve(new Transcript());
-        loop.execute(() -> {
-            conversation.fromClient(Unpooled.wrappedBuffer(Wire.call(1, Wire.fetch(EXECUTOR, 0, 0, false, 1))));
-            conversation.fromServer(Unpooled.wrappedBuffer(Wire.handle(1, 50, 1)));
-        });
+        resolve(0);
         await().atMost(Duration.ofMinutes(1)).until(() -> !late.isEmpty());
         delaying.set(false);
         loop.submit(adapter::watch).get();
@@ -548,20 +376,7 @@ class SparkAdapterTest implements Observer {
         late.forEach(loop::execute);
         loop.submit(() -> {}).get();
 
-        await().atMost(Duration.ofSeconds(30)).until(() -> doubtsAboutMap0().contains("surely gone"));
-    }
-
-    @Test
-    void suspectsADeletionThatCameBeforeItStarted() throws Exception {
-        logStart();
-        write(directories, 1, 1);
-        loop.submit(adapter::watch).get();
-        await().until(() -> outputs.size() == 1);
-
-        Request request = requestOfMap0(Wire.ask(50, 0));
-
-        assertThat(loop.submit(request::mayCloseConnection).get()).isTrue();
-        assertThat(loop.submit(request::isSurelyGone).get()).isFalse();
+        await().atMost(Duration.ofSeconds(30)).until(() -> fetch(0).isEmpty());
     }
 
     @Test
@@ -571,12 +386,10 @@ class SparkAdapterTest implements Observer {
         loop.submit(adapter::watch).get();
         await().until(() -> outputs.size() == 1);
         MapOutput output = outputs.get(5L);
-        Callable<List<Boolean>> state = () -> List.of(output.isFetchedThroughAgent(), output.isFetchedUnseen());
-        assertThat(loop.submit(state).get()).containsExactly(false, false);
-        converse(Wire.call(1, Wire.login("app-1")), Wire.reply(1, new byte[0]));
-        assertThat(loop.submit(state).get()).containsExactly(true, true);
+        assertThat(output.isFetchedThroughAgent()).isFalse();
+
         fetch(5);
-        assertThat(loop.submit(state).get()).containsExactly(true, false);
+        assertThat(output.isFetchedThroughAgent()).isTrue();
     }
 
     @Test
@@ -631,7 +444,7 @@ class SparkAdapterTest implements Observer {
     void neverGuessesForAnExecutorThatListedDirectoriesElsewhere() throws Exception {
         write(directories, 5, 10);
         List<Path> elsewhere = List.of(Files.createDirectories(root.resolve("unlisted/blockmgr-1")));
-        converse(Wire.call(1, Wire.register(EXECUTOR, elsewhere)), Wire.reply(1, new byte[0]));
+        register(EXECUTOR, elsewhere);
         assertThat(fetch(5)).isEmpty();
     }
 
@@ -640,7 +453,7 @@ class SparkAdapterTest implements Observer {
         write(directories, 5, 10);
         loop.submit(adapter::watch).get();
         ExecutorId executor = new ExecutorId("a\nb" + "c".repeat(1 << 20), "0");
-        converse(Wire.call(1, Wire.register(executor, directories)), Wire.reply(1, new byte[0]));
+        register(executor, directories);
         await().until(() -> outputs.size() == 1);
         assertThat(outputs.get(5L).shuffle())
                 .isEqualTo(Shuffle.of("a\nb" + "c".repeat(1 << 20), 0))
@@ -660,65 +473,28 @@ class SparkAdapterTest implements Observer {
         return index;
     }
 
-    /** Returns once the request has been passed on. */
-    private Conversation askForMap0(Transcript transcript) {
-        byte[] call = Wire.call(1, Wire.fetch(EXECUTOR, 0, 0, false, 1));
-        Conversation conversation = parser().serve(transcript);
-        loop.execute(() -> {
-            conversation.fromClient(Unpooled.wrappedBuffer(call));
-            conversation.fromServer(Unpooled.wrappedBuffer(Wire.handle(1, 50, 1)));
-            conversation.fromClient(Unpooled.wrappedBuffer(Wire.ask(50, 0)));
-        });
-        await().atMost(Duration.ofMinutes(1)).until(() -> transcript.toServer.size() > call.length);
-        return conversation;
+    private List<String> fetch(long map) throws Exception {
+        return resolve(map).get(10, TimeUnit.SECONDS);
     }
 
-    /** Empty if a request for it would be neither failed nor set aside. */
-    private List<String> doubtsAboutMap0() throws Exception {
-        Transcript transcript = new Transcript();
-        askForMap0(transcript);
-        return loop.submit(() -> transcript.requests.stream()
-                        .filter(Request::mayCloseConnection)
-                        .map(request -> request.isSurelyGone() ? "surely gone" : "perhaps gone")
-                        .toList())
+    private CompletableFuture<List<String>> resolve(long map) {
+        CompletableFuture<List<String>> asked = new CompletableFuture<>();
+        loop.execute(() -> calls().opening(Wire.fetch(EXECUTOR, 0, map, false, 1), OptionalInt.empty())
+                .orElseThrow()
+                .resolve(blocks -> asked.complete(blocks.stream()
+                        .map(block -> "asked " + block.firstPartition() + "-" + block.endPartition() + " of "
+                                + block.sizeBytes())
+                        .toList())));
+        return asked;
+    }
+
+    private void register(ExecutorId executor, List<Path> directories) throws Exception {
+        loop.submit(() -> calls().accepted(Wire.register(executor, directories)))
                 .get();
     }
 
-    private Request requestOfMap0(byte[] ask) {
-        Transcript transcript = new Transcript();
-        Conversation conversation = parser().serve(transcript);
-        loop.execute(() -> {
-            conversation.fromClient(Unpooled.wrappedBuffer(Wire.call(1, Wire.fetch(EXECUTOR, 0, 0, false, 1))));
-            conversation.fromServer(Unpooled.wrappedBuffer(Wire.handle(1, 50, 1)));
-            conversation.fromClient(Unpooled.wrappedBuffer(ask));
-        });
-        return await().until(
-                        () -> loop.submit(() -> transcript.requests.stream().findAny())
-                                .get(),
-                        Optional::isPresent)
-                .orElseThrow();
-    }
-
-    private List<String> fetch(long map) throws Exception {
-        return converse(Wire.call(1, Wire.fetch(EXECUTOR, 0, map, false, 1)), Wire.handle(1, 50, 1), Wire.ask(50, 0));
-    }
-
-    /** Returns once the client's bytes have all been passed on, which may take a lookup. */
-    private List<String> converse(byte[] call, byte[] reply, byte[]... more) throws Exception {
-        return converse(new Transcript(), call, reply, more);
-    }
-
-    private List<String> converse(Transcript transcript, byte[] call, byte[] reply, byte[]... more) throws Exception {
-        Conversation conversation = parser().serve(transcript);
-        loop.execute(() -> {
-            conversation.fromClient(Unpooled.wrappedBuffer(call));
-            conversation.fromServer(Unpooled.wrappedBuffer(reply));
-            conversation.fromClient(Unpooled.wrappedBuffer(more));
-        });
-        await().pollInterval(Duration.ofMillis(2))
-                .until(() -> transcript.toServer.size() == call.length + Wire.join(more).length);
-        loop.submit(conversation::close).get();
-        return transcript.events;
+    private Calls calls() {
+        return adapter.callsOf("spark").orElseThrow();
     }
 
     private List<Path> blockManagers(String name) throws IOException {
@@ -762,10 +538,5 @@ class SparkAdapterTest implements Observer {
                 .get(hash % directories.size())
                 .resolve("%02x".formatted(hash / directories.size() % subdirectories)));
         return Files.move(Files.write(parent.resolve(name + ".tmp"), content), parent.resolve(name));
-    }
-
-    /** Some tests replace the adapter. */
-    private Parser parser() {
-        return parsers.computeIfAbsent(adapter, Parser::over);
     }
 }

@@ -3,11 +3,13 @@ package io.foreflow.agent.frameworks.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.Adapter;
-import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.Calls;
-import io.foreflow.agent.frameworks.Framework;
-import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.agent.frameworks.files.InlineLookups;
+import io.foreflow.agent.frameworks.yarn.YarnAdapter;
 import io.foreflow.common.model.Block;
+import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.plan.Observer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SparkCallsTest {
+class SparkCallsTest implements Observer {
     private static final ExecutorId EXECUTOR = new ExecutorId("app", "1");
     private static final byte[] SECOND_BLOCK = Wire.fetch(EXECUTOR, 0, 7, false, 1);
 
@@ -31,6 +33,15 @@ class SparkCallsTest {
     private Calls calls;
     private int owner;
 
+    @Override
+    public void outputWritten(MapOutput output, long nowNanos) {}
+
+    @Override
+    public void outputRemoved(MapOutput output, long nowNanos) {}
+
+    @Override
+    public void reducerSeen(Shuffle shuffle, int firstPartition, int endPartition, long nowNanos) {}
+
     @BeforeEach
     void writeOneOutput() throws IOException {
         Path directory = disk.resolve("blockmgr-a");
@@ -40,7 +51,7 @@ class SparkCallsTest {
                 "shuffle_0_7_0.index",
                 ByteBuffer.allocate(24).putLong(0).putLong(10).putLong(30).array());
         owner = (Integer) Files.getAttribute(directory, "unix:uid");
-        adapter = Adapters.open(new FrameworkSettings(Framework.YARN, List.of(disk), List.of()), Runnable::run);
+        adapter = new YarnAdapter(InlineLookups.over(disk), this);
         calls = adapter.callsOf("spark").orElseThrow();
     }
 

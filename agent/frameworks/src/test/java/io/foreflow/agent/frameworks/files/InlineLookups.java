@@ -1,0 +1,19 @@
+package io.foreflow.agent.frameworks.files;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Reads on the test's own thread, so that every answer comes at once. */
+public final class InlineLookups implements Lookups {
+    public static Deployment over(Path disk) {
+        return new Deployment(List.of(disk), List.of(), Runnable::run, new Quota(), root -> new InlineLookups());
+    }
+
+    @Override
+    public <T> void run(Supplier<T> read, Consumer<Optional<T>> then) {
+        then.accept(Optional.of(read.get()));
+    }
+}

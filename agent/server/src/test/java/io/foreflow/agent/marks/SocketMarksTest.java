@@ -1,0 +1,183 @@
+package io.foreflow.agent.marks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.marks.SocketMarks.Flight;
+import io.foreflow.common.model.CodePoints;
+import io.foreflow.common.model.Steering;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class SocketMarksTest implements SocketMarks.Socket {
+    private static final long MILLI = 1_000_000;
+    private static final Flight FLOWING = new Flight(10, 0, MILLI, MILLI, 210 * MILLI);
+
+    private final List<Long> steered = new ArrayList<>();
+    private boolean leased = true;
+    private final SocketMarks marks =
+            new SocketMarks(new CodePoints(4, 5), nanos -> leased ? 100 * MILLI : 0, steered::add);
+    private final SocketMarks.Mark mark = marks.on(this);
+    private Flight flight = FLOWING;
+    private int dscp;
+    /** Monotonic clocks may be negative. */
+    private long nowNanos = -5000 * MILLI;
+
+    @Override
+    public void setDscp(int value) {
+        dscp = value;
+    }
+
+    @Override
+    public boolean isMarkable() {
+        return true;
+    }
+
+    @Override
+    public boolean isMarked() {
+        return dscp != 0;
+    }
+
+    @Override
+    public Flight flight() {
+        return flight;
+    }
+
+    @Test
+    void aMarkHoldsTheSpineAndTheClass() {
+        steer(3, 7);
+
+        assertThat(dscp).isEqualTo(37);
+        assertThat(steered).containsExactly(nowNanos);
+    }
+
+    @Test
+    void aBusyConnectionMovesLateAndAnEmptyOneAtOnce() {
+        steer(1, 0);
+        steer(2, 0);
+        assertThat(dscp).isEqualTo(1);
+        pass(2000);
+        assertThat(dscp).isEqualTo(3);
+
+        flight = new Flight(0, 0, MILLI, MILLI, 210 * MILLI);
+        steer(1, 0);
+        steer(4, 0);
+        assertThat(dscp).isEqualTo(7);
+    }
+
+    @Test
+    void smallFetchesBetweenLargeOnesKeepTheMarkOfABusyConnection() {
+        for (int i = 0; i < 50; i++) {
+            steer(1, 0);
+            pass(100);
+            steer(Steering.HASHED, 0);
+            pass(100);
+            assertThat(dscp).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aMoveToHashingIsAMoveLikeAnyOther() {
+        steer(1, 0);
+        steer(Steering.HASHED, 0);
+        pass(2000);
+        assertThat(dscp).isZero();
+
+        steer(2, 0);
+        pass(1975);
+        assertThat(dscp).isZero();
+        pass(25);
+        assertThat(dscp).isEqualTo(3);
+    }
+
+    @Test
+    void openConnectionsFollowAChangeOfTheSetting() {
+        steer(1, 7);
+        marks.follow(Optional.empty());
+        assertThat(dscp).isZero();
+        steer(1, 7);
+        pass(3000);
+        assertThat(dscp).isZero();
+
+        marks.follow(Optional.of(new CodePoints(4, 1)));
+        steer(2, 7);
+        marks.follow(Optional.of(new CodePoints(4, 1)));
+        assertThat(dscp).isEqualTo(3);
+    }
+
+    @Test
+    void aMarkThatTheHookHasTakenOffReturns() {
+        steer(1, 0);
+        dscp = 0;
+        pass(300);
+
+        assertThat(dscp).isEqualTo(1);
+    }
+
+    @Test
+    void nothingIsMarkedWithoutALeaseNorAgainAfterOne() {
+        steer(1, 0);
+        steer(2, 0);
+        leased = false;
+        steered.clear();
+        pass(25);
+        assertThat(dscp).isZero();
+
+        steer(3, 0);
+        leased = true;
+        pass(2000);
+        assertThat(dscp).isZero();
+        assertThat(steered).isEmpty();
+    }
+
+    @Test
+    void aStalledConnectionIsUnmarkedBeforeTcpSendsAgainAndTriesLater() {
+        steer(1, 0);
+        pass(1000);
+        flight = new Flight(10, 0, 125 * MILLI, 125 * MILLI, 210 * MILLI);
+        pass(25);
+        assertThat(dscp).isEqualTo(1);
+        flight = new Flight(10, 0, 150 * MILLI, 150 * MILLI, 210 * MILLI);
+        pass(25);
+        assertThat(dscp).isZero();
+        steered.clear();
+        pass(3000);
+        assertThat(steered).isEmpty();
+
+        flight = FLOWING;
+        steer(1, 0);
+        assertThat(dscp).isZero();
+        pass(1500);
+        assertThat(dscp).isEqualTo(1);
+    }
+
+    @Test
+    void theFirstPacketsAfterASilenceAreNoStall() {
+        flight = new Flight(10, 0, 0, 9000 * MILLI, 210 * MILLI);
+        steer(1, 0);
+        pass(100);
+
+        assertThat(dscp).isEqualTo(1);
+    }
+
+    @Test
+    void anIdleConnectionLosesItsMark() {
+        steer(1, 0);
+        flight = Flight.CLOSED;
+        pass(1000);
+
+        assertThat(dscp).isZero();
+    }
+
+    private void steer(int label, int priority) {
+        mark.steer(new Steering(Steering.Basis.ASSIGNMENT, label, priority, 0), nowNanos);
+    }
+
+    private void pass(long millis) {
+        for (long endNanos = nowNanos + millis * MILLI; nowNanos < endNanos; ) {
+            nowNanos += SocketMarks.REVIEW_NANOS;
+            marks.review(nowNanos);
+        }
+    }
+}
