@@ -66,14 +66,11 @@ record EvidenceCheck(Recording recording, List<Fault> faults, VerdictBuilder fin
     }
 
     private void requireServingAgents() {
-        for (String supervisor : recording.nodesWith("worker_serving")) {
-            String agent = supervisor.replace("supervisor", "agent");
-            recording.of(supervisor, "worker_serving").stream()
-                    .filter(worker -> worker.text("duty").equals("agent")
-                            && recording.of(agent, "receiver_started").isEmpty())
-                    .findFirst()
-                    .ifPresent(worker -> findings.violation(
-                            Promise.EVIDENCE, worker, agent + " served, but has no receiver_started"));
+        for (String disks : recording.nodesWith("disk_idle")) {
+            String agent = disks.replace("disks", "agent");
+            if (recording.of(agent, "receiver_started").isEmpty()) {
+                findings.violation(Promise.EVIDENCE, agent + "'s host ran, but it has no receiver_started");
+            }
         }
     }
 

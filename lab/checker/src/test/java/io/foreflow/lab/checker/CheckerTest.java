@@ -56,7 +56,7 @@ class CheckerTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             2200 lab night_ended 'files':{'all.jsonl':9,'controller2.1.jsonl':0} | controller2.1.jsonl is missing
             2200 lab night_ended 'files':{'all.jsonl':999999}                    | all.jsonl is missing or cut short
-            2200 lab night_ended 'x':0;9 supervisor1 worker_serving 'duty':'agent' | agent1 served, but has no
+            2200 lab night_ended 'x':0;9 disks1 disk_idle 'disk':0               | agent1's host ran, but it has no
             """)
     void aNodesWholeFileIsMissed(String events, String violation) throws IOException {
         assertThat(judge(CLEAN + "5 lab night_began 'policy':'foreflow'\n" + events.replace(';', '\n'))
