@@ -81,7 +81,7 @@ The hook sets marks, and the agent reads `tcp_info` over netlink, so the rules f
 the 200 ms, so each renewal carries what is left of the controller's. With a real controller, a socket's mark was gone 112 to 163 ms after the controller was paused, and
 100 to 152 ms after the agent was, in ten trials each.
 
-[On Linux routers](../experiments/hooked-routers/README.md), `routers-weak` took these seconds with seeds 11 to 13:
+On Linux routers, with a patch that went around the emulated disks, `routers-weak` took these seconds with seeds 11 to 13:
 
 | Hashed | Steered through the hook | Through the proxy, on another machine |
 |---|---|---|
@@ -105,6 +105,7 @@ before any timer. They now wait for sockets and timers.
 An emulated disk is a proxy in front of the real server. A hook behind it would report a block as sent once it was in a socket's buffer, and at `scale: 64` a buffer
 holds many blocks, so the gate would open far too early. It would also see every client as that disk, and mark a socket that crosses no emulated link. The tunnel needs an assignment's
 basis and cap, too, which a mark does not carry. Either the disk's model must go under the server, or the lab's forwarder must be a third `Source`. `ProxiedConnection` is nearly that already.
+[The model went under the server](lab-on-the-hook.md).
 
 ## No way without a jar yet
 
