@@ -15,6 +15,7 @@ import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -34,10 +35,30 @@ final class HookedSpark implements AutoCloseable {
     private final String hook =
             "-javaagent:" + Jvm.home().resolve("agent/foreflow-hook.jar") + "=" + sandbox.directory("hook");
     private final boolean hasService;
+    private String serviceOption = hook;
+    private String moreAgentKeys = "";
     final Path disk = sandbox.directory("disk");
 
     HookedSpark(boolean hasService) {
         this.hasService = hasService;
+    }
+
+    /** In place of the hook, the service gets the manual's logger. Its file rolls over far more often. */
+    Path logInsteadOfHook() throws IOException {
+        Path logs = sandbox.directory("logs");
+        List<String> logger = Files.readAllLines(Jvm.home().resolve("docs/no-jar.md")).stream()
+                .filter(line -> line.matches(" {4}(appender|logger)\\..*"))
+                .map(line -> line.replace("/var/log/spark", logs.toString()).replace("20MB", "200KB"))
+                .toList();
+        String console = """
+                rootLogger = info, console
+                appender.console.type = Console
+                appender.console.name = console
+                """;
+        serviceOption = "-Dlog4j2.configurationFile="
+                + Files.writeString(logs.resolve("log4j2.properties"), console + String.join("\n", logger));
+        moreAgentKeys = "service_log: '" + logs.resolve("sent.log") + "'";
+        return logs.resolve("sent.log");
     }
 
     /** Returns the application's driver. */
@@ -78,7 +99,10 @@ final class HookedSpark implements AutoCloseable {
                 .arguments("--host", address, "--webui-port", 0, "--cores", 2, "--memory", "1g")
                 .arguments("--work-dir", work, "spark://" + master);
         if (serves) {
-            worker.options(hook, "-Dspark.shuffle.service.enabled=true", "-Dspark.shuffle.service.port=" + servicePort);
+            worker.options(
+                    serviceOption,
+                    "-Dspark.shuffle.service.enabled=true",
+                    "-Dspark.shuffle.service.port=" + servicePort);
         }
         Child started = sandbox.start("worker" + number, worker);
         started.await("register", () -> started.readLog().contains("Successfully registered with master"));
@@ -104,13 +128,14 @@ final class HookedSpark implements AutoCloseable {
                 etc.resolve("topology.yaml"),
                 "{uplink: 10Gbit/s, hosts: [{name: w0, address: %s, rack: 0}]}".formatted(sandbox.loopback(0, 1)));
         Path settings = Files.writeString(
-                etc.resolve("agent.yaml"), """
+                etc.resolve("agent.yaml"),
+                """
                 host: 0
                 topology: topology.yaml
                 framework: {name: spark, disks: ['%s'], logs: ['%s']}
                 hook: '%s'
                 status: %d
-                """.formatted(disk, work, sandbox.directory("hook"), statusPort));
+                """.formatted(disk, work, sandbox.directory("hook"), statusPort) + moreAgentKeys);
         return sandbox.start("agent", Jvm.asShippedAgent("agent", "--config", settings));
     }
 

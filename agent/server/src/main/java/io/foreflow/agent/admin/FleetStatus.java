@@ -41,9 +41,9 @@ public final class FleetStatus {
                         agents.get(i).name(),
                         status.path("mode").asText("-") + (status.path("trial").isEmpty() ? "" : " (trial)"),
                         status.path("version").asText("-"),
-                        status.at("/hook/directory").asText().isEmpty()
-                                ? "-"
-                                : status.path("hooks").asText(),
+                        status.hasNonNull("service_log")
+                                ? "log"
+                                : status.path("hooks").asText("-"),
                         session.path("leased").asBoolean() ? "controller" + session.path("controller") : "-",
                         status.has("traffic") ? new Size(bytes).rounded() : "-",
                         unmanaged(status.path("traffic"), bytes),

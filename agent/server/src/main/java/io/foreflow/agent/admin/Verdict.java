@@ -89,6 +89,12 @@ final class Verdict {
         sentences.add((counted.size() > 1 ? "The case for Foreflow is strongest on " + worst.name + ". " : "")
                 + disksOf(worst));
         networkOf(hosts).ifPresent(sentences::add);
+        long untimed = hosts.stream().filter(host -> host.seen.untimed()).count();
+        if (untimed > 0) {
+            sentences.add(
+                    untimed
+                            + " host(s) have only the service's log, which shows no waits. There, all reading during fetches counts as a wait, and nothing is known of the network.");
+        }
         if (worst.finding() == Finding.SLOW_DISKS) {
             sentences.add(String.format(
                     Locale.ROOT,

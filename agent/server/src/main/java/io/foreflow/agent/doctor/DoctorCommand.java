@@ -59,7 +59,10 @@ public final class DoctorCommand implements Callable<Integer> {
             // A service manager may make it only as the agent starts.
             fileChecks.checkWritable(config.hook(), Level.WARN);
         }
-        new HookChecks(config.hook().toFile(), status, findings).run(conf);
+        config.serviceLog()
+                .ifPresentOrElse(
+                        log -> ServiceLogChecks.run(log, framework, status, findings),
+                        () -> new HookChecks(config.hook().toFile(), status, findings).run(conf));
         if (conf.isEmpty()) {
             findings.add(Level.WARN, "the framework's settings were not checked", "set 'framework_conf'");
         }

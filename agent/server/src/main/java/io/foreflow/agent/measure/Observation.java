@@ -38,6 +38,7 @@ public final class Observation {
      * @param readingShare of the periods with fetches, how much a disk was reading
      * @param quietReadingShare the same of the periods without, up to a minute after a fetch
      * @param uncounted the directories whose reads no device counts
+     * @param untimed whether some fetches were known only once they had ended, so that all reading meanwhile counts as a wait
      */
     public record Summary(
             long fetchedBytes,
@@ -49,7 +50,8 @@ public final class Observation {
             long diskBytesPerSecond,
             double readingShare,
             double quietReadingShare,
-            List<String> uncounted) {}
+            List<String> uncounted,
+            boolean untimed) {}
 
     /** The running totals at the end of a period. */
     private record Mark(
@@ -104,6 +106,8 @@ public final class Observation {
     private List<String> uncounted = List.of();
     private long fetchedBytes;
     private long unknownBytes;
+    private boolean seesOnlyEnds;
+    private boolean untimed;
     private double inUseS;
     private double diskWaitS;
     private double networkWaitS;
@@ -116,8 +120,9 @@ public final class Observation {
         this.clockNanos = clockNanos;
     }
 
-    /** Call it every {@link #PERIOD_NANOS}. */
-    public void tick(boolean observing) {
+    /** Call it every {@link #PERIOD_NANOS}. {@code onlyEnds} says that fetches are known only once they have ended. */
+    public void tick(boolean observing, boolean onlyEnds) {
+        seesOnlyEnds = onlyEnds;
         if (!reading.isDone()) {
             return;
         } else if (!observing) {
@@ -143,7 +148,8 @@ public final class Observation {
                 (long) ((double) (fetching.readBytes + fetching.writtenBytes) / Math.max(fetching.workingS, 1e-3)),
                 fetching.readingShare(),
                 quiet.readingShare(),
-                uncounted);
+                uncounted,
+                untimed);
     }
 
     void endPeriod(Devices.Reading disks) {
@@ -176,7 +182,8 @@ public final class Observation {
         if (to.fetchedBytes > from.fetchedBytes || serverS + sendingS > 0) {
             inUseS += periodS + (sinceFetchS < IDLE_S ? sinceFetchS : 0);
             sinceFetchS = 0;
-            diskWaitS += Math.min(serverS, fetching.add(periodS, disks));
+            untimed |= seesOnlyEnds;
+            diskWaitS += Math.min(seesOnlyEnds ? periodS : serverS, fetching.add(periodS, disks));
             networkWaitS += Math.min(sendingS, periodS);
         } else if (sinceFetchS < IDLE_S) {
             sinceFetchS += periodS;

@@ -6,6 +6,7 @@ import io.foreflow.agent.hooks.AgentUser;
 import io.foreflow.agent.hooks.HookStatus;
 import io.foreflow.agent.hooks.Hooks;
 import io.foreflow.agent.hooks.Paths;
+import io.foreflow.agent.hooks.ServiceLog;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.measure.AccountArchive;
 import io.foreflow.agent.measure.Observation;
@@ -83,6 +84,7 @@ final class Agent {
     private final OperatorMode operatorMode;
     private final Paths paths;
     private final Hooks hooks;
+    private final Optional<ServiceLog> serviceLog;
     private final AgentUser user = AgentUser.ofThisProcess();
     private final ServiceHealth service = new ServiceHealth();
     private final AccountArchive archive;
@@ -141,6 +143,7 @@ final class Agent {
         this.operatorMode = new OperatorMode(state, loop, stateDisk, this::applyMode);
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
         this.hooks = new Hooks(session, timers, paths, Runtime.getRuntime().maxMemory() / 3);
+        this.serviceLog = config.serviceLog().map(file -> new ServiceLog(file, hooks));
         paths.follow(topology);
         this.looks = new ConnectionHistory(history, session);
         this.archive = new AccountArchive(state.map(StateDirectory::accounts), session.meter(), incarnation, stateDisk);
@@ -159,6 +162,8 @@ final class Agent {
         problems.keepTrying("No hook can reach the agent", () -> hooks.open(config.hook(), framework.disks(), stopped));
         problems.watch("A hook has stood aside", hooks::problem);
         problems.watch("The agent cannot read private shuffle files", () -> hooks.unreadableTo(user));
+        serviceLog.ifPresent(ServiceLog::follow);
+        problems.watch("The service's log cannot be read", () -> serviceLog.flatMap(ServiceLog::problem));
         relay.follow(config, firstTopology);
         topologyWatch.start(this::follow);
         problems.watch("The topology file is ignored", topologyWatch::refusal);
@@ -214,7 +219,10 @@ final class Agent {
         AgentMetrics metrics =
                 new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
         timers.every(METRICS_NANOS, () -> publish(metrics));
-        timers.every(Observation.PERIOD_NANOS, () -> observation.tick(session.mode() == Mode.OBSERVE));
+        timers.every(
+                Observation.PERIOD_NANOS,
+                () -> observation.tick(
+                        session.mode() == Mode.OBSERVE, logInUse().isPresent()));
         if (history.isKept()) {
             timers.every(HISTORY_NANOS, () -> {
                 steered.recordIn(history, term);
@@ -263,6 +271,10 @@ final class Agent {
         cache.lookAfter(mode == Mode.ACTIVE && trial.isAll() ? session.adapter().taskFiles() : List.of());
     }
 
+    private Optional<ServiceLog> logInUse() {
+        return serviceLog.filter(ServiceLog::isInUse);
+    }
+
     private void publish(AgentMetrics metrics) {
         long nowNanos = timers.nanoTime();
         AgentReport sample = session.meter().sample(nowNanos);
@@ -296,6 +308,7 @@ final class Agent {
                 hooks.connections(),
                 hooked.working(),
                 hooked,
+                logInUse().map(ServiceLog::status).orElse(null),
                 session.heldRequests(),
                 sample.getHoldLongestMillis() / 1e3,
                 fetches.heldTooLong,

@@ -29,6 +29,14 @@ public record AgentConfig(
         @Setting("The framework's disks and logs, where 'framework_conf' does not give them.")
         Optional<FrameworkSettings> framework,
 
+        // It keeps most of the hook's gain with no jar in the service. It is off because the service must first be told
+        // to write
+        // that file. Turn it on where no hook may be loaded, or the hook does not know Spark's version. See
+        // journal/no-jar.md.
+        @Setting(
+                "For a Spark shuffle service [with no hook](no-jar.md): the file in which it logs the blocks that it sends.")
+        Optional<Path> serviceLog,
+
         @Setting(value = "What to do until an operator sets another mode.", byDefault = "active")
         Mode mode,
 

@@ -2,6 +2,7 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.hooks.HookStatus;
+import io.foreflow.agent.hooks.ServiceLog;
 import io.foreflow.agent.scheduler.CacheCounts;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.SchedulerCounts;
@@ -9,12 +10,14 @@ import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.protocol.AgentClient;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code /api/status} answers.
  *
  * @param trial the only applications that the mode applies to, or empty for all
  * @param hooks how many servers are connected through their hooks now
+ * @param serviceLog null unless the agent goes by the shuffle service's log
  * @param problem why {@code /health} fails, or empty
  * @param certificateExpiry in seconds since 1970, or 0 without TLS
  * @param holdLongestS the longest that a request has been held in about the last minute, or is held still
@@ -33,6 +36,7 @@ record AgentStatus(
         int connections,
         int hooks,
         HookStatus hook,
+        ServiceLog.@Nullable Status serviceLog,
         int heldRequests,
         double holdLongestS,
         long holdsExpired,

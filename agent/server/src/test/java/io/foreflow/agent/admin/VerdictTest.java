@@ -11,8 +11,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class VerdictTest {
     private static final long MB = 1_000_000;
-    private static final Summary CACHED = new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, List.of());
-    private static final Summary SEEKING = new Summary(4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, List.of());
+    private static final Summary CACHED = new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, List.of(), false);
+    private static final Summary SEEKING =
+            new Summary(4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, List.of(), false);
 
     @ParameterizedTest
     @CsvSource({
@@ -27,8 +28,8 @@ class VerdictTest {
     })
     void goesByWhatTheDisksRead(
             long fetchedMb, long readMb, double waitS, long rateMb, double quietShare, String verdict) {
-        Summary seen =
-                new Summary(fetchedMb * MB, 0, 100, waitS, 0, readMb * MB, rateMb * MB, 1, quietShare, List.of());
+        Summary seen = new Summary(
+                fetchedMb * MB, 0, 100, waitS, 0, readMb * MB, rateMb * MB, 1, quietShare, List.of(), false);
 
         assertThat(Verdict.of(Map.of("a", seen))).last().asString().contains(verdict);
     }
@@ -40,7 +41,7 @@ class VerdictTest {
 
     @Test
     void judgesByTheSlowHostThoughAFastOneWasWaitedForLonger() {
-        Summary flash = new Summary(40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, List.of());
+        Summary flash = new Summary(40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, List.of(), false);
 
         assertThat(said(Map.of("a", CACHED, "b", SEEKING, "c", flash)))
                 .contains(
@@ -49,18 +50,26 @@ class VerdictTest {
 
     @Test
     void doesNotJudgeByAHostThatServedNextToNothing() {
-        Summary scanning = new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, List.of());
+        Summary scanning = new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, List.of(), false);
 
         assertThat(said(Map.of("a", CACHED, "b", scanning))).contains("served from memory");
     }
 
     @Test
     void saysWhatItLeftOut() {
-        Summary zfs = new Summary(4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, List.of("/tank"));
+        Summary zfs = new Summary(4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, List.of("/tank"), false);
 
         assertThat(said(Map.of("a", zfs)))
                 .contains("900 MB that they could not match", "/tank on a", "Verdict: none.")
                 .doesNotContain("do not adopt");
+    }
+
+    @Test
+    void saysThatALogShowsNoWaits() {
+        Summary logged = new Summary(4000 * MB, 0, 100, 50, 0, 2000 * MB, 40 * MB, 1, 0, List.of(), true);
+
+        assertThat(said(Map.of("a", logged))).contains("shows no waits", "try active");
+        assertThat(said(Map.of("a", SEEKING))).doesNotContain("shows no waits");
     }
 
     private static String said(Map<String, Summary> byHost) {

@@ -171,6 +171,15 @@ class DoctorTest {
     }
 
     @Test
+    void namesWhatFollowingTheServicesLogLacks() throws IOException {
+        assertThat(problems("service_log: sent.log\nframework: {disks: [disk]}").toString())
+                .contains("FAIL without the executors' logs", "sent.log, is not there");
+
+        host.write("sent.log", "");
+        assertProblems("service_log: sent.log");
+    }
+
+    @Test
     void namesASharedAddressAndFilesThatTheAgentCannotUse() throws IOException {
         host.write("topology.yaml", """
                 uplink: 1Gbit/s

@@ -59,7 +59,7 @@ class ObservationTest {
         }
 
         assertThat(observation.summary())
-                .isEqualTo(new Observation.Summary(200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, List.of()));
+                .isEqualTo(new Observation.Summary(200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, List.of(), false));
     }
 
     @Test
@@ -73,12 +73,23 @@ class ObservationTest {
     }
 
     @Test
+    void allReadingCountsAsAWaitIfFetchesAreKnownOnlyOnceTheyHaveEnded() {
+        observation.tick(false, true);
+        pass(0, 0, 0);
+        ask(0).ended(MB, false, 0);
+        pass(1, 20 * MB, 900);
+
+        assertThat(observation.summary().diskWaitS()).isEqualTo(0.9);
+        assertThat(observation.summary().untimed()).isTrue();
+    }
+
+    @Test
     void countsNeitherBytesNorTimeOfOtherModes() {
         ask(0).ended(40 * MB, false, S);
         pass(1, 40 * MB, 1000);
         Observation.Summary observed = observation.summary();
 
-        observation.tick(false);
+        observation.tick(false, false);
         ask(1).ended(700 * MB, false, 2 * S);
         pass(1, 700 * MB, 1000);
 

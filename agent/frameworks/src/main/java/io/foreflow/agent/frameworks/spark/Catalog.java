@@ -1,5 +1,6 @@
 package io.foreflow.agent.frameworks.spark;
 
+import io.foreflow.agent.frameworks.Recent;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.Limit;
 import io.foreflow.agent.frameworks.files.Part;
@@ -36,6 +37,7 @@ final class Catalog {
 
     private static final int AWAITING_SEARCH_MAX = 1024;
     private static final int STORES_MAX = 16_384;
+    private static final int DIRECTORIES_MAX = 16_384;
     private static final int BARE_STORES_MAX = 1024;
 
     private record Holder(Path directory, Volume disk) {}
@@ -80,6 +82,7 @@ final class Catalog {
     private final Deployment deployment;
     private final Function<ExecutorId, Store> newStore;
     private final Map<ExecutorId, Store> stores = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<Path, ExecutorId> executorsByDirectory = new Recent<>(DIRECTORIES_MAX);
     private boolean watching;
 
     Catalog(Deployment deployment, Function<ExecutorId, Store> newStore) {
@@ -134,6 +137,11 @@ final class Catalog {
         }
         // The request has overtaken the watcher, or nobody is watching these directories.
         readFiles(call, () -> search(call, () -> readFiles(call, call::answer)));
+    }
+
+    /** The executor that is known to have this {@code blockmgr-*} directory. */
+    Optional<ExecutorId> executorAt(Path directory) {
+        return Optional.ofNullable(executorsByDirectory.get(directory));
     }
 
     int countOutputs() {
@@ -242,6 +250,7 @@ final class Catalog {
 
     private void claim(Store store, Holder holder) {
         if (!store.isClosed()) {
+            executorsByDirectory.put(holder.directory(), store.executor);
             store.directories.putIfAbsent(holder.directory(), holder.disk());
             if (watching) {
                 store.watch(this::drop);

@@ -13,6 +13,7 @@ import io.foreflow.common.plan.Observer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Watches Apache Spark 3.5 and 4 through its index files, its executors' logs and the calls to its shuffle servers. */
@@ -23,6 +24,7 @@ public final class SparkAdapter implements Adapter {
     private final Catalog catalog;
     private final Applications applications;
     private final SparkCalls calls;
+    private final Map<String, Calls> callsByFramework;
 
     public SparkAdapter(Deployment deployment, Observer observer) {
         this.deployment = deployment;
@@ -31,6 +33,7 @@ public final class SparkAdapter implements Adapter {
         this.catalog = new Catalog(
                 deployment, executor -> new Store(executor, applications, shuffles, deployment.quota(), observer));
         this.calls = new SparkCalls(deployment, catalog, applications, shuffles);
+        this.callsByFramework = Map.of("spark", calls, SentLines.FRAMEWORK, new SentLines(catalog, calls::opening));
     }
 
     @Override
@@ -53,7 +56,7 @@ public final class SparkAdapter implements Adapter {
 
     @Override
     public Optional<Calls> callsOf(String framework) {
-        return framework.equals("spark") ? Optional.of(calls) : Optional.empty();
+        return Optional.ofNullable(callsByFramework.get(framework));
     }
 
     @Override

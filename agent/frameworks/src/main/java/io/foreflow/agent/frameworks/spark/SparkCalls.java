@@ -64,6 +64,11 @@ final class SparkCalls implements Calls {
         return unresolvedBlocks;
     }
 
+    /** Of a call that the shuffle service itself has told of. */
+    Opening opening(Call.Open open) {
+        return new SparkOpening(open, OptionalInt.empty());
+    }
+
     /** A call's blocks are all one executor's, so one of its directories speaks for them. */
     private void ownerOf(Block block, Consumer<OptionalInt> then) {
         Path subdirectory = Objects.requireNonNull(

@@ -1,5 +1,6 @@
 package io.foreflow.agent.frameworks.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.Adapter;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SparkCallsTest implements Observer {
     private static final ExecutorId EXECUTOR = new ExecutorId("app", "1");
@@ -87,6 +90,30 @@ class SparkCallsTest implements Observer {
         calls.opening(SECOND_BLOCK, OptionalInt.empty()).orElseThrow().recall(blocks::addAll);
 
         assertThat(blocks).singleElement().matches(block -> !block.output().isFetchedThroughAgent());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 20, 1, 2, /10.0.0.7", "0, 10, 0, 1, w7/10.0.0.7", "0, 30, 0, 2, /[fd00:0:0:0:0:0:0:7]"})
+    void aLineOfTheServicesLogNamesItsBlock(int offset, int length, int first, int end, String client) {
+        Path directory = disk.resolve("blockmgr-a");
+        Path file = new BlockPaths(1, BlockPaths.DEFAULT_SUBDIRECTORIES).resolve(directory, "shuffle_0_7_0.data");
+        byte[] call = SentLines.parse(
+                        "TRACE Sent result ChunkFetchSuccess[streamChunkId=StreamChunkId[streamId=1,chunkIndex=0],"
+                                + "buffer=FileSegmentManagedBuffer[file=%s,offset=%d,length=%d]] to client %s:4000"
+                                        .formatted(file, offset, length, client))
+                .orElseThrow()
+                .call()
+                .getBytes(UTF_8);
+        Calls lines = adapter.callsOf(SentLines.FRAMEWORK).orElseThrow();
+        assertThat(lines.opening(call, OptionalInt.empty()))
+                .as("nothing has said whose it is")
+                .isEmpty();
+
+        calls.accepted(Wire.register(EXECUTOR, List.of(directory)));
+        List<Block> blocks = new ArrayList<>();
+        lines.opening(call, OptionalInt.empty()).orElseThrow().resolve(blocks::addAll);
+
+        assertThat(blocks).singleElement().returns(first, Block::firstPartition).returns(end, Block::endPartition);
     }
 
     @Test
