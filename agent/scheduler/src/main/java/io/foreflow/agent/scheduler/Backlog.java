@@ -26,7 +26,7 @@ final class Backlog {
         final Set<Read> reads = new ReferenceLinkedOpenHashSet<>(1);
 
         void add(Read read, int sign) {
-            bytes += sign * read.turnBytes;
+            bytes += sign * read.sizeBytes;
             seeks += sign * read.turnSeeks;
         }
     }
@@ -83,7 +83,7 @@ final class Backlog {
         if ((double) (nowNanos - oldest.arrivedNanos) + nanos() <= limitNanos) {
             return false;
         }
-        long bytes = -oldest.turnBytes;
+        long bytes = -oldest.sizeBytes;
         long seeks = 0;
         for (Long2ObjectMap.Entry<Work> second : bySecond.subMap(
                         secondOf(oldest), Math.floorDiv(untilNanos, SECOND_NANOS) + 1)

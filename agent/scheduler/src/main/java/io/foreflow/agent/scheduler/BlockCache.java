@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.ToLongFunction;
 
 /**
  * The one book of what has been read ahead: which blocks take memory, which loads are in flight, and what is dropped.
@@ -46,6 +45,7 @@ final class BlockCache {
     private final Set<CacheRead> inFlight = new ReferenceLinkedOpenHashSet<>();
 
     private long heldBytes;
+    private long windowBytes;
     private long heldBlocks;
     private long earlyBytes;
     private long loadingBytes;
@@ -73,15 +73,6 @@ final class BlockCache {
                 : Math.min(memoryBytes, (long) ((double) heldBytes / heldBlocks * HELD_BLOCKS_MAX));
     }
 
-    boolean queuesLoads() {
-        return actions.queuesLoads();
-    }
-
-    /** Whether some reducers read the file themselves, through the same page cache and where they cannot be held. */
-    boolean isReadDirectly(LocalOutput output) {
-        return queuesLoads() && !output.file.isFetchedByOwnHost();
-    }
-
     /** Whether all that is being read ahead fits twice over. */
     private boolean hasRoomToSpare() {
         return 2 * inventory.liveBytes() <= capacityBytes();
@@ -107,7 +98,16 @@ final class BlockCache {
     }
 
     long freeBytes() {
-        return capacityBytes() - heldBytes;
+        return capacityBytes() - heldBytes - windowBytes;
+    }
+
+    /** The memory that {@link LongReads} has promised to its blocks. */
+    long windowBytes() {
+        return windowBytes;
+    }
+
+    void addWindowBytes(long bytes) {
+        windowBytes += bytes;
     }
 
     /** Of the held bytes, those whose reducers have not been seen. */
@@ -194,8 +194,8 @@ final class BlockCache {
         return blocks == null ? from : blocks.held.nextClearBit(blocks.done.nextClearBit(from));
     }
 
-    /** Starts to read a range that fits, and of which nothing is held. */
-    CacheRead load(LocalOutput output, Block range, long nowNanos) {
+    /** Enters a range that is about to be read, which fits, and of which nothing is held. */
+    CacheRead load(LocalOutput output, Block range) {
         int first = range.firstPartition();
         int end = range.endPartition();
         if (holdsAny(output, first, end)) {
@@ -208,13 +208,11 @@ final class BlockCache {
         for (int partition = first; partition < end; partition++) {
             charge(output, partition, output.sizeBytes(partition));
         }
-        CacheRead load = new CacheRead(output, range, nowNanos);
+        CacheRead load = new CacheRead(output, range);
         inFlight.add(load);
         loadingBytes += load.sizeBytes;
         budget.spend(Budget.ACTION_STEPS + end - first);
-        Load handle = new Load(range);
-        handle.state = load;
-        actions.load(handle);
+
         return load;
     }
 
@@ -302,9 +300,6 @@ final class BlockCache {
             if (isLoaded(blocks, at) && test.test(at) && !output.isAskedFor(at)) {
                 usedBytes += free(output, at, at + 1, partition -> true);
                 (output.shuffle.seen.get(at) ? blocks.left : blocks.leftEarly).set(at);
-                if (!queuesLoads()) {
-                    drops.drop(output, at, at + 1);
-                }
             }
         }
     }
@@ -319,15 +314,6 @@ final class BlockCache {
     boolean isLoadingAny(LocalOutput output, int first, int end) {
         int partition = output.blocks == null ? -1 : output.blocks.loading.nextSetBit(first);
         return partition >= 0 && partition < end;
-    }
-
-    /** The loads that have been in flight for longer than they may. */
-    List<CacheRead> loadsPast(ToLongFunction<CacheRead> limitNanos, long nowNanos) {
-        return inFlight.isEmpty()
-                ? List.of()
-                : inFlight.stream()
-                        .filter(load -> nowNanos - load.startedNanos >= limitNanos.applyAsLong(load))
-                        .toList();
     }
 
     /** Marks the reducers of these partitions, of which none has been seen, as started. */
@@ -359,6 +345,11 @@ final class BlockCache {
                 marks.clear(first, Integer.MAX_VALUE);
             }
         }
+    }
+
+    /** Until they are next {@linkplain #setDone set}, these blocks are neither loaded nor dropped. */
+    void leaveAlone(LocalOutput output, int first, int end) {
+        Blocks.of(output).left.set(first, end);
     }
 
     /** Whether these blocks are still to be read. */

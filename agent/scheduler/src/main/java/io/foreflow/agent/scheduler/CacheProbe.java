@@ -33,7 +33,7 @@ final class CacheProbe {
     /** Some of this file is about to be read. */
     void check(LocalOutput output, long nowNanos) {
         long passedNanos = Math.abs(nowNanos - startedNanos);
-        if (passedNanos < INTERVAL_NANOS || !cache.queuesLoads() || !cache.seemsAllCached() || output.removed) {
+        if (passedNanos < INTERVAL_NANOS || !cache.seemsAllCached() || output.removed) {
             return;
         }
         if (inFlight == null) {

@@ -6,12 +6,10 @@ import io.foreflow.common.model.Block;
 final class CacheRead extends DiskStream {
     final int first;
     final int end;
-    final long startedNanos;
 
-    CacheRead(LocalOutput output, Block range, long nowNanos) {
+    CacheRead(LocalOutput output, Block range) {
         super(output, range.sizeBytes(), true);
         this.first = range.firstPartition();
         this.end = range.endPartition();
-        this.startedNanos = nowNanos;
     }
 }

@@ -47,7 +47,6 @@ final class Chores {
 
         AGE_SHUFFLES(Topic.HOST),
         AGE_LOADS(Topic.HOST),
-        AGE_BUNDLES(Topic.HOST),
         REVISE_FETCHES(Topic.HOST),
         MAKE_ROOM(Topic.HOST),
         DROP_SERVED(Topic.HOST),

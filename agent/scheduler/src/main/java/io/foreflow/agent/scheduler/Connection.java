@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One socket to the shuffle server, which answers its requests one at a time. The caller makes one for each socket, and
@@ -43,8 +43,9 @@ public class Connection {
     /** When its client last had what restarts its timeout, or began to wait. */
     long progressedNanos;
 
-    /** The fetches that {@link QuietConnections} has chosen since. */
-    List<Read> keepAlives = List.of();
+    /** The fetch that {@link QuietConnections} has chosen since. */
+    @Nullable
+    Read keepAlive;
 
     /** When the fetch that was released last had arrived. */
     private long releasedArrivalNanos;

@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class DiskGate {
     /** Carries out the gate's decisions. */
     interface Valve {
-        /**
-         * The disk can take another stream, and this fetch is next if one is due. Returns whether anything has changed:
-         * that a stream was {@linkplain DiskGate#run begun}, or the fetch {@linkplain DiskQueue#remove withdrawn}.
-         */
-        boolean use(int disk, @Nullable Read waiter, long nowNanos);
+        /** The kernel's queue can take another read, and this fetch is next if one is due. Returns whether one was queued. */
+        boolean load(DiskGate gate, @Nullable Read waiter, long nowNanos);
+
+        /** The disk can take another stream. Returns whether the fetch was released, for the server to read. */
+        boolean stream(Read waiter, long nowNanos);
 
         /** The fetch's effective priority, or whether it yields, may have changed. */
         void adjust(Read read);
@@ -32,11 +32,17 @@ final class DiskGate {
     /** Even a disk with too many streams gives this part of its rate. */
     private static final double COLLAPSED_SHARE = 0.25;
 
-    /** Where loads share the disk they hold nobody up, but one that nobody wants any more cannot be called back. */
-    private static final long SHARED_LOAD_MAX_NANOS = 4_000_000_000L;
-
     /** For how long a fetch waits behind streams that are not using the disk. */
     private static final long UNUSED_NANOS = 2_000_000_000L;
+
+    /** A disk is given another load while it has less than this many seeks' worth in flight, so that it never runs dry. */
+    private static final int DEPTH_SEEKS = 8;
+
+    /** More short ones would be chosen before their neighbours' reducers have started. */
+    private static final int DEPTH_LOADS = 4;
+
+    /** Before even those that are overdue. */
+    private static final long KEEP_ALIVE_RANK = -2;
 
     final DiskQueue queue;
     /** Most urgent first, as of the last decision. */
@@ -49,18 +55,16 @@ final class DiskGate {
     private final Stalls stalls;
     private final Pacing pacing;
     private final Valve valve;
+    private final long seekBytes;
     private final boolean firstCome;
     /** A limit that was told is never exceeded. */
     private final boolean mayOverfill;
 
-    /** The kernel takes loads one after the other, so together they are one stream. */
-    private final boolean queuesLoads;
-
     /** Enough for one stream beside the slow readers, so that they cannot idle a disk that has learnt a low limit. */
     private int placesPastSlowReaders;
 
-    /** Kept for requests that will come to this disk after other blocks. See {@link BundleAdmission}. */
-    int reservedPlaces;
+    /** Their further runs need no turn, so the kernel's queue keeps its place meanwhile. */
+    int unfinishedLongReads;
 
     private int loads;
     private long loadingBytes;
@@ -87,7 +91,6 @@ final class DiskGate {
             double nicBytesPerSecond,
             HostScheduler.Actions actions,
             Valve valve) {
-        this.queuesLoads = actions.queuesLoads();
         this.kernel = new KernelQueue(settings.largeFetch().bytes(), () -> actions.deviceBytes(disk));
         this.disk = disk;
         this.profile = new DiskProfile(
@@ -100,6 +103,7 @@ final class DiskGate {
         this.stalls = new Stalls(
                 firstCome ? 1 : CRAWL_FETCHES_PER_SECOND * settings.largeFetch().bytes(), !mayOverfill);
         this.valve = valve;
+        this.seekBytes = settings.largeFetch().bytes();
         this.queue = new DiskQueue(profile, settings.largeFetch().bytes(), firstCome);
         this.pacing = new Pacing(running, stalls, valve);
     }
@@ -155,7 +159,7 @@ final class DiskGate {
         }
     }
 
-    void loadEnded(CacheRead load, Load.Outcome outcome, long nowNanos) {
+    void loadEnded(DiskStream load, Load.Outcome outcome, long nowNanos) {
         loads--;
         loadingBytes -= load.sizeBytes;
         loadFailed |= outcome == Load.Outcome.FAILED;
@@ -172,6 +176,8 @@ final class DiskGate {
     void tick(double linkShareBytesPerSecond, long nowNanos) {
         queue.linkBytesPerSecond = linkShareBytesPerSecond;
         queue.flowingBytes = running.stream()
+                .map(stream -> stream instanceof ReadOn run && run.read != null ? run.read : stream)
+                .distinct()
                 .mapToLong(stream -> stream instanceof Read read && !read.heldBack ? read.remainingBytes() : 0)
                 .sum();
         loadFailed = false;
@@ -195,30 +201,53 @@ final class DiskGate {
         return loadingBytes;
     }
 
-    int loads() {
-        return loads;
-    }
-
     boolean takesAnotherLoad() {
-        return !queuesLoads || kernel.hasRoom(loads, loadingBytes);
+        return kernel.hasRoom(loads, loadingBytes);
     }
 
     long runBytes() {
-        return queuesLoads ? kernel.runBytes() : Long.MAX_VALUE;
+        return kernel.runBytes();
     }
 
     /** As much of a proposed range as may be read in one piece, which may be none. */
     @Nullable
     Block cut(@Nullable Block range) {
-        if (range == null || queuesLoads) {
-            return range == null ? null : kernel.cut(range);
-        }
-        return profile.nanosFor(range.sizeBytes(), 0) <= SHARED_LOAD_MAX_NANOS ? range : null;
+        return range == null ? null : kernel.cut(range);
     }
 
-    /** Whether there is a place for a stream that no fetch waits for, and no fetch is using the disk. */
-    boolean hasSpareTurn() {
-        return !any(stream -> stream instanceof Read && !stream.heldBack) && takenPlaces() < places(true);
+    /** The rank that a fetch lends to the loads that are made in its turn. */
+    static long urgencyOf(@Nullable Read waiter) {
+        return waiter == null ? Long.MAX_VALUE : waiter.keepsAlive ? KEEP_ALIVE_RANK : Pacing.rankOf(waiter);
+    }
+
+    /** Begins a load, or else a stream, unless the disk has enough to do that is as urgent. Returns whether it has. */
+    private boolean giveTurn(@Nullable Read next, long nowNanos) {
+        long urgency = urgencyOf(next);
+        long queuedBytes = 0;
+        int streams = 0;
+        boolean isOneFlowing = false;
+        for (int i = 0; i < running.size(); i++) {
+            DiskStream stream = running.get(i);
+            if (!(stream instanceof Read)) { // However short two runs of a long block are, more will follow them.
+                long leastBytes = DEPTH_SEEKS * seekBytes / (stream instanceof ReadOn ? 2 : DEPTH_LOADS);
+                queuedBytes += stream.rank <= urgency ? Math.max(leastBytes, stream.sizeBytes) : 0;
+            } else if (takesPlace(stream)) {
+                streams++;
+                isOneFlowing |= !stream.heldBack && Pacing.rankOf(stream) <= urgency;
+            }
+        }
+        if (queuedBytes >= DEPTH_SEEKS * seekBytes
+                || ((queuedBytes > 0 || hasStoodStill(UNUSED_NANOS, nowNanos)) && !takesAnotherLoad())) {
+            return false;
+        }
+        if (next != null && admits(next, nowNanos)) {
+            return serve(next, nowNanos);
+        }
+        return !isOneFlowing && streams < places(true) && valve.load(this, next, nowNanos);
+    }
+
+    private boolean serve(Read waiter, long nowNanos) {
+        return valve.load(this, waiter, nowNanos) || valve.stream(waiter, nowNanos);
     }
 
     void forEachReleased(Consumer<Read> action) {
@@ -249,17 +278,19 @@ final class DiskGate {
     }
 
     void decide(long nowNanos) {
-        meter.account(loadingBytes(), any(stream -> stream instanceof Read), nowNanos);
+        meter.account(loads, loadingBytes(), any(stream -> stream instanceof Read), nowNanos);
         Read next = queue.next(nowNanos);
         if (next != null && nowNanos - next.arrivedNanos > Deadlines.OVERDUE_NANOS) {
             overdueTicks = 2;
         }
-        while ((next == null ? hasSpareTurn() : admits(next, nowNanos)) && valve.use(disk, next, nowNanos)) {
+        // A huge block that finds the queue full keeps no more urgent fetch waiting behind it.
+        while (giveTurn(next, nowNanos)
+                || (next != null && !takesAnotherLoad() && giveTurn(queue.mostUrgent(), nowNanos))) {
             next = queue.next(nowNanos);
         }
-        while (next != null && room(next) <= 0 && reservedPlaces == 0) {
+        while (next != null && room(next) <= 0) {
             Read extra = stalls.takeExtraPlace(next, running, queue);
-            if (extra == null || !valve.use(disk, extra, nowNanos)) {
+            if (extra == null || !serve(extra, nowNanos)) {
                 break;
             }
             next = queue.next(nowNanos);
@@ -284,21 +315,18 @@ final class DiskGate {
         int limit = profile.limit();
         for (Read best; running.size() < 2 * limit && (best = queue.mostUrgent()) != null; ) {
             long rank = best.rank;
-            if (running.stream().filter(stream -> stream.rank <= rank).count() >= limit
-                    || !valve.use(disk, best, nowNanos)) {
+            if (running.stream().filter(stream -> stream.rank <= rank).count() >= limit || !serve(best, nowNanos)) {
                 return;
             }
         }
     }
 
     private int room(Read next) {
-        // The request for which a place is kept may be reading another disk for minutes.
-        boolean borrows = mayOverfill && running.isEmpty() && (next.keepsAlive || next.overdue);
-        return borrows ? places(next.large) : places(next.large) - takenPlaces();
+        return places(next.large) - takenPlaces();
     }
 
     private int takenPlaces() {
-        int taken = reservedPlaces;
+        int taken = loads == 0 && unfinishedLongReads > 0 ? 1 : 0;
         for (int i = 0; i < running.size(); i++) {
             taken += takesPlace(running.get(i)) ? 1 : 0;
         }
@@ -306,31 +334,32 @@ final class DiskGate {
     }
 
     private boolean takesPlace(DiskStream stream) {
-        return !standsStill(stream) && !(stream instanceof Read read && read.pastGate);
+        return !standsStill(stream);
     }
 
     /** A fetch that stands still while the disk serves others waits for something else: its reader, or a hung disk. */
     private boolean standsStill(DiskStream stream) {
-        return countsOnlyUse()
+        return mayOverfill
                 && stream instanceof Read read
                 && Math.min(gaveNanos - read.activeNanos, gaveNanos - read.releasedNanos) >= UNUSED_NANOS;
     }
 
-    /** An emulated disk slows with every open stream, but one behind the page cache only with those that read. */
-    private boolean countsOnlyUse() {
-        return queuesLoads && mayOverfill;
-    }
-
     private boolean isSilent(long nowNanos) {
-        return countsOnlyUse() && nowNanos - activeNanos >= silenceNanos;
+        return mayOverfill && nowNanos - activeNanos >= silenceNanos;
     }
 
-    /** Whether the fetch has waited for long enough behind streams that all wait for their readers, or stand still. */
+    /** Whether the fetch has waited for long enough behind streams that stand still, or that may all be passed. */
     private boolean waitsInVain(Read next, long nowNanos) {
-        return countsOnlyUse()
+        return mayOverfill
                 && nowNanos - next.arrivedNanos >= UNUSED_NANOS
                 && loads == 0
-                && (isSilent(nowNanos) || !any(stream -> takesPlace(stream) && !stream.heldBack));
+                && (isSilent(nowNanos) || !any(stream -> takesPlace(stream) && !mayPass(next, stream)));
+    }
+
+    /** Long streams that wait for their readers would collapse the disk when those speed up, so only another job passes them. */
+    private static boolean mayPass(Read next, DiskStream stream) {
+        return stream.heldBack
+                && (!stream.large || (next.output.shuffle != stream.output.shuffle && next.rank < stream.rank));
     }
 
     private int places(boolean forLargeRead) {
@@ -364,12 +393,13 @@ final class DiskGate {
                 || (flowing < profile.width() + 1 && (room > 1 || running.size() < 2 || !profile.isWidthKnown()));
     }
 
+    /** The kernel takes loads one after the other, so together they are one stream. */
     private int measuredStreams() {
         int still = 0;
-        for (int i = 0; queuesLoads && i < running.size(); i++) {
+        for (int i = 0; i < running.size(); i++) {
             still += standsStill(running.get(i)) ? 1 : 0;
         }
-        return running.size() - still - (queuesLoads ? Math.max(0, loads - 1) : 0);
+        return running.size() - still - Math.max(0, loads - 1);
     }
 
     boolean isBusy() {

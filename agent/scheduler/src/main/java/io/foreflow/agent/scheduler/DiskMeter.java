@@ -45,6 +45,8 @@ final class DiskMeter {
     /** Fetches have just told their progress, which they may do late. */
     private boolean reported;
 
+    private boolean loadJustEnded;
+
     // Totals, for operators.
     long reads;
     long readBytes;
@@ -69,7 +71,8 @@ final class DiskMeter {
             reads++;
             readBytes += stream.sizeBytes;
             sampleReads++;
-            bytes += stream instanceof CacheRead ? stream.sizeBytes : 0;
+            loadJustEnded = !(stream instanceof Read);
+            bytes += stream instanceof Read ? 0 : stream.sizeBytes;
         }
     }
 
@@ -84,9 +87,12 @@ final class DiskMeter {
      *
      * @param loadingBytes the size of the open loads, which tell no progress
      */
-    void account(long loadingBytes, boolean hasFetches, long nowNanos) {
+    void account(int loads, long loadingBytes, boolean hasFetches, long nowNanos) {
+        // The disk has only just come to a load that was alone behind another.
+        boolean hasJustBegun = loads == 1 && !hasFetches && loadJustEnded;
+        loadJustEnded = false;
         elapse(nowNanos);
-        if (isRipe(nanos) && (reported || !hasFetches) && loadingBytes <= bytes / 8) {
+        if (isRipe(nanos) && (reported || !hasFetches) && loadingBytes <= bytes / (hasJustBegun ? 2 : 8)) {
             profile.learn(new Sample(nanos, bytes, sampleReads, streamNanos / nanos, saturatedNanos, waitedNanos));
             nanos = bytes = saturatedNanos = waitedNanos = sampleReads = 0;
             streamNanos = 0;

@@ -285,7 +285,7 @@ final class DiskProfile {
         // proof.
         if (limit <= Math.max(harmless, FIRST_LIMIT) || (bold && (seekless || harmless > ROOMY_STREAMS))) {
             collapsedAt += retry ? 1 : 0;
-            limit = Math.min(LIMIT_MAX, bold ? 2 * limit : limit + 1);
+            limit = Math.min(LIMIT_MAX, bold ? 2 * limit : limit + 1 + (isRoomy() ? limit / 10 : 0));
         }
         starvedNanos = starvedReads = 0;
     }

@@ -33,7 +33,7 @@ final class DiskQueue {
     private final NavigableSet<Read> unbraked = new TreeSet<>(BY_URGENCY);
     private final NavigableSet<Read> braked = new TreeSet<>(Read.BY_ARRIVAL);
 
-    /** The waiters' work. The order goes by this, or it would be first come whenever connections have much behind them. */
+    /** The waiters' work. Between tiers the order goes by this alone, or a flood's connections would make it first come. */
     private final Backlog waiting;
 
     /** The waiters' work, and that of the misses that wait for their connections. */
@@ -133,11 +133,17 @@ final class DiskQueue {
     }
 
     private boolean makesOverdue(Read best, Read oldest, long nowNanos) {
+        return keepsWaiting(waiting, Deadlines.OVERDUE_NANOS, best, oldest, nowNanos)
+                || (oldest.tier() == best.tier()
+                        && keepsWaiting(misses, Deadlines.OVERDUE_WITH_STREAMS_NANOS, best, oldest, nowNanos));
+    }
+
+    private boolean keepsWaiting(Backlog backlog, long waitNanos, Read best, Read oldest, long nowNanos) {
         // Open streams share the disk with the waiters, for as long as either last.
-        double limitNanos = Deadlines.OVERDUE_NANOS - Math.min(nanosFor(flowingBytes, 0), waiting.nanos());
+        double limitNanos = (double) waitNanos - Math.min(nanosFor(flowingBytes, 0), backlog.nanos());
         return best == oldest
-                ? waiting.keepsWaiting(oldest, nowNanos, limitNanos, nowNanos)
-                : waiting.keepsWaiting(oldest, best.arrivedNanos, limitNanos - nanosFor(best.turnBytes, 1), nowNanos);
+                ? backlog.keepsWaiting(oldest, nowNanos, limitNanos, nowNanos)
+                : backlog.keepsWaiting(oldest, best.arrivedNanos, limitNanos - nanosFor(best.sizeBytes, 1), nowNanos);
     }
 
     /** While another tier waits, the first spends its own turns on its oldest, which would otherwise take the other's. */

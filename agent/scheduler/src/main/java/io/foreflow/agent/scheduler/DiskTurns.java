@@ -2,13 +2,10 @@ package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Spends each turn that a disk's gate offers: on a load that a policy proposes, or else on the fetch that is next. */
 final class DiskTurns implements DiskGate.Valve {
-    /** A disk is given another load while it has less than this many seeks' worth in flight, so that it never runs dry. */
-    private static final int DEPTH_SEEKS = 8;
 
     /** How many seeks' worth may wait in the kernel's queue before only running reducers may add to it. */
     private static final int QUEUE_SEEKS = 16;
@@ -20,17 +17,14 @@ final class DiskTurns implements DiskGate.Valve {
     final ReadAhead readAhead;
     final Steerer steerer;
     final Fetches fetches;
-    final PerDisk<LongReads> longReads;
+    final Loads loads;
 
     private final ShortRuns shortRuns;
     private final BlockCache cache;
     private final Guide guide;
     private final Inventory inventory;
     private final long seekBytes;
-    private final long depthBytes;
     private long cacheVersion;
-
-    long loadsExpired;
 
     DiskTurns(
             SchedulerSettings settings,
@@ -45,37 +39,35 @@ final class DiskTurns implements DiskGate.Valve {
         gates = new Gates(settings, nicBytesPerSecond, actions, inventory, this);
         readAhead = new ReadAhead(settings, cache, inventory, guide, gates);
         steerer = new Steerer(actions, gates, guide, cache.chores);
-        longReads = new PerDisk<>(disk -> new LongReads(
-                actions, cache, gates.of(disk).kernel, settings.largeFetch().bytes()));
+        loads = new Loads(
+                actions,
+                cache,
+                readAhead.evictions,
+                gates,
+                settings.largeFetch().bytes(),
+                this::reroute);
+        LongReads longReads = new LongReads(
+                loads, cache, readAhead.evictions, gates, settings.largeFetch().bytes());
         fetches = new Fetches(settings, actions, cache, guide, gates, readAhead, steerer, longReads);
         seekBytes = settings.largeFetch().bytes();
         shortRuns = new ShortRuns(cache, gates, seekBytes);
-        depthBytes = DEPTH_SEEKS * seekBytes;
     }
 
     /** Returns whether it has left something undone, for lack of budget. */
     boolean advance(long nowNanos) {
-        fetches.holdArrivals(nowNanos);
+        fetches.lookAtQuietConnections(nowNanos);
         if (cacheVersion != cache.version()) {
             cacheVersion = cache.version();
             gates.touchAll();
-            for (int disk = 0; cache.queuesLoads() && disk < gates.all.size(); disk++) {
-                gates.touch(disk);
-            }
         }
         fetches.routeAll(nowNanos);
         for (DiskGate gate; !cache.budget.isSpent() && (gate = gates.takeUndecided()) != null; ) {
             long startSteps = cache.budget.spentSteps();
             long turns = gate.queue.turns;
             cache.budget.spend(1 + gate.streams());
-            if (cache.queuesLoads()) {
-                readLong(gate, nowNanos);
-                fillQueue(gate, nowNanos);
-            }
+            fillQueue(gate, nowNanos);
             gate.decide(nowNanos);
-            if (cache.queuesLoads()) {
-                readLong(gate, nowNanos);
-            }
+
             // A gate that has had a whole budget, and has begun nothing, would do the same again for ever.
             if (cache.budget.isSpent() && (gate.queue.turns != turns || !cache.budget.isWholeSince(startSteps))) {
                 gates.touch(gate.disk);
@@ -89,97 +81,58 @@ final class DiskTurns implements DiskGate.Valve {
         // A fetch that has just become free to move on has not expired.
         fetches.routeAll(nowNanos);
         steerer.tick(nowNanos);
-        for (CacheRead load :
-                cache.loadsPast(load -> Deadlines.loadNanos((double) load.sizeBytes / seekBytes), nowNanos)) {
-            loadsExpired++;
-            loadEnded(load, Load.Outcome.FAILED, nowNanos);
-        }
-        for (int disk = 0; cache.queuesLoads() && disk < gates.all.size(); disk++) {
-            DiskGate gate = gates.of(disk);
-            LongReads reads = longReads.of(disk);
-            loadsExpired += reads.expire(nowNanos);
-            reads.judgeLateness(
-                    Stream.concat(gate.queue.oldest(), blockedOn(disk)).filter(readAhead::isLong),
-                    gate.profile,
-                    nowNanos);
-        }
+        // Before loads expire, so that their gates remember the failure and do not try again.
+        gates.tick(nowNanos);
+        loads.expire(nowNanos);
         fetches.tick(nowNanos);
         readAhead.sweep(nowNanos);
-        gates.tick(nowNanos);
         gates.all.forEach(gate -> shortRuns.judge(gate, nowNanos));
     }
 
-    void loadEnded(CacheRead load, Load.Outcome outcome, long nowNanos) {
-        if (cache.loadEnded(load, outcome)) {
-            gates.touch(load.output.disk).loadEnded(load, outcome, nowNanos);
-            if (outcome != Load.Outcome.FAILED) {
-                readAhead.evictions.loaded(load, nowNanos);
-            }
-            fetches.reroute(load.output, load.first, load.end);
-        }
-    }
-
-    void readOnEnded(ReadOn run, Load.Outcome outcome, long nowNanos) {
-        longReads.of(run.read.output.disk).ended(run, outcome, nowNanos);
-        gates.touch(run.read.output.disk);
+    private void reroute(Read read) {
+        fetches.reroute(read);
     }
 
     @Override
-    public boolean use(int disk, @Nullable Read next, long nowNanos) {
-        if (cache.budget.isSpent()) {
+    public boolean load(DiskGate gate, @Nullable Read waiter, long nowNanos) {
+        if (!readAhead.enabled || cache.budget.isSpent() || gate.loadFailed || (waiter != null && !waiter.vouchedFor)) {
             return false;
         }
-        DiskGate gate = gates.of(disk);
-        // A long fetch waits at the gate, but takes its turn from LongReads.
-        Read waiter = next != null && readAhead.isLong(next) ? oldestShort(gate) : next;
-        if (longReads.of(disk).isOwedTime() && (waiter == null || !(waiter.overdue || waiter.keepsAlive))) {
-            return false;
-        }
-        Block range = gate.loadFailed || (next != null && !next.vouchedFor) ? null : propose(gate, next, nowNanos);
-        if (range != null && mustWait(gate, range)) {
-            return false;
-        } else if (range != null) {
+
+        Block range = propose(gate, waiter, nowNanos);
+        if (range != null) {
             load(range, waiter, nowNanos);
-        } else if (waiter == null) {
+        } else if (!beginBlocked(gate, waiter, nowNanos) && (waiter == null || !loadAsked(waiter, nowNanos))) {
             return false;
-        } else if (!gate.loadFailed
-                && readAhead.loadsFirst(waiter)
-                && fetches.stateOf(waiter) == BlockCache.State.ABSENT) {
-            Block absent = cache.firstAbsent(waiter.output, waiter.firstPartition, waiter.endPartition);
-            if (!gate.takesAnotherLoad()) {
-                return false;
-            } else if (absent.sizeBytes() <= cache.freeBytes()) {
-                loadAsked(absent, waiter, nowNanos);
-            } else if (waiter.large && gate.loadingBytes() > 0) {
-                return false;
-            } else {
-                useUnloaded(waiter, nowNanos);
-            }
-        } else {
-            useUnloaded(waiter, nowNanos);
         }
         fetches.routeAll(nowNanos);
         return true;
+    }
+
+    @Override
+    public boolean stream(Read waiter, long nowNanos) {
+        // Memory may be free by the end of the loads, and the server's short reads would each wait behind them.
+        if (cache.budget.isSpent()
+                || (waiter.large
+                        && (readAhead.loadsFirst(waiter) || (readAhead.isLong(waiter) && !waiter.overdue))
+                        && gates.of(waiter.output.disk).loadingBytes() > 0)) {
+            return false;
+        }
+        fetches.release(waiter, nowNanos);
+        fetches.routeAll(nowNanos);
+        return true;
+    }
+
+    /** Begins a long block that waits for its connection, if it is more urgent than the waiter. */
+    private boolean beginBlocked(DiskGate gate, @Nullable Read waiter, long nowNanos) {
+        Read blocked = readAhead.queued.longBefore(gate.disk, DiskGate.urgencyOf(waiter));
+        return blocked != null && fetches.beginLong(blocked, nowNanos);
     }
 
     private @Nullable Block propose(DiskGate gate, @Nullable Read next, long nowNanos) {
         ReadPolicy policy =
                 readAhead.pays(gate.disk) && shortRuns.areDue(gate, next, nowNanos) ? shortRuns : readAhead::propose;
         return policy.propose(gate.disk, next, nowNanos);
-    }
-
-    private void useUnloaded(Read waiter, long nowNanos) {
-        int disk = waiter.output.disk;
-        Bundle bundle = waiter.bundle;
-        if (bundle != null && bundle.stage == Bundle.Stage.GATHERING) {
-            fetches.givePlace(bundle, disk);
-        } else if (bundle == null || bundle.stage != Bundle.Stage.LOADING) {
-            fetches.release(waiter, nowNanos);
-        } else if (!gates.of(disk).loadFailed && loadMissing(waiter, nowNanos)) {
-            fetches.reroute(waiter);
-        } else {
-            fetches.admitUnloaded(bundle);
-        }
     }
 
     @Override
@@ -196,7 +149,7 @@ final class DiskTurns implements DiskGate.Valve {
         while (!cache.budget.isSpent()
                 && gate.takesAnotherLoad()
                 && !gate.loadFailed
-                && !longReads.of(disk).isOwedTime()
+                && !gate.isTight
                 && !gate.wasOverdueLately()) {
             // A short load takes a seek all the same.
             long queuedSeeks = Math.max(gate.loadingBytes() / seekBytes, gate.streams());
@@ -207,7 +160,7 @@ final class DiskTurns implements DiskGate.Valve {
             LocalOutput output = range == null ? null : inventory.find(range.output());
             if (range == null
                     || output == null
-                    || !readAhead.isQueued(output)
+                    || !inventory.isReadByTasks(output.file)
                     || queuedSeeks * GATHER_NANOS_PER_SEEK > nowNanos - output.shuffle.launches.begunNanos) {
                 return;
             }
@@ -216,60 +169,29 @@ final class DiskTurns implements DiskGate.Valve {
         }
     }
 
-    private void readLong(DiskGate gate, long nowNanos) {
-        LongReads reads = longReads.of(gate.disk);
-        for (Read read; !cache.budget.isSpent() && (read = reads.nextToRelease()) != null; ) {
-            read.pastGate = true;
-            fetches.release(read, nowNanos);
-            fetches.routeAll(nowNanos);
+    /** Returns false if the server is to read the fetch's block, or there is no memory for it. */
+    private boolean loadAsked(Read waiter, long nowNanos) {
+        if (readAhead.isLong(waiter)) {
+            return fetches.beginLong(waiter, nowNanos);
+        } else if (!readAhead.loadsFirst(waiter) || fetches.stateOf(waiter) != BlockCache.State.ABSENT) {
+            return false;
         }
-        reads.fill(gate.queue, () -> blockedOn(gate.disk), readAhead::isLong, nowNanos);
-    }
-
-    /** The oldest large fetches that wait for their connections. */
-    private Stream<Read> blockedOn(int disk) {
-        return readAhead.queued.largeOn(disk).stream().limit(QueuedFetches.CHOICES_MAX);
-    }
-
-    private @Nullable Read oldestShort(DiskGate gate) {
-        return Stream.concat(gate.queue.oldest(), Stream.ofNullable(gate.queue.mostUrgent()))
-                .filter(read -> !readAhead.isLong(read))
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** A long load tells no progress, and so would make a slow test of whether the disk can bear a second stream. */
-    private boolean mustWait(DiskGate gate, Block range) {
-        return gate.loadingBytes() >= depthBytes
-                || !gate.takesAnotherLoad()
-                || (range.sizeBytes() > depthBytes && gate.isBusy() && !gate.profile.isWidthKnown());
-    }
-
-    private boolean loadMissing(Read read, long nowNanos) {
-        Block block = read.block();
-        boolean fits = !cache.holdsAny(read.output, block.firstPartition(), block.endPartition())
-                && !read.output.removed
-                && readAhead.evictions.makeRoomForAsked(read.sizeBytes, nowNanos);
-        if (fits) {
-            loadAsked(block, read, nowNanos);
+        Block absent = cache.firstAbsent(waiter.output, waiter.firstPartition, waiter.endPartition);
+        if (absent.sizeBytes() > cache.freeBytes()) {
+            return false;
         }
-        return fits;
-    }
-
-    /** Another fetch of the same block may have marked it done, and it would then be freed as soon as it arrived. */
-    private void loadAsked(Block range, Read waiter, long nowNanos) {
-        cache.setDone(waiter.output, range.firstPartition(), range.endPartition(), false);
-        load(range, waiter, nowNanos);
+        // Another fetch of the same block may have marked it done, and it would then be freed as soon as it arrived.
+        cache.setDone(waiter.output, absent.firstPartition(), absent.endPartition(), false);
+        load(absent, waiter, nowNanos);
+        return true;
     }
 
     private void load(Block range, @Nullable Read waiter, long nowNanos) {
         LocalOutput output = Objects.requireNonNull(inventory.find(range.output()));
-        CacheRead load = cache.load(output, readAhead.notTooShort(output, range), nowNanos);
-        load.rank = Math.min(
-                guide.rankOf(output.shuffle, range.firstPartition()), waiter == null ? Long.MAX_VALUE : waiter.rank);
-        cache.budget.spend(gates.of(output.disk).streams());
-        gates.of(output.disk).run(load, nowNanos);
-        longReads.of(output.disk).overtakenBy(load);
-        fetches.reroute(output, load.first, load.end);
+        if (waiter != null && waiter.keepsAlive) {
+            gates.of(output.disk).queue.keepAlives.readWith(Math.max(0, range.sizeBytes() - waiter.sizeBytes));
+        }
+        long rank = Math.min(guide.rankOf(output.shuffle, range.firstPartition()), DiskGate.urgencyOf(waiter));
+        loads.load(output, readAhead.notTooShort(output, range), rank, nowNanos);
     }
 }

@@ -79,7 +79,7 @@ final class Drops {
                 from = Math.max(blocks.held.previousSetBit(from), blocks.done.previousClearBit(from - 1)) + 1;
             }
             // The page cache needs no telling while all fits, and a block that is read again then costs nothing.
-            if (!actions.queuesLoads() || !allFits.getAsBoolean()) {
+            if (!allFits.getAsBoolean()) {
                 // A page on the border of two blocks would otherwise stay, and cut a later run into a read for each
                 // block.
                 actions.drop(new Block(
@@ -92,8 +92,7 @@ final class Drops {
     }
 
     private boolean isUnused(LocalOutput output, int partition) {
-        return actions.queuesLoads()
-                && partition >= 0
+        return partition >= 0
                 && partition < output.file.partitions()
                 && !Blocks.of(output).held.get(partition)
                 && !Blocks.isLeft(output, partition)

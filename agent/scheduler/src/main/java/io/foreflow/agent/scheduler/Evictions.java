@@ -88,6 +88,7 @@ final class Evictions {
     }
 
     private final BlockCache cache;
+    private final Inventory inventory;
     private final SpareRuns spareRuns;
 
     /** Loads of which some block may still be held, newest first: the blocks that were read last will be needed last. */
@@ -100,7 +101,8 @@ final class Evictions {
     private final Search forLessMemory = new Search(0);
     private long serials;
 
-    Evictions(BlockCache cache, SpareRuns spareRuns) {
+    Evictions(BlockCache cache, Inventory inventory, SpareRuns spareRuns) {
+        this.inventory = inventory;
         this.spareRuns = spareRuns;
         this.cache = cache;
     }
@@ -143,7 +145,7 @@ final class Evictions {
         LocalOutput output = load.output;
         if (!cache.holdsAny(output, load.first, load.end)) {
             loads.remove(load);
-        } else if (cache.isReadDirectly(output) && nowNanos - load.endedNanos >= PRESUMED_READ_NANOS) {
+        } else if (inventory.isReadByTasks(output.file) && nowNanos - load.endedNanos >= PRESUMED_READ_NANOS) {
             Launches launches = output.shuffle.launches;
             cache.leave(output, load.first, Math.min(load.end, launches.oldFront()), launches::isPresumedRead);
             if (!output.shuffle.split.isEmpty() && nowNanos - load.endedNanos > SPLIT_NANOS) {

@@ -2,7 +2,6 @@ package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering.Basis;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request for one block, as the serving host sees it. Callers extend it with state of their own. */
@@ -25,14 +24,6 @@ public class Fetch {
 
     public final Block block() {
         return block;
-    }
-
-    /**
-     * The fetches that the server goes on to unasked once this one is released, in order. They are requested with it and
-     * are never released.
-     */
-    public List<? extends Fetch> followers() {
-        return List.of();
     }
 
     /** Whether, as it is requested, the server is known to accept such a request. See {@link HostScheduler#vouchedFor}. */

@@ -2,9 +2,6 @@ package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.MapOutput;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -23,8 +20,7 @@ final class Fetches {
     private final Gates gates;
     private final ReadAhead readAhead;
     private final Steerer steerer;
-    private final PerDisk<LongReads> longReads;
-    private final BundleAdmission bundles;
+    private final LongReads longReads;
     private final QuietConnections quiet;
     private final boolean toldLimit;
 
@@ -33,10 +29,9 @@ final class Fetches {
     /** While it owes more, hits would only delay what else comes on it. */
     private final long owedForHitBytes;
 
-    /** In order of arrival. A bundle is here by its first fetch. */
+    /** In order of arrival. */
     private final Set<Read> held = new ReferenceLinkedOpenHashSet<>();
 
-    private final List<Read> arrived = new ArrayList<>();
     private final ReferenceLinkedOpenHashSet<Read> unrouted = new ReferenceLinkedOpenHashSet<>();
     private final Consumer<Read> wake = unrouted::add;
 
@@ -53,7 +48,7 @@ final class Fetches {
             Gates gates,
             ReadAhead readAhead,
             Steerer steerer,
-            PerDisk<LongReads> longReads) {
+            LongReads longReads) {
         this.longReads = longReads;
         this.actions = actions;
         this.cache = cache;
@@ -61,13 +56,12 @@ final class Fetches {
         this.gates = gates;
         this.readAhead = readAhead;
         this.steerer = steerer;
-        bundles = new BundleAdmission(settings, cache, gates, bundle -> unrouted.add(bundle.first()));
         quiet = new QuietConnections(gates, cache.budget, settings.largeFetch().bytes());
         toldLimit = settings.streamsPerDisk().isPresent();
 
         long seekBytes = settings.largeFetch().bytes();
         owedForMissBytes = seekBytes / 2;
-        owedForHitBytes = (cache.queuesLoads() ? 12 : 4) * seekBytes;
+        owedForHitBytes = 12 * seekBytes;
     }
 
     boolean isIdle() {
@@ -81,7 +75,10 @@ final class Fetches {
             quiet.progressed(read.connection, read.arrivedNanos);
         }
         read.output.asked(read);
-        arrived.add(read);
+        held.add(read);
+        read.connection.add(read);
+        quiet.watch(read.connection, read.arrivedNanos);
+        unrouted.add(read);
     }
 
     /** From now on, blocks may be read ahead for it. */
@@ -93,11 +90,7 @@ final class Fetches {
         if (read.stage == Read.Stage.RUNNING) {
             guide.apply(read);
             gates.touch(read.output.disk);
-            readOn(read);
-        } else if (read.bundle != null && read.bundle.first() == read && read.isHeld()) {
-            read.bundle.reads.forEach(this::withdraw);
-            bundles.offer(read.bundle);
-            unrouted.add(read);
+            markDone(read);
         }
     }
 
@@ -119,10 +112,8 @@ final class Fetches {
         read.activeNanos = bytes > 0 ? nowNanos : read.activeNanos;
         if (read.stage == Read.Stage.RUNNING) {
             gates.progressed(read, bytes, nowNanos);
-            if (read.large && readAhead.isQueued(read.output) && read.queuedBytes < read.sizeBytes) {
-                gates.touch(read.output.disk);
-            }
         }
+        longReads.readOn(read, nowNanos);
     }
 
     void ended(Read read, boolean complete, long nowNanos) {
@@ -141,9 +132,7 @@ final class Fetches {
         if (read.stage == Read.Stage.RUNNING) {
             gates.touch(read.output.disk).ended(read, complete, nowNanos);
             read.connection.missEnded();
-            if (cache.queuesLoads()) {
-                read.connection.forEachAtFront(wake);
-            }
+            read.connection.forEachAtFront(wake);
         }
         boolean wasHit = read.stage == Read.Stage.CACHED;
         moveTo(read, Read.Stage.ENDED);
@@ -151,6 +140,7 @@ final class Fetches {
         int first = read.firstPartition;
         int end = read.endPartition;
         output.answered(read);
+        longReads.close(read);
         if (wasReleased && read.vouchedFor && !(wasHit && complete)) {
             cache.evict(output, first, end, partition -> !output.isAskedFor(partition));
         }
@@ -160,10 +150,6 @@ final class Fetches {
             cache.evict(output, first, end, partition -> true);
         } else {
             cache.setDone(output, first, end, false);
-        }
-        if (read.bundle != null) {
-            bundles.changed(read.bundle);
-            unrouted.add(read.bundle.first());
         }
     }
 
@@ -176,17 +162,7 @@ final class Fetches {
         unrouted.add(read);
     }
 
-    /** Call it after each batch of requests, when every block of a request for several has come. */
-    void holdArrivals(long nowNanos) {
-        for (Read read : arrived) {
-            if (read.isHeld() && !read.fetch.followers().isEmpty()) {
-                guide.apply(read);
-                bundles.offer(Bundle.ledBy(read));
-            }
-        }
-        arrived.forEach(this::hold);
-        arrived.clear();
-        bundles.admit(nowNanos);
+    void lookAtQuietConnections(long nowNanos) {
         quiet.look(nowNanos);
     }
 
@@ -204,54 +180,22 @@ final class Fetches {
                 unrouted.add(read);
             }
         }
-        bundles.tick();
-    }
-
-    /** The rest of its blocks cannot be loaded, so the server is to read them. */
-    void admitUnloaded(Bundle bundle) {
-        bundles.leaveToServer(bundle);
-        bundle.reads.forEach(this::withdraw);
-        unrouted.add(bundle.first());
-    }
-
-    /** It keeps the place until it has read its last block there. */
-    void givePlace(Bundle bundle, int disk) {
-        bundle.places.set(disk);
-        bundles.changed(bundle);
-        unrouted.add(bundle.first());
-    }
-
-    private void hold(Read read) {
-        if (read.isHeld() && (read.bundle == null || read.bundle.first() == read)) {
-            held.add(read);
-            read.connection.add(read);
-            quiet.watch(read.connection, read.arrivedNanos);
-            unrouted.add(read);
-        }
     }
 
     /** It leaves some only when the budget is spent. */
     void routeAll(long nowNanos) {
-        for (bundles.admit(nowNanos); !unrouted.isEmpty() && !cache.budget.isSpent(); bundles.admit(nowNanos)) {
+        while (!unrouted.isEmpty() && !cache.budget.isSpent()) {
             cache.budget.spend(1);
-            Read read = unrouted.removeFirst();
-            route(read.bundle == null ? read : read.bundle.first(), nowNanos);
+            route(unrouted.removeFirst(), nowNanos);
         }
     }
 
     private void route(Read read, long nowNanos) {
         if (!read.isHeld()) {
-            if (read.bundle != null) {
-                read.bundle.reads.forEach(this::withdraw);
-            }
             return;
         }
         Connection connection = read.connection;
         boolean isNext = connection.isNextInStream(read);
-        if (read.bundle != null && !(isNext && isReady(read.bundle))) {
-            connection.stand(read, Connection.NO_LINE, wake);
-            return;
-        }
         BlockCache.State state = stateOf(read);
         int line = state == BlockCache.State.LOADED ? Connection.HITS_LINE : read.output.disk;
         boolean isAtFront =
@@ -265,8 +209,6 @@ final class Fetches {
             if (hasTurn) {
                 release(read, nowNanos);
             }
-        } else if (hasTurn && read.bundle != null && read.bundle.places.get(read.output.disk)) {
-            release(read, nowNanos);
         } else {
             moveTo(read, hasTurn ? Read.Stage.WAITING : Read.Stage.BLOCKED);
         }
@@ -275,37 +217,16 @@ final class Fetches {
     private boolean hasRoom(Connection connection, int line) {
         return line == Connection.HITS_LINE
                 ? connection.owedBytes <= owedForHitBytes
-                : connection.owedBytes <= owedForMissBytes
-                        && (!cache.queuesLoads() || connection.takesAnotherMiss(line));
+                : connection.owedBytes <= owedForMissBytes && connection.takesAnotherMiss(line);
     }
 
-    /**
-     * Sends to their gates the blocks that a loading bundle lacks, or one for each disk on which a gathering bundle has no
-     * place. Returns whether its first fetch may go on.
-     */
-    private boolean isReady(Bundle bundle) {
-        boolean gathers = bundle.stage == Bundle.Stage.GATHERING;
-        cache.budget.spend(bundle.reads.size());
-        BitSet askedDisks = new BitSet();
-        boolean ready = true;
-        for (Read read : bundle.reads) {
-            int disk = read.output.disk;
-            boolean needsTurn = read.isHeld() && read.sizeBytes > 0 && !bundle.places.get(disk);
-            BlockCache.State state = needsTurn ? stateOf(read) : BlockCache.State.LOADED;
-            ready &= state == BlockCache.State.LOADED;
-            if ((gathers || bundle.stage == Bundle.Stage.LOADING) && read.isHeld()) {
-                boolean asks = state == BlockCache.State.ABSENT && !(gathers && askedDisks.get(disk));
-                moveTo(read, asks ? Read.Stage.WAITING : Read.Stage.QUEUED);
-                askedDisks.set(disk, asks || askedDisks.get(disk));
-            }
+    /** Returns false if there is no memory to read its block while it is sent. */
+    boolean beginLong(Read read, long nowNanos) {
+        boolean begun = longReads.begin(read, nowNanos);
+        if (begun) {
+            route(read, nowNanos);
         }
-        if (ready && bundle.stage != Bundle.Stage.ADMITTED) {
-            bundle.stage = Bundle.Stage.ADMITTED;
-            if (gathers) {
-                bundles.changed(bundle);
-            }
-        }
-        return bundle.stage == Bundle.Stage.ADMITTED;
+        return begun;
     }
 
     void release(Read read, long nowNanos) {
@@ -325,26 +246,19 @@ final class Fetches {
         if (!hit) {
             gates.touch(read.output.disk).run(read, nowNanos);
             if (read.vouchedFor) {
-                readOn(read);
+                markDone(read);
             }
         } else {
-            read.fetch.wasReadAhead = true;
+            read.fetch.wasReadAhead = read.window == null;
             cache.refresh(read.output, read.firstPartition, nowNanos);
             steerer.sendingFromCache(read);
         }
-        if (read.bundle != null) {
-            bundles.changed(read.bundle);
-            unrouted.add(read);
-        }
     }
 
-    /** The server is reading it from the disk. */
-    private void readOn(Read read) {
+    /** It is being read from the disk, so no policy is to load it. */
+    private void markDone(Read read) {
         if (read.output.shuffle.live) {
             cache.setDone(read.output, read.firstPartition, read.endPartition, true);
-        }
-        if (read.large && readAhead.isQueued(read.output)) {
-            longReads.of(read.output.disk).released(read);
         }
     }
 
@@ -355,12 +269,6 @@ final class Fetches {
             if (!read.connection.holdsAny()) {
                 quiet.forget(read.connection);
             }
-        }
-    }
-
-    private void withdraw(Read read) {
-        if (read.isHeld()) {
-            moveTo(read, Read.Stage.QUEUED);
         }
     }
 
@@ -402,7 +310,9 @@ final class Fetches {
     }
 
     BlockCache.State stateOf(Read read) {
-        if (cache.seemsAllCached() && readAhead.loadsFirst(read)) {
+        if (read.window != null) {
+            return read.window.state();
+        } else if (cache.seemsAllCached() && readAhead.loadsFirst(read)) {
             return BlockCache.State.LOADED;
         }
         return cache.stateOf(read.output, read.firstPartition, read.endPartition);
@@ -419,8 +329,7 @@ final class Fetches {
                 || !read.connection.isNextInStream(read)) {
             return false;
         }
-        boolean waitsForDisks =
-                read.stage == Read.Stage.WAITING || read.stage == Read.Stage.LOADING || read.bundle != null;
+        boolean waitsForDisks = read.stage == Read.Stage.WAITING || read.stage == Read.Stage.LOADING;
         return !waitsForDisks
                 || (!toldLimit
                         && (file.isKeptAliveByTrickle()

@@ -59,7 +59,7 @@ final class Gangs {
         boolean leftToBusyDisks =
                 Math.min(blockBytes, (double) inventory.liveBlockBytes()) > MIDDLING_SEEKS * runs.seekBytes
                         && inventory.liveBytes() > SCARCE_MEMORIES * memoryBytes
-                        && !cache.isReadDirectly(shuffle.outputs.first());
+                        && !inventory.isReadByTasks(shuffle.outputs.first().file);
         return leftToBusyDisks || blockBytes > BLOCK_SEEKS_MAX * runs.seekBytes
                 ? 1
                 : (int) Math.max(1, Math.min(shuffle.partitions(), runBytes / blockBytes));

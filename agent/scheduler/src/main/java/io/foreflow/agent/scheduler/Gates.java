@@ -50,9 +50,7 @@ final class Gates {
     /** For when there may be something new to read ahead. */
     void touchAll() {
         for (int disk = 0; disk < all.size(); disk++) {
-            if (all.get(disk).hasSpareTurn()) {
-                touch(disk);
-            }
+            touch(disk);
         }
     }
 

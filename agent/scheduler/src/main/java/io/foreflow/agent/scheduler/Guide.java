@@ -28,6 +28,9 @@ final class Guide {
 
     private boolean isSuspended;
 
+    /** Counts the calls of {@link #rankAgain}. */
+    private int term;
+
     Guide(Announcements announcements, Topology topology, int host, boolean followsAssignments) {
         this.followsAssignments = followsAssignments;
         this.announcements = announcements;
@@ -66,10 +69,24 @@ final class Guide {
     long rankOf(LocalShuffle shuffle, int firstPartition) {
         StandingPlan plan = planInForce();
         if (plan == null) {
-            return shuffle.remainingBytes;
+            return ownRankOf(shuffle);
         }
         long row = StandingPlans.rowOf(plan, shuffle.id.key(), firstPartition);
         return row == StandingPlans.ABSENT ? 0 : StandingPlans.rankOf(row);
+    }
+
+    /** With no plan, lets each shuffle's rank catch up with what is left of it. */
+    void rankAgain() {
+        term++;
+    }
+
+    /** What is left of it, as of this term's start. If it fell with each block, a shuffle's latest fetch would go first. */
+    private long ownRankOf(LocalShuffle shuffle) {
+        if (shuffle.rankedTerm != term || shuffle.ownRank < shuffle.remainingBytes) {
+            shuffle.rankedTerm = term;
+            shuffle.ownRank = shuffle.remainingBytes;
+        }
+        return shuffle.ownRank;
     }
 
     void topologyChanged(Topology next) {
@@ -86,7 +103,7 @@ final class Guide {
         read.basis = Basis.DEFAULT;
         read.label = Steering.HASHED;
         if (plan == null) {
-            order(read, read.output.shuffle.remainingBytes, 0, false);
+            order(read, ownRankOf(read.output.shuffle), 0, false);
             return;
         }
         if (read.large) {
@@ -106,8 +123,7 @@ final class Guide {
         read.rank = rank;
         read.priority = priority;
         read.effectivePriority = read.silent ? 0 : priority;
-        // A bundle has a place at each of its disks, and would keep the busy one idle.
-        read.braked = braked && read.large && read.bundle == null;
+        read.braked = braked && read.large;
     }
 
     /** Tells the controller that a read has started, if it is fast and long enough to be worth a second choice of path. */

@@ -29,16 +29,11 @@ public interface HostScheduler extends Observer, Guidance {
         /** Moves a running fetch to a new flow key, and so perhaps to another hashed path. */
         void rehash(Fetch fetch);
 
-        /** Reads a range into the cache in one stream. The caller answers with {@link #loadEnded}. */
-        void load(Load load);
-
         /**
-         * Whether loads go into the kernel's queue for the disk. Many can wait there at no cost, and whoever reads their
-         * pages meanwhile waits for them. The server's own reads are then much shorter than a load's.
+         * Puts a range into the kernel's queue for its disk. Whoever reads its pages meanwhile waits for them. The caller
+         * answers with {@link #loadEnded}.
          */
-        default boolean queuesLoads() {
-            return false;
-        }
+        void load(Load load);
 
         /** Reads again whatever the operating system has taken away of a range that was loaded. Nothing answers. */
         default void refresh(Block range) {}

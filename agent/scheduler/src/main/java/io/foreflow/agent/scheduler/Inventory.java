@@ -35,6 +35,7 @@ final class Inventory {
     private final boolean reporting;
     private final long reportStepMaxBytes;
     private long[] remainingBytesByDisk = new long[0];
+    private int shufflesFetchedHere;
     private long serials;
     private long liveBytes;
     private long liveBlocks;
@@ -89,7 +90,21 @@ final class Inventory {
         liveBlocks -= shuffle.live ? output.file.partitions() : 0;
         if (shuffle.outputs.isEmpty()) {
             shuffles.remove(shuffle.id.key());
+            shufflesFetchedHere -= shuffle.isFetchedHere ? 1 : 0;
         }
+    }
+
+    /** A task on this host has asked the server for some of the file. */
+    void fetchedHere(LocalOutput output) {
+        if (!output.removed && !output.shuffle.isFetchedHere && !output.file.isFetchedByOwnHost()) {
+            output.shuffle.isFetchedHere = true;
+            shufflesFetchedHere++;
+        }
+    }
+
+    /** Whether tasks may read the file themselves, where they cannot be held. Spark's do, unless it is set not to. */
+    boolean isReadByTasks(MapOutput file) {
+        return shufflesFetchedHere == 0 && !file.isFetchedByOwnHost();
     }
 
     void served(LocalOutput output, long bytes) {

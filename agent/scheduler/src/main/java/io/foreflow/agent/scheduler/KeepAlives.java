@@ -15,6 +15,8 @@ final class KeepAlives {
     /** Their share while other fetches are overdue. It is about what a disk gives that has too many streams. */
     private static final double SHARE_BESIDE_OVERDUE = 0.25;
 
+    private static final double SHARE_WITH_NO_SLACK = 0.03;
+
     /** This much is saved up while none waits, so that a few short blocks go at once. */
     private static final long SAVINGS_NANOS = 100_000_000;
 
@@ -35,13 +37,16 @@ final class KeepAlives {
 
     private long lookedNanos;
 
+    /** The disk can only just end every hold within a minute. */
+    boolean hasNoSlack;
+
     KeepAlives(Backlog.Cost cost, long seekBytes) {
         this.cost = cost;
         this.seekBytes = seekBytes;
     }
 
     void add(Read read) {
-        add(read, read.turnBytes + seekBytes);
+        add(read, read.sizeBytes + seekBytes);
     }
 
     void addFirst(Read read) {
@@ -58,9 +63,14 @@ final class KeepAlives {
     /** It has left the gate, whether out of turn or not. */
     void served(Read read) {
         if (remove(read)) {
-            savedNanos = Math.max(0, savedNanos - (read.keepsAlive ? nanosFor(read) : 0));
-            bytesForEach += (read.turnBytes + seekBytes) / (ends.size() + 1);
+            savedNanos = Math.max(Math.min(0, savedNanos), savedNanos - (read.keepsAlive ? nanosFor(read) : 0));
+            bytesForEach += (read.sizeBytes + seekBytes) / (ends.size() + 1);
         }
+    }
+
+    /** So much else is read in the turn of one. */
+    void readWith(long bytes) {
+        savedNanos -= cost.nanosFor(bytes, 0);
     }
 
     boolean remove(Read read) {
@@ -87,13 +97,13 @@ final class KeepAlives {
     }
 
     private double nanosFor(Read read) {
-        return cost.nanosFor(read.turnBytes, Math.max(1, read.turnSeeks));
+        return cost.nanosFor(read.sizeBytes, 1);
     }
 
     /** It is 3% after 10 s of silence and a quarter after 30 s. Each turn costs a seek, and puts off a more urgent job. */
     private double share(boolean othersAreOverdue, long nowNanos) {
         if (othersAreOverdue || ends.isEmpty()) {
-            return SHARE_BESIDE_OVERDUE;
+            return hasNoSlack ? SHARE_WITH_NO_SLACK : SHARE_BESIDE_OVERDUE;
         }
         double silence = (double) ends.firstKey().connection.quietNanos(nowNanos) / Deadlines.HOLD_NANOS;
         return Math.min(1, silence * silence);

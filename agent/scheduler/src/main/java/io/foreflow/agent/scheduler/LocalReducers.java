@@ -42,16 +42,14 @@ final class LocalReducers implements ReadPolicy {
     private final BlockCache cache;
     private final GangReads gangs;
     private final Guide guide;
-    private final long seekBytes;
     /** When each task last waited for a load. Only shuffles that have a task are here. */
     private final Map<LocalShuffle, Object2LongLinkedOpenHashMap<Task>> waitedNanos =
             new Reference2ObjectOpenHashMap<>();
 
     private final PerDisk<Deque<LongBlock>> longBlocks = new PerDisk<>(disk -> new ArrayDeque<>());
 
-    LocalReducers(BlockCache cache, GangReads gangs, Guide guide, long seekBytes) {
+    LocalReducers(BlockCache cache, GangReads gangs, Guide guide) {
         this.guide = guide;
-        this.seekBytes = seekBytes;
         this.cache = cache;
         this.gangs = gangs;
     }
@@ -65,9 +63,7 @@ final class LocalReducers implements ReadPolicy {
                 .computeIfAbsent(shuffle, key -> new Object2LongLinkedOpenHashMap<>(2))
                 .put(task, nowNanos);
         boolean isLong = !gangs.isInGang(shuffle, first);
-        if (!cache.queuesLoads()) {
-            skipWhileRunning(task);
-        } else if (isLong || !cache.seemsAllCached()) {
+        if (isLong || !cache.seemsAllCached()) {
             cache.chores.add(Kind.BEGIN_TASK, shuffle, task, task.overOutputs((output, stepNanos) -> {
                 cache.refresh(output, first, stepNanos);
                 if (isLong && longBlocks.of(output.disk).size() < LONG_BLOCKS_MAX) {
@@ -79,12 +75,8 @@ final class LocalReducers implements ReadPolicy {
     }
 
     /** The task asks for its blocks after all. */
-    void fetches(LocalShuffle shuffle, Block block, long nowNanos) {
-        Task task = new Task(shuffle, block.firstPartition(), block.endPartition(), true);
-        if (remove(task) && !cache.queuesLoads()) {
-            skipWhileRunning(task);
-            gangs.want(shuffle, task.first, task.end, nowNanos);
-        }
+    void fetches(LocalShuffle shuffle, Block block) {
+        remove(new Task(shuffle, block.firstPartition(), block.endPartition(), true));
     }
 
     /** Any task on this host may have read some blocks itself, even if it has fetched others. */
@@ -114,7 +106,8 @@ final class LocalReducers implements ReadPolicy {
                     && next.output.shuffle.seen.get(next.partition)
                     && cache.lacks(next.output, next.partition)
                     && sizeBytes <= cache.capacityBytes() / 4) {
-                boolean fits = cache.heldBytes() + sizeBytes <= MEMORY_SHARE * cache.capacityBytes();
+                boolean fits =
+                        cache.heldBytes() + cache.windowBytes() + sizeBytes <= MEMORY_SHARE * cache.capacityBytes();
                 boolean yields = waiter != null && waiter.rank < guide.rankOf(next.output.shuffle);
                 return fits && !yields ? new Block(next.output.file, next.partition, next.partition + 1) : null;
             }
@@ -135,15 +128,6 @@ final class LocalReducers implements ReadPolicy {
         }
     }
 
-    /** Only the server reads through an emulated disk's cache. Skipping a short block would save less than its seek. */
-    private void skipWhileRunning(Task task) {
-        cache.chores.add(Kind.BEGIN_TASK, task.shuffle, task, task.overOutputs((output, nowNanos) -> {
-            if (task.isHere && output.file.sizeBytes(task.first, task.end) > 2 * seekBytes) {
-                cache.setDone(output, task.first, task.end, isRunning(task));
-            }
-        }));
-    }
-
     /** Ends the task once it is taken to have read all of its blocks. */
     private Chore age(Task task, Object2LongLinkedOpenHashMap<Task> tasks) {
         LocalShuffle shuffle = task.shuffle;
@@ -155,7 +139,7 @@ final class LocalReducers implements ReadPolicy {
             // A job that logs in looks encrypted until its first request has been read.
             return Chore.once(nowNanos -> remove(task));
         }
-        long lingerNanos = endsUnheard || !cache.queuesLoads() ? SHORT_LINGER_NANOS : LINGER_NANOS;
+        long lingerNanos = endsUnheard ? SHORT_LINGER_NANOS : LINGER_NANOS;
         boolean isLong = !gangs.isInGang(shuffle, task.first);
         Chore look = task.overOutputs((output, nowNanos) -> {
             if (cache.isLoadingAny(output, task.first, task.end)) {

@@ -49,6 +49,10 @@ final class LocalShuffle {
     /** What the planner last heard of {@link #remainingBytes}. */
     long reportedBytes;
 
+    // Its rank while there is no plan. Only Guide changes these.
+    long ownRank;
+    int rankedTerm;
+
     // What reading ahead knows.
     /** The partitions whose reducers have started. */
     final BitSet seen = new BitSet(0);
@@ -84,6 +88,9 @@ final class LocalShuffle {
 
     /** Some of its outputs still count as served by the earlier read. */
     boolean isStartingOver;
+
+    /** See {@link Inventory#fetchedHere}. */
+    boolean isFetchedHere;
 
     private int partitions;
     private boolean adaptive;

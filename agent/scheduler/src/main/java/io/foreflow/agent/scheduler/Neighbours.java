@@ -45,7 +45,7 @@ final class Neighbours implements ReadPolicy {
                 output,
                 read.firstPartition,
                 read.endPartition,
-                Math.min(2 * runs.usualBytes, cache.freeBytes()),
+                Math.min(Math.min(2 * runs.usualBytes, gates.of(output.disk).runBytes()), cache.freeBytes()),
                 partition -> (spare && output.shuffle.seen.get(partition)) || output.isAskedFor(partition));
     }
 }

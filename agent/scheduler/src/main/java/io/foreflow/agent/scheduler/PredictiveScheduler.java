@@ -181,7 +181,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public boolean hasNothingToGain() {
-        return cache.queuesLoads() && cache.seemsAllCached();
+        return cache.seemsAllCached();
     }
 
     @Override
@@ -196,10 +196,7 @@ public final class PredictiveScheduler implements HostScheduler {
         }
         for (Block block : blocks) {
             LocalOutput output = inventory.find(block.output());
-            if (output == null
-                    || !output.shuffle.live
-                    || !readAhead.isQueued(output)
-                    || predictor.mayConcern(output, block)) {
+            if (output == null || !output.shuffle.live || predictor.mayConcern(output, block)) {
                 return false;
             }
         }
@@ -259,7 +256,8 @@ public final class PredictiveScheduler implements HostScheduler {
         }
         LocalOutput output = read.output;
         if (fetch.destination() == host) {
-            readAhead.localReducers.fetches(output.shuffle, fetch.block(), nowNanos);
+            inventory.fetchedHere(output);
+            readAhead.localReducers.fetches(output.shuffle, fetch.block());
         }
         if (predictor.requested(read, nowNanos)) {
             observations.askedFor(fetch.block(), fetch.destination());
@@ -311,13 +309,13 @@ public final class PredictiveScheduler implements HostScheduler {
         if (load.state == null) {
             probe.ended(load, outcome);
         } else {
-            turns.loadEnded(load.state, outcome, nowNanos);
+            turns.loads.ended(load.state, outcome, nowNanos);
         }
     }
 
     @Override
     public void readOnEnded(ReadOn run, Load.Outcome outcome, long nowNanos) {
-        turns.readOnEnded(run, outcome, nowNanos);
+        turns.loads.ended(run, outcome, nowNanos);
     }
 
     @Override
@@ -354,7 +352,7 @@ public final class PredictiveScheduler implements HostScheduler {
 
     @Override
     public SchedulerCounts counts() {
-        return predictor.counts(steerer.moves, fetches.holdMaxNanos, fetches.deadlinesExpired + turns.loadsExpired);
+        return predictor.counts(steerer.moves, fetches.holdMaxNanos, fetches.deadlinesExpired + turns.loads.expired);
     }
 
     @Override

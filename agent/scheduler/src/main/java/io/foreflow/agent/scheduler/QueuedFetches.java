@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueuedFetches implements ReadPolicy {
     /** Of a disk's fetches, only so many that have waited longest are looked at in one turn. */
-    static final int CHOICES_MAX = 512;
+    private static final int CHOICES_MAX = 512;
 
     private final BlockCache cache;
     private final Neighbours neighbours;
@@ -41,8 +41,19 @@ final class QueuedFetches implements ReadPolicy {
         large.of(read.output.disk).remove(read);
     }
 
-    Set<Read> largeOn(int disk) {
-        return large.of(disk);
+    /** The most urgent fetch that is left to {@link LongReads}, if its rank is lower than this. */
+    @Nullable
+    Read longBefore(int disk, long rank) {
+        Read best = null;
+        Iterator<Read> reads = large.of(disk).iterator();
+        for (int choices = 0; choices < CHOICES_MAX && reads.hasNext(); choices++) {
+            Read read = reads.next();
+            cache.budget.spend(1);
+            if (read.rank < (best == null ? rank : best.rank) && !read.braked && isLong.test(read)) {
+                best = read;
+            }
+        }
+        return best;
     }
 
     @Override

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.objects.Reference2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client closes a connection that has brought nothing for its job's own timeout, which no server can see. So once a
@@ -37,7 +38,7 @@ final class QuietConnections {
     /** Its client has had what restarts its timeout. */
     void progressed(Connection connection, long nowNanos) {
         connection.progressedNanos = nowNanos;
-        choose(connection, List.of());
+        choose(connection, null);
     }
 
     void look(long nowNanos) {
@@ -48,46 +49,42 @@ final class QuietConnections {
             lookedNanos.putAndMoveToLast(connection, nowNanos);
             budget.spend(1);
             if (connection.quietNanos(nowNanos) >= Deadlines.QUIET_NANOS
-                    && connection.keepAlives.stream()
-                            .noneMatch(read -> read.stage == Read.Stage.LOADING && !isStill(read, nowNanos))) {
+                    && !isOnItsWay(connection.keepAlive, nowNanos)) {
                 choose(connection, cheapest(connection, nowNanos));
             }
         }
     }
 
-    /** A request for several blocks brings nothing until all have had their turns. */
-    private List<Read> cheapest(Connection connection, long nowNanos) {
-        Bundle bundle = connection.oldest().bundle;
+    private boolean isOnItsWay(@Nullable Read read, long nowNanos) {
+        return read != null && read.stage == Read.Stage.LOADING && !isStill(read, nowNanos);
+    }
+
+    private @Nullable Read cheapest(Connection connection, long nowNanos) {
         List<Read> reads = new ArrayList<>();
-        if (bundle == null) {
-            connection.forEachAtFront(reads::add);
-        } else {
-            reads.addAll(bundle.reads);
-        }
+        connection.forEachAtFront(reads::add);
         budget.spend(reads.size());
         long quietNanos = connection.quietNanos(nowNanos);
-        reads.removeIf(read -> read.stage != Read.Stage.WAITING
-                || quietNanos < Deadlines.quietNanos((double) read.turnBytes / seekBytes)
-                || (read.braked && quietNanos < Deadlines.BRAKE_NANOS));
-        return bundle != null
-                ? reads
-                : reads.stream()
-                        .min(Comparator.<Read, Boolean>comparing(read -> isStill(read, nowNanos))
-                                .thenComparingLong(read -> read.sizeBytes))
-                        .stream()
-                        .toList();
+        return reads.stream()
+                .filter(read -> read.stage == Read.Stage.WAITING
+                        && quietNanos >= Deadlines.quietNanos((double) read.sizeBytes / seekBytes)
+                        && (!read.braked || quietNanos >= Deadlines.BRAKE_NANOS))
+                .min(Comparator.<Read, Boolean>comparing(read -> isStill(read, nowNanos))
+                        .thenComparingLong(read -> read.sizeBytes))
+                .orElse(null);
     }
 
     private boolean isStill(Read read, long nowNanos) {
         return gates.of(read.output.disk).hasStoodStill(Deadlines.QUIET_NANOS, nowNanos);
     }
 
-    private void choose(Connection connection, List<Read> reads) {
-        if (!connection.keepAlives.equals(reads)) {
-            connection.keepAlives.forEach(
-                    read -> gates.of(read.output.disk).queue.keepAlives.remove(read));
-            connection.keepAlives = reads;
+    private void choose(Connection connection, @Nullable Read read) {
+        Read last = connection.keepAlive;
+        connection.keepAlive = read;
+        if (last != null && last != read) {
+            gates.of(last.output.disk).queue.keepAlives.remove(last);
         }
-        reads.forEach(read -> gates.touch(read.output.disk).queue.keepAlives.add(read));
+        if (read != null) {
+            gates.touch(read.output.disk).queue.keepAlives.add(read);
+        }
     }
 }

@@ -4,7 +4,6 @@ import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.StandingPlans;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ final class Read extends DiskStream {
 
     /** Who has it. Only {@link Fetches} changes this. */
     enum Stage {
-        /** It waits for the rest of its {@link Bundle}, or is a hit that waits for its turn on its connection. */
+        /** A hit that waits for its turn on its connection. */
         QUEUED,
         /** A miss that waits for its turn on its connection. */
         BLOCKED,
@@ -45,21 +44,12 @@ final class Read extends DiskStream {
     /** Where it stands on its connection. Only {@link Connection} changes this. */
     int line = Connection.NO_LINE;
 
-    /** The request for several blocks that it is part of. */
-    @Nullable
-    Bundle bundle;
-
     /** Until it is, it only waits at its gate, and nothing is predicted or read ahead for it. */
     boolean vouchedFor;
 
     long sentBytes;
-    /** How much of it {@link LongReads} has had the kernel read, and whether the first of that has arrived. */
-    long queuedBytes;
-
-    boolean hasFirstRun;
-
-    /** {@link LongReads} has released it, and so it has no place at the gate. */
-    boolean pastGate;
+    /** Present while {@link LongReads}, which alone changes it, reads its block. */
+    LongReads.@Nullable Window window;
 
     long releasedNanos;
     /** When it arrived, or last made progress. */
@@ -88,7 +78,6 @@ final class Read extends DiskStream {
     long queuedRank;
 
     // What its turn at the disk takes, as of when it was found to be a miss.
-    long turnBytes;
     long turnSeeks;
 
     /** It, or a fetch behind it, has gone without payload for so long that it has the top class. */
@@ -119,19 +108,9 @@ final class Read extends DiskStream {
 
     /** Call it when it is found to be a miss. A block that is asked for together with a neighbour shares its seek. */
     void measureTurn() {
-        if (bundle == null || bundle.stage == Bundle.Stage.LOADING) {
-            turnBytes = sizeBytes;
-            turnSeeks = output.isAskedFor(endPartition) || (firstPartition > 0 && output.isAskedFor(firstPartition - 1))
-                    ? 0
-                    : 1;
-        } else {
-            // The server goes on to the request's other blocks unasked.
-            List<Read> here = bundle.reads.stream()
-                    .filter(other -> other.output.disk == output.disk)
-                    .toList();
-            turnBytes = here.stream().mapToLong(other -> other.sizeBytes).sum();
-            turnSeeks = here.size();
-        }
+        turnSeeks = output.isAskedFor(endPartition) || (firstPartition > 0 && output.isAskedFor(firstPartition - 1))
+                ? 0
+                : 1;
     }
 
     /** Whether it is held, and its disk has yet to be asked for it. */

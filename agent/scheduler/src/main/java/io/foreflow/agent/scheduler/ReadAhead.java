@@ -28,7 +28,7 @@ final class ReadAhead {
     private final Gates gates;
     private final Runs runs;
     private final SpareRuns spareRuns;
-    private final boolean enabled;
+    final boolean enabled;
     private final boolean toldLimit;
     private final long memoryMinBytes;
     final Evictions evictions;
@@ -50,11 +50,11 @@ final class ReadAhead {
         memoryMinBytes = MEMORY_SEEKS_MIN * settings.largeFetch().bytes();
         runs = new Runs(cache, gates, settings.largeFetch().bytes());
         spareRuns = new SpareRuns(cache, runs);
-        evictions = new Evictions(cache, spareRuns);
+        evictions = new Evictions(cache, inventory, spareRuns);
         critical = new CriticalReducers(cache, guide);
         gangs = new GangReads(cache, inventory, runs, spareRuns, evictions, guide);
         workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
-        localReducers = new LocalReducers(cache, gangs, guide, runs.seekBytes);
+        localReducers = new LocalReducers(cache, gangs, guide);
         Neighbours neighbours = new Neighbours(cache, runs, gates);
         queued = new QueuedFetches(cache, neighbours, this::isLong);
         policies = List.of(localReducers, gangs, critical, neighbours, queued, workAhead);
@@ -64,13 +64,12 @@ final class ReadAhead {
     Block propose(int disk, @Nullable Read waiter, long nowNanos) {
         boolean pays = pays(disk) && !goesFirst(waiter);
         for (int i = 0; pays && i < policies.size(); i++) {
-            Block range = gates.of(disk).cut(policies.get(i).propose(disk, waiter, nowNanos));
+            Block range = policies.get(i).propose(disk, waiter, nowNanos);
+            // Only a critical reducer's block is worth its memory however long it is.
+            range = policies.get(i) == critical ? range : gates.of(disk).cut(range);
             if (range != null) {
-                // Hadoop's server reads whole blocks, so on flash nothing is saved for it.
-                return range.output().isFetchedByOwnHost()
-                                && !gates.of(disk).profile.seeks()
-                        ? null
-                        : range;
+                // On flash a fetch loses nothing by waiting for its own block alone.
+                return gates.of(disk).profile.seeks() || inventory.isReadByTasks(range.output()) ? range : null;
             }
         }
         return null;
@@ -98,11 +97,7 @@ final class ReadAhead {
 
     /** Even on flash, the kernel's own read-ahead would bring far more than a small block. */
     boolean pays(int disk) {
-        return enabled
-                && (cache.queuesLoads()
-                        ? !cache.seemsAllCached()
-                        : gates.of(disk).profile.seeks())
-                && cache.capacityBytes() >= memoryMinBytes;
+        return enabled && !cache.seemsAllCached() && cache.capacityBytes() >= memoryMinBytes;
     }
 
     void outputWritten(LocalOutput output, long nowNanos) {
@@ -116,7 +111,7 @@ final class ReadAhead {
             workAheadOn(output);
             if (!shuffle.seen.isEmpty()) {
                 gangs.wantAllOf(output);
-            } else if (isQueued(output)) {
+            } else {
                 cache.written(output);
             }
         } else if (output.file.isFetchedThroughAgent() && !output.file.isOlderThanWatch()) {
@@ -221,7 +216,7 @@ final class ReadAhead {
             int next = shuffle.seen.nextSetBit(from);
             int to = next < 0 ? end : Math.min(next, end);
             cache.see(shuffle, from, to);
-            if (shuffle.launches.started(from, to) && isQueued(shuffle.outputs.first())) {
+            if (shuffle.launches.started(from, to)) {
                 workAheadOn(shuffle);
             }
             spareRuns.reducerSeen(shuffle);
@@ -232,22 +227,15 @@ final class ReadAhead {
     /** A reader that missed an index would wait behind the disk's whole queue, once for each file. */
     private void begin(LocalShuffle shuffle, long nowNanos) {
         shuffle.launches = new Launches(shuffle.seen, nowNanos);
-        if (isQueued(shuffle.outputs.first())) {
-            cache.loadIndexes(shuffle);
-        }
-    }
-
-    /** Whether its runs wait in the kernel's queue, and not for turns at the gate. */
-    boolean isQueued(LocalOutput output) {
-        return enabled && cache.isReadDirectly(output);
+        cache.loadIndexes(shuffle);
     }
 
     /** Whether a fetch that misses is to be loaded before it is released, since the server would read it in pieces. */
     boolean loadsFirst(Read read) {
         return read.vouchedFor
-                && isQueued(read.output)
                 && read.output.shuffle.live
                 && !read.output.removed
+                && cache.capacityBytes() >= memoryMinBytes
                 && read.sizeBytes <= Math.min(cache.capacityBytes() / 4, runs.usualBytes / 2)
                 && read.sizeBytes <= gates.of(read.output.disk).kernel.blockMaxBytes();
     }
@@ -255,14 +243,14 @@ final class ReadAhead {
     /** A run that is shorter than the kernel's own would cost more seeks than if nothing were read ahead. */
     Block notTooShort(LocalOutput output, Block range) {
         long maxBytes = Math.min(Math.min(Runs.KERNEL_BYTES, runs.seekBytes), cache.freeBytes());
-        return cache.queuesLoads() && output.shuffle.live && range.sizeBytes() < maxBytes
+        return output.shuffle.live && range.sizeBytes() < maxBytes
                 ? runs.extend(output, range.firstPartition(), range.endPartition(), maxBytes, partition -> true)
                 : range;
     }
 
     /** Whether a fetch that misses is read by {@link LongReads} while it is being sent. */
     boolean isLong(Read read) {
-        return !toldLimit && read.vouchedFor && read.large && isQueued(read.output) && !loadsFirst(read);
+        return !toldLimit && read.vouchedFor && read.large && enabled && !read.output.removed && !loadsFirst(read);
     }
 
     private void follow(LocalShuffle shuffle, long nowNanos) {
@@ -340,7 +328,7 @@ final class ReadAhead {
 
     /** What maps write next would push an earlier load out of the page cache. */
     private void workAheadOn(LocalOutput output) {
-        if (output.shuffle.live && (!isQueued(output) || output.shuffle.launches.areUnderWay())) {
+        if (output.shuffle.live && (output.file.hasSlowStartingReducers() || output.shuffle.launches.areUnderWay())) {
             workAhead.want(output);
         }
     }

@@ -1,24 +1,33 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.MapOutput;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** One run of a long block, which is read just before the server sends it. */
-public final class ReadOn {
-    final Read read;
-    final long startedNanos;
+/** One run of a long block. */
+public final class ReadOn extends DiskStream {
+    /** The fetch that it is read for, unless the block is being loaded whole. */
+    final @Nullable Read read;
+
+    /** It is also given the time. */
+    final ObjLongConsumer<Load.Outcome> onEnd;
 
     private final long offset;
-    private final long lengthBytes;
 
-    ReadOn(Read read, long lengthBytes, long nowNanos) {
-        this.startedNanos = nowNanos;
+    ReadOn(
+            LocalOutput output,
+            long offset,
+            long lengthBytes,
+            @Nullable Read read,
+            ObjLongConsumer<Load.Outcome> onEnd) {
+        super(output, lengthBytes, true);
+        this.offset = offset;
         this.read = read;
-        this.offset = read.block().offset() + read.queuedBytes;
-        this.lengthBytes = lengthBytes;
+        this.onEnd = onEnd;
     }
 
     public MapOutput output() {
-        return read.output.file;
+        return output.file;
     }
 
     /** In the output's file. */
@@ -27,6 +36,6 @@ public final class ReadOn {
     }
 
     public long lengthBytes() {
-        return lengthBytes;
+        return sizeBytes;
     }
 }

@@ -41,7 +41,7 @@ final class Runs {
      * journal/speculation.md has the figures.
      */
     long guessBytes(LocalOutput output) {
-        if (!cache.isReadDirectly(output)) {
+        if (output.file.isFetchedByOwnHost()) {
             return Long.MAX_VALUE / 2;
         }
         Launches launches = output.shuffle.launches;

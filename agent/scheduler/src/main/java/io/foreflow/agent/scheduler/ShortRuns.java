@@ -33,17 +33,20 @@ final class ShortRuns implements ReadPolicy {
      */
     void judge(DiskGate gate, long nowNanos) {
         Backlog backlog = gate.queue.misses;
-        Read oldest = oldest(gate, gate.queue.reads.isEmpty() ? null : gate.queue.reads.first());
+        Read oldest = oldest(gate, gate.queue.reads.isEmpty() ? null : gate.queue.reads.first(), nowNanos);
         gate.isTight = oldest != null
                 && backlog.nanos() < Deadlines.HOLD_NANOS
                 && backlog.keepsWaiting(oldest, nowNanos, Deadlines.OVERDUE_NANOS, nowNanos);
+        gate.queue.keepAlives.hasNoSlack = oldest != null
+                && gate.isTight
+                && backlog.keepsWaiting(oldest, nowNanos, Deadlines.NO_SLACK_NANOS, nowNanos);
     }
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
         DiskGate gate = gates.of(disk);
         boolean keepsAlive = waiter != null && waiter.keepsAlive;
-        Read read = gate.isTight && !keepsAlive ? oldest(gate, waiter) : waiter;
+        Read read = gate.isTight && !keepsAlive ? oldest(gate, waiter, nowNanos) : waiter;
         if (read == null || !mayLoad(read)) {
             return null;
         }
@@ -53,21 +56,20 @@ final class ShortRuns implements ReadPolicy {
         return runs.extend(output, read.firstPartition, read.endPartition, maxBytes, isWanted);
     }
 
-    /** The waiter, or an older fetch that waits for its connection and could be loaded meanwhile. */
-    private @Nullable Read oldest(DiskGate gate, @Nullable Read waiter) {
+    /** The waiter, or an older fetch that waits for its connection and could be loaded meanwhile, or whose reader is moving. */
+    private @Nullable Read oldest(DiskGate gate, @Nullable Read waiter, long nowNanos) {
         cache.budget.spend(DiskQueue.CHOICES_MAX);
         return gate.queue.misses.oldest().stream()
                 .filter(read -> waiter == null || read.serial < waiter.serial)
-                .filter(read -> read.stage == Read.Stage.BLOCKED && mayLoad(read))
+                .filter(read -> read.stage == Read.Stage.BLOCKED
+                        && (mayLoad(read) || read.connection.quietNanos(nowNanos) < Deadlines.SILENT_NANOS))
                 .findFirst()
                 .orElse(waiter);
     }
 
-    /** A request whose first block is a hit takes no place at the gate, though the server goes on to read its others. */
     private boolean mayLoad(Read read) {
         LocalOutput output = read.output;
         return read.vouchedFor
-                && (read.bundle == null || read.bundle.stage == Bundle.Stage.LOADING)
                 && output.shuffle.live
                 && !output.removed
                 && read.sizeBytes <= Math.min(runs.usualBytes / 2, cache.freeBytes())

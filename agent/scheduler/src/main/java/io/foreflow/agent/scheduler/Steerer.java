@@ -62,6 +62,10 @@ final class Steerer {
     }
 
     void tick(long nowNanos) {
+        if (guide.isAlone()) {
+            guide.rankAgain();
+            reviseAll(nowNanos);
+        }
         for (Read read : sending) {
             read.effectivePriority = Pacing.priorityOf(read, nowNanos);
             adjust(read);

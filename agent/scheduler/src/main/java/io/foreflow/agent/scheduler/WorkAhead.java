@@ -72,7 +72,7 @@ final class WorkAhead implements ReadPolicy {
 
     /** The memory that blocks may have which no running reducer needs. */
     static double spareBytes(BlockCache cache, GangReads gangs) {
-        return MEMORY_SHARE * cache.capacityBytes() - gangs.queuedBytes();
+        return MEMORY_SHARE * cache.capacityBytes() - gangs.queuedBytes() - cache.windowBytes();
     }
 
     /** The file is to be read, from its beginning. */

@@ -10,12 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** A host with a page cache, whose loads have all found their pages there. */
 class AllCachedTest {
-    private final CacheHost host = new CacheHost() {
-        @Override
-        public boolean queuesLoads() {
-            return true;
-        }
-    };
+    private final CacheHost host = new CacheHost();
     private final List<MapOutput> files;
 
     AllCachedTest() {

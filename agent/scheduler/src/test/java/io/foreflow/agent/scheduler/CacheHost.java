@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** A host whose loads and fetches end only when a test says so. */
@@ -29,6 +30,8 @@ class CacheHost implements HostScheduler.Actions, Reports {
     /** In flight, oldest first. */
     final List<Load> loads = new ArrayList<>();
 
+    final List<ReadOn> runs = new ArrayList<>();
+
     final List<Block> loaded = new ArrayList<>();
     final List<Block> dropped = new ArrayList<>();
     final List<Fetch> released = new ArrayList<>();
@@ -36,6 +39,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
     final Map<Fetch, Steering> steerings = new HashMap<>();
     long memoryBytes = 1000 * MB;
     long nowNanos;
+    long readOnBytes;
 
     CacheHost() {
         this(SchedulerSettings.foreflow(TestHost.MEMORY));
@@ -57,6 +61,42 @@ class CacheHost implements HostScheduler.Actions, Reports {
                             }
                         }))
                 .toList();
+    }
+
+    /** Lets the scheduler see the first disk's rate, which it takes to be very low until then. */
+    void measureDisk() {
+        MapOutput output = find(99, 1, 1, 12 * MB).get(0);
+        fetchAll(List.of(output), 0, 1);
+        scheduler.outputRemoved(output, nowNanos);
+        loaded.clear();
+        dropped.clear();
+    }
+
+    /** A file of Hadoop's, all of whose reducers are sure to come and to fetch it. */
+    static MapOutput hadoopOutput(int shuffle, int map, int disk, int partitions, IntToLongFunction sizeBytes) {
+        return new ListedOutput(Shuffle.of("job", shuffle), map, disk, partitions, sizeBytes) {
+            @Override
+            public boolean isFetchedByOwnHost() {
+                return true;
+            }
+
+            @Override
+            public boolean hasSlowStartingReducers() {
+                return true;
+            }
+
+            @Override
+            public boolean isKeptAliveByTrickle() {
+                return true;
+            }
+        };
+    }
+
+    /** A task on this host asks the server for a block, so no runs are queued deeply for tasks that read files themselves. */
+    void fetchHere() {
+        Fetch fetch = request(new Fetch(new Block(find(98, 1, 1, 0).get(0), 0, 1), 0));
+        released.remove(fetch);
+        send(fetch);
     }
 
     MapOutput write(MapOutput output) {
@@ -89,7 +129,6 @@ class CacheHost implements HostScheduler.Actions, Reports {
 
     Fetch request(Fetch fetch) {
         scheduler.requested(fetch, nowNanos);
-        fetch.followers().forEach(follower -> scheduler.requested(follower, nowNanos));
         scheduler.advance(nowNanos);
         return fetch;
     }
@@ -109,6 +148,26 @@ class CacheHost implements HostScheduler.Actions, Reports {
             finishLoad(Load.Outcome.FROM_DISK);
         }
         return count;
+    }
+
+    ReadOn finishRun() {
+        return finishRun(Load.Outcome.FROM_DISK);
+    }
+
+    ReadOn finishRun(Load.Outcome outcome) {
+        ReadOn run = runs.remove(0);
+        nowNanos += run.lengthBytes() * SECOND / (150 * MB);
+        scheduler.readOnEnded(run, outcome, nowNanos);
+        scheduler.advance(nowNanos);
+        return run;
+    }
+
+    List<MapOutput> finishRuns() {
+        List<MapOutput> order = new ArrayList<>();
+        while (!runs.isEmpty()) {
+            order.add(finishRun().output());
+        }
+        return order;
     }
 
     void send(Fetch fetch) {
@@ -167,6 +226,15 @@ class CacheHost implements HostScheduler.Actions, Reports {
         assertThat(scheduler.cachedBytes()).isLessThanOrEqualTo(memoryBytes);
         loads.add(load);
         loaded.add(load.range());
+    }
+
+    @Override
+    public void readOn(ReadOn run) {
+        assertThat(run.lengthBytes()).isPositive();
+        assertThat(run.offset() + run.lengthBytes())
+                .isLessThanOrEqualTo(run.output().offsetOf(run.output().partitions()));
+        runs.add(run);
+        readOnBytes += run.lengthBytes();
     }
 
     @Override

@@ -11,12 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a huge shuffle's chores and full tables mean for it, and for a small one beside it. */
 class ChoresTest {
-    private final CacheHost host = new CacheHost() {
-        @Override
-        public boolean queuesLoads() {
-            return true;
-        }
-    };
+    private final CacheHost host = new CacheHost();
 
     @Test
     void aWalkThatTakesManySlicesReachesEveryOutputThatStays() {

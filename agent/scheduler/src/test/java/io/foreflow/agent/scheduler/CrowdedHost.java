@@ -81,18 +81,12 @@ final class CrowdedHost extends CacheHost {
         private final Connection connection;
         private final long stream;
         final long askedNanos = nowNanos;
-        private final List<Pull> followers = new ArrayList<>();
         long heldNanos = -1;
 
         private Pull(Block block, Connection connection, long stream) {
             super(block, 1);
             this.connection = connection;
             this.stream = stream;
-        }
-
-        @Override
-        public List<Pull> followers() {
-            return followers;
         }
 
         @Override
@@ -152,9 +146,7 @@ final class CrowdedHost extends CacheHost {
     /** As Hadoop's reducers ask. */
     void askTogether(List<Block> blocks) {
         Connection connection = new Connection();
-        List<Pull> pulls =
-                blocks.stream().map(block -> ask(block, connection, 0)).toList();
-        pulls.get(0).followers.addAll(pulls.subList(1, pulls.size()));
+        blocks.forEach(block -> ask(block, connection, 0));
     }
 
     void advise(String kind, Advice.Builder advice) {
@@ -177,9 +169,7 @@ final class CrowdedHost extends CacheHost {
             endings.remove().action.run();
         }
         while (!atServer.isEmpty()) {
-            Pull pull = atServer.remove();
-            send(pull);
-            pull.followers.forEach(this::send);
+            send(atServer.remove());
         }
         call("advance", () -> isBehind = scheduler.advance(nowNanos) == 0);
     }
@@ -208,11 +198,6 @@ final class CrowdedHost extends CacheHost {
 
     private Load.Outcome outcome() {
         return isCached ? Load.Outcome.WAS_CACHED : Load.Outcome.FROM_DISK;
-    }
-
-    @Override
-    public boolean queuesLoads() {
-        return true;
     }
 
     @Override

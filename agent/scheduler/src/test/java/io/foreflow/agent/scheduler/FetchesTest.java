@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** The one way for a fetch: its connection, then the cache or the gate, and the deadlines on each. */
 class FetchesTest {
-    private final CacheHost host = new CacheHost();
+    private CacheHost host = new CacheHost();
     private final Connection connection = new Connection();
 
     @Test
@@ -39,6 +39,18 @@ class FetchesTest {
         assertThat(fetch.wasReadAhead()).isFalse();
         assertThat(host.loads).isEmpty();
         assertThat(host.scheduler.cachedBytes()).isZero();
+    }
+
+    @Test
+    void aLongBlockGoesToTheDiskIfItsFirstRunFails() {
+        Fetch fetch = host.request(host.find(0, 1, 8, 100 * MB).get(0), 3);
+
+        while (!host.runs.isEmpty()) {
+            host.finishRun(Load.Outcome.FAILED);
+        }
+
+        assertThat(host.released).containsExactly(fetch);
+        assertThat(host.scheduler.disks().get(0).streams()).isOne();
     }
 
     @Test
@@ -84,6 +96,7 @@ class FetchesTest {
 
     @Test
     void whatWasReadOfADeletedFileIsDroppedAtOnceAndALateRequestLeavesNoDemand() {
+        MapOutput tooLarge = host.write(new ListedOutput(Shuffle.of("job", 1), 0, 0, 20, p -> 100 * MB));
         MapOutput output = host.find(0, 1, 8, MB).get(0);
         host.launch(output, 0, 8);
         host.finishLoads();
@@ -92,6 +105,7 @@ class FetchesTest {
         assertThat(host.dropped).containsExactly(new Block(output, 0, 8));
         assertThat(host.scheduler.cachedBytes()).isZero();
 
+        host.scheduler.outputRemoved(tooLarge, host.nowNanos);
         Fetch late = host.request(output, 0);
         assertThat(host.released).containsExactly(late);
         host.scheduler.ended(late, false, host.nowNanos);
@@ -121,6 +135,7 @@ class FetchesTest {
     void aBusyConnectionTakesOnePlaceAndAnIdleDiskReadsItsNextBlockMeanwhile() {
         MapOutput onFirst = host.find(0, 1, 1, 100 * MB).get(0);
         Fetch first = request(onFirst, 0, 1);
+        host.finishRuns();
         Fetch second = request(
                 new ListedOutput(Shuffle.of("job", 1), 0, 1, 1, p -> 100 * MB) {
                     @Override
@@ -130,19 +145,17 @@ class FetchesTest {
                 },
                 0,
                 2);
-        assertThat(host.loaded).containsExactly(second.block());
-        host.finishLoads();
+        assertThat(host.finishRuns()).containsOnly(second.block().output());
         assertThat(host.released).containsExactly(first);
 
         host.send(first);
 
         assertThat(host.released).containsExactly(first, second);
-        assertThat(second.wasReadAhead()).isTrue();
     }
 
     @Test
     void anOverdueFetchKeepsNoOtherFromAnIdleDiskAndGoesAsSoonAsItsOwnHasAPlace() {
-        host.memoryBytes = 0;
+        host = new CacheHost(SchedulerSettings.localAdaptive(TestHost.MEMORY, 1));
         MapOutput busy = host.find(0, 1, 9, 100 * MB).get(0);
         MapOutput idle = host.write(new ListedOutput(Shuffle.of("job", 1), 0, 1, 9, p -> 100 * MB));
         Fetch inTheWay = host.request(busy, 0);

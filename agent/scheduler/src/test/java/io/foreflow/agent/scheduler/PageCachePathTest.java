@@ -279,7 +279,7 @@ class PageCachePathTest {
                 partition++;
             }
         }
-        assertThat(pulls).allMatch(Pull::isReleased);
+        assertThat(pulls).as("%s", host).allMatch(Pull::isReleased);
     }
 
     @ParameterizedTest

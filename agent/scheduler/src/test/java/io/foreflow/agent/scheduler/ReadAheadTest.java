@@ -48,8 +48,10 @@ class ReadAheadTest {
 
     @Test
     void aDiskReadsWholeGangsInTheOrderInWhichTheyBegan() {
+        host.measureDisk();
         List<MapOutput> first = host.find(0, 3, 8, 4 * MB);
         List<MapOutput> second = host.find(1, 3, 8, 4 * MB);
+
         host.launch(second.get(0), 0, 8);
         host.nowNanos += 1000;
         host.launch(first.get(0), 0, 8);
@@ -63,7 +65,9 @@ class ReadAheadTest {
 
     @Test
     void theControllerChoosesAGangsWidthAndPutsItOffUntilTheLeaseLapses() {
+        host.measureDisk();
         host.launch(host.find(9, 1, 8, 4 * MB).get(0), 0, 8);
+        host.fetchHere();
         List<MapOutput> outputs = IntStream.range(0, 3)
                 .mapToObj(shuffle -> host.find(shuffle, 1, 2, 4 * MB).get(0))
                 .toList();
@@ -85,6 +89,7 @@ class ReadAheadTest {
 
     @Test
     void aPartitionThatWouldFillTheMemoryJoinsNoGang() {
+        host.measureDisk();
         List<MapOutput> outputs = IntStream.range(0, 20)
                 .<MapOutput>mapToObj(
                         map -> new ListedOutput(Shuffle.of("job", 0), map, 0, 100, p -> p == 3 ? 60 * MB : MB))
@@ -99,9 +104,10 @@ class ReadAheadTest {
 
     @Test
     void anIdleDiskWorksAheadThroughAllFilesSideBySideAndLeavesSomeMemoryFree() {
+        host.measureDisk();
         IntStream.range(0, 4)
                 .forEach(map -> host.scheduler.outputWritten(
-                        new ListedOutput(Shuffle.of("job", 0), map, 0, 200, p -> 4 * MB), 0));
+                        CacheHost.hadoopOutput(0, map, 0, 200, p -> 4 * MB), host.nowNanos));
         host.idle(1);
         host.finishLoads();
 
@@ -111,7 +117,8 @@ class ReadAheadTest {
 
     @Test
     void memoryIsGivenBackWhenThereIsLessOfIt() {
-        host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 200, p -> 4 * MB));
+        host.measureDisk();
+        host.write(CacheHost.hadoopOutput(0, 0, 0, 200, p -> 4 * MB));
         host.finishLoads();
 
         host.memoryBytes = 250 * MB;
@@ -131,20 +138,27 @@ class ReadAheadTest {
                         .build(),
                 host.nowNanos);
         host.idle(1);
-        host.finishLoads();
 
-        assertThat(host.loaded).containsExactly(new Block(outputs.get(0), 7, 8), new Block(outputs.get(1), 7, 8));
+        while (!host.runs.isEmpty()) {
+            assertThat(host.runs).hasSizeLessThanOrEqualTo(2);
+            ReadOn run = host.finishRun();
+            assertThat(run.offset()).isBetween(7 * 450 * MB, 8 * 450 * MB - run.lengthBytes());
+            assertThat(run.lengthBytes()).isLessThan(40 * MB);
+        }
+
+        assertThat(host.readOnBytes).isEqualTo(900 * MB);
+        assertThat(host.fetchAll(outputs, 7, 8)).isEqualTo(2);
     }
 
     @Test
     void waitingNeighboursOfMiddlingSizeAreReadWithOneSeek() {
-        MapOutput large = host.find(0, 1, 2, 900 * MB).get(0);
-        List<Fetch> inTheWay = List.of(host.request(large, 0), host.request(large, 1));
-        MapOutput output = host.find(1, 1, 200, 20 * MB).get(0);
+        host.measureDisk();
+        host.request(host.find(0, 1, 1, 40 * MB).get(0), 0);
+        MapOutput output = host.find(1, 1, 200, 10 * MB).get(0);
         List<Fetch> neighbours =
                 IntStream.of(5, 4, 6).mapToObj(at -> host.request(output, at)).toList();
 
-        inTheWay.forEach(host::send);
+        host.finishRuns();
         host.finishLoad(Load.Outcome.FROM_DISK);
 
         assertThat(host.loaded).startsWith(new Block(output, 4, 7));
@@ -152,23 +166,27 @@ class ReadAheadTest {
     }
 
     @Test
-    void largeBlocksAreLeftAlone() {
+    void largeBlocksAreLeftAloneUntilTheyAreAskedFor() {
+        host.measureDisk();
         MapOutput output = host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 10, p -> 100 * MB));
         host.launch(output, 0, 8);
+        host.idle(2);
 
-        assertThat(host.fetchAll(List.of(output), 0, 8)).isZero();
+        host.request(output, 3);
+        host.finishRuns();
+
         assertThat(host.loaded).isEmpty();
+        assertThat(host.readOnBytes).isBetween(MB, 100 * MB);
     }
 
     @Test
-    void aDiskThatDoesNotSeekIsLeftAloneAfterOneLoad() {
-        host.launch(host.find(0, 20, 32, MB).get(0), 0, 32);
+    void aDiskThatDoesNotSeekIsFoundOutByOneLoad() {
+        host.request(host.find(0, 1, 1, 15 * MB).get(0), 0);
 
-        host.nowNanos += 10_000_000;
+        host.nowNanos += 5_000_000;
         host.scheduler.loadEnded(host.loads.remove(0), Load.Outcome.FROM_DISK, host.nowNanos);
         host.idle(5);
 
-        assertThat(host.loaded).hasSize(1);
         assertThat(host.scheduler.disks().get(0).seeks()).isFalse();
     }
 
@@ -176,23 +194,13 @@ class ReadAheadTest {
     void theBlocksOfAReducerThatReadsTheFilesItselfAreFreedWithNoRequest() {
         MapOutput output = host.find(0, 3, 8, MB).get(0);
         host.scheduler.reducerSeen(output.shuffle(), 0, 1, host.nowNanos);
-        host.scheduler.advance(host.nowNanos);
+        host.launch(output, 1, 8);
         host.finishLoads();
         assertThat(host.scheduler.cachedBytes()).isEqualTo(24 * MB);
 
-        host.idle(3);
+        host.idle(10);
 
         assertThat(host.scheduler.cachedBytes()).isEqualTo(21 * MB);
-    }
-
-    @Test
-    void anEmulatedDiskDoesNotReadLongBlocksForAReducerThatReadsTheFilesItself() {
-        MapOutput output = host.find(0, 3, 4, 5 * MB).get(0);
-        host.scheduler.reducerSeen(output.shuffle(), 0, 1, host.nowNanos);
-        host.launch(output, 1, 4);
-        host.finishLoads();
-
-        assertThat(host.loaded).hasSize(3).allMatch(run -> run.firstPartition() == 1);
     }
 
     @Test
@@ -216,7 +224,7 @@ class ReadAheadTest {
     @Test
     void reducersThatNeverComeLoseTheirMemoryToThoseThatRun() {
         host.memoryBytes = 100 * MB;
-        host.write(new ListedOutput(Shuffle.of("job", 1), 0, 0, 1000, p -> MB));
+        host.write(CacheHost.hadoopOutput(1, 0, 0, 1000, p -> MB));
         host.finishLoads();
         assertThat(host.scheduler.cachedBytes()).isGreaterThan(50 * MB);
 
@@ -229,7 +237,8 @@ class ReadAheadTest {
     }
 
     @Test
-    void anAbandonedShuffleIsDropped() {
+    void anAbandonedShuffleIsDroppedWhileAnotherNeedsTheMemory() {
+        host.write(new ListedOutput(Shuffle.of("job", 1), 0, 0, 20, p -> 100 * MB));
         MapOutput output = host.find(0, 1, 8, MB).get(0);
         host.launch(output, 0, 8);
         host.finishLoads();

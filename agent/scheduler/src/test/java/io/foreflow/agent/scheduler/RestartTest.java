@@ -10,12 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** A scheduler that starts in the middle of a shuffle, and is told what has been sent. */
 class RestartTest {
-    private final CacheHost host = new CacheHost() {
-        @Override
-        public boolean queuesLoads() {
-            return true;
-        }
-    };
+    private final CacheHost host = new CacheHost();
 
     @Test
     void blocksThatWereSentAreNotRead() {

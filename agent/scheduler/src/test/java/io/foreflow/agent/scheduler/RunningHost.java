@@ -267,11 +267,6 @@ final class RunningHost extends CacheHost {
     }
 
     @Override
-    public boolean queuesLoads() {
-        return true;
-    }
-
-    @Override
     public long deviceBytes(int disk) {
         return disks.of(disk).readBytes;
     }
@@ -299,13 +294,17 @@ final class RunningHost extends CacheHost {
 
     @Override
     public void readOn(ReadOn run) {
+        Disk disk = disks.of(run.output().disk());
+        Runnable ended = () -> scheduler.readOnEnded(run, disk.outcome(), nowNanos);
+        if (run.read == null) {
+            disk.read(run.output(), run.lengthBytes(), ended);
+            return;
+        }
         Pull pull = (Pull) run.read.fetch;
         long endBytes = run.offset() - pull.block().offset() + run.lengthBytes();
         assertThat(run.lengthBytes()).isPositive();
         assertThat(endBytes).isLessThanOrEqualTo(pull.block().sizeBytes());
-        pull.readTo(
-                endBytes,
-                () -> scheduler.readOnEnded(run, disks.of(run.output().disk()).outcome(), nowNanos));
+        pull.readTo(endBytes, ended);
     }
 
     @Override

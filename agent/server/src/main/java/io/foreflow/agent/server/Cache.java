@@ -19,11 +19,6 @@ public interface Cache {
     /** Completes on any thread, and never exceptionally. */
     CompletableFuture<Load.Outcome> load(Range range);
 
-    /** See {@link io.foreflow.agent.scheduler.HostScheduler.Actions#queuesLoads}. */
-    default boolean queuesLoads() {
-        return false;
-    }
-
     /** Begins a load that nobody waits for. Waiting would read back pages that have been sent and dropped meanwhile. */
     default void startLoad(Range range) {}
 

@@ -55,15 +55,9 @@ final class SchedulerActions implements HostScheduler.Actions {
 
     @Override
     public void drop(Block range) {
-        // An emulated cache holds only what was loaded into it, and frees nothing by itself.
-        if (session.isActive() || !cache.queuesLoads()) {
+        if (session.isActive()) {
             cache.drop(rangeOf(range));
         }
-    }
-
-    @Override
-    public boolean queuesLoads() {
-        return cache.queuesLoads();
     }
 
     @Override

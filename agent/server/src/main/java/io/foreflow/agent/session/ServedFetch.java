@@ -5,7 +5,6 @@ import io.foreflow.agent.scheduler.Connection;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
-import java.util.List;
 
 /** A fetch, with the request and the connection that it came on, and what the scheduler has said of it. */
 final class ServedFetch extends Fetch {
@@ -69,11 +68,5 @@ final class ServedFetch extends Fetch {
     @Override
     protected long stream() {
         return open.stream;
-    }
-
-    @Override
-    public List<ServedFetch> followers() {
-        int count = open.fetches.size();
-        return count > 1 && open.first() == this ? open.fetches.subList(1, count) : List.of();
     }
 }

@@ -184,11 +184,6 @@ final class HookedHost {
         }
 
         @Override
-        public boolean queuesLoads() {
-            return true;
-        }
-
-        @Override
         public long spareBytes() {
             return 0;
         }

@@ -68,9 +68,12 @@ final class SlotQueues {
                 .filter(shuffle -> shuffle.isUrgent && hasWaitingReducers(shuffle))
                 .flatMapToLong(shuffle -> shuffle.launchedNanos.stream())
                 .toArray();
+        // With no sign that any reducer waits for a slot, the guess that some do is not worth delaying the night's end.
+        boolean guesses = followsQueues
+                || shuffles.stream().noneMatch(shuffle -> shuffle.isCritical && !shuffle.reducers.isEmpty());
         for (int host = 0; host < running.size(); host++) {
             List<ReducerState> here = running.get(host);
-            if (here.size() == fullest) {
+            if (guesses && here.size() == fullest) {
                 hurryShortest(here, 1, 0, backlog);
             }
             if (followsQueues && fullUntilNanos[host] - nowNanos > 0) {

@@ -77,10 +77,8 @@ final class FixedReadAhead extends SchedulerWrapper {
 
     @Override
     public long advance(long nowNanos) {
-        Set<Fetch> followers = new ReferenceOpenHashSet<>(0);
-        arrived.forEach(fetch -> followers.addAll(fetch.followers()));
         for (Fetch fetch : arrived) {
-            if (held.contains(fetch) && !followers.contains(fetch) && !hold(fetch, nowNanos)) {
+            if (held.contains(fetch) && !hold(fetch, nowNanos)) {
                 passOn(fetch, nowNanos);
             }
         }
@@ -148,7 +146,6 @@ final class FixedReadAhead extends SchedulerWrapper {
     private void passOn(Fetch fetch, long nowNanos) {
         if (held.remove(fetch)) {
             super.requested(fetch, nowNanos);
-            fetch.followers().forEach(follower -> passOn(follower, nowNanos));
         }
     }
 
@@ -177,8 +174,7 @@ final class FixedReadAhead extends SchedulerWrapper {
         }
         extent.served.set(place, end);
         byUse.addAndMoveToLast(extent);
-        // The later blocks of a request may still need their disks.
-        return fetch.followers().isEmpty() && hits.add(fetch);
+        return hits.add(fetch);
     }
 
     private @Nullable Extent extentAt(Block block) {

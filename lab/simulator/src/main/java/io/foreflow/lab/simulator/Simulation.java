@@ -11,9 +11,9 @@ import io.foreflow.lab.simulator.clock.World;
 import io.foreflow.lab.simulator.fetch.FetchWatcher;
 import io.foreflow.lab.simulator.fetch.Racks;
 import io.foreflow.lab.simulator.fetch.Server;
-import io.foreflow.lab.simulator.fetch.SimulatedCache;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
 import io.foreflow.lab.simulator.jobs.JobRunner;
+import io.foreflow.lab.simulator.kernel.PageCache;
 import io.foreflow.lab.simulator.policy.Deployment;
 import io.foreflow.lab.simulator.policy.Tuning;
 import io.foreflow.wire.RunLogChange;
@@ -140,8 +140,10 @@ public final class Simulation {
 
     private Map<String, Number> counts() {
         Map<String, Number> counts = new LinkedHashMap<>(deployment.figures());
-        counts.put("read_ahead_bytes", racks.sumOverCaches(SimulatedCache::readBytes));
-        counts.put("read_ahead_unused_bytes", racks.sumOverCaches(SimulatedCache::unusedBytes));
+        counts.put("read_ahead_bytes", racks.sumOverCaches(PageCache::loadedBytes));
+        counts.put("disk_seeks", network.seeks());
+        counts.put("evicted_bytes", racks.sumOverCaches(PageCache::evictedBytes));
+        counts.put("read_ahead_unused_bytes", racks.sumOverCaches(PageCache::unusedBytes));
         counts.putAll(deployment.resourceManager().figures());
         counts.put("fetch_timeouts", racks.timeouts());
         counts.put("fetch_retries", night.retries());

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Judges each hold of a night without faults by what had been asked of the hardware, and knows nothing of the scheduler.
@@ -80,9 +79,7 @@ final class HoldAudit implements FetchWatcher {
     @Override
     public void arrived(BlockFetch fetch, long nowNanos) {
         costsOf(fetch).forEach((resource, seconds) -> workOf(resource).add(seconds, nowNanos));
-        if (!fetch.isFollower()) {
-            holds.put(fetch, new Hold(nowNanos));
-        }
+        holds.put(fetch, new Hold(nowNanos));
     }
 
     @Override
@@ -132,12 +129,7 @@ final class HoldAudit implements FetchWatcher {
         if (seconds - hold.blockedSeconds < MINUTE) {
             return;
         }
-        List<BlockFetch> blocks =
-                Stream.concat(Stream.of(fetch), fetch.followers().stream()).toList();
-        List<Work> needed = blocks.stream()
-                .flatMap(block -> costsOf(block).keySet().stream())
-                .map(this::workOf)
-                .toList();
+        List<Work> needed = costsOf(fetch).keySet().stream().map(this::workOf).toList();
         if (needed.stream().allMatch(one -> one.overMinuteNanos < hold.arrivedNanos)) {
             tooLong.add(String.format(
                     Locale.ROOT,
@@ -154,7 +146,7 @@ final class HoldAudit implements FetchWatcher {
         }
         if (fetch.output().isKeptAliveByTrickle()
                 && seconds >= HADOOP_EXPIRY_SECONDS
-                && blocks.stream().anyMatch(block -> workOf(diskOf(block)).overExpiryNanos >= hold.arrivedNanos)) {
+                && workOf(diskOf(fetch)).overExpiryNanos >= hold.arrivedNanos) {
             unavoidableExpiries++;
         }
     }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production scheduler and planner through whole random nights. To repeat one, run the long test with
@@ -30,9 +29,7 @@ class RandomNightsTest {
     private enum Allowance {
         NOTHING,
         /** No order serves Hadoop's requests in time at a disk that is asked for more than 160 s of work at once. */
-        UNAVOIDABLE_EXPIRIES,
-        /** The known issue, which has a test of its own. */
-        HOLDS_OF_A_MINUTE
+        UNAVOIDABLE_EXPIRIES
     }
 
     @Test
@@ -86,21 +83,7 @@ class RandomNightsTest {
     @ParameterizedTest
     @ValueSource(longs = {700_000_012_599L, 810_000_012_559L, 810_000_012_722L})
     void soDoesOneWithLittleMemoryForRequestsThatSpanDisks(long seed) {
-        check(seed, 1, Policy.FOREFLOW, Allowance.HOLDS_OF_A_MINUTE);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Hadoop's requests wait for memory or places that no gate counts",
-            withExceptions = AssertionError.class)
-    void noneOfThoseRequestsIsHeldForAMinute() {
-        Scenario scenario = new RandomNight(810_000_012_722L).scenario();
-        Simulation simulation = new Simulation(scenario, Policy.FOREFLOW, Tuning.DEFAULT);
-        HoldAudit holds = new HoldAudit(scenario.cluster());
-        simulation.watchWith(holds);
-        simulation.run(1);
-
-        assertThat(holds.tooLong()).isEmpty();
+        check(seed, 1, Policy.FOREFLOW);
     }
 
     /** A baseline that hung would flatter the product. */
@@ -184,9 +167,7 @@ class RandomNightsTest {
         assertThat(report.counts().getOrDefault("deadlines_expired", 0L).longValue())
                 .as("deadlines expired")
                 .isLessThanOrEqualTo(allowed == Allowance.UNAVOIDABLE_EXPIRIES ? holds.unavoidableExpiries() : 0);
-        if (allowed != Allowance.HOLDS_OF_A_MINUTE) {
-            assertThat(holds.tooLong()).as("holds of a minute").isEmpty();
-        }
+        assertThat(holds.tooLong()).as("holds of a minute").isEmpty();
     }
 
     private record Failure(long seed, RandomNight night, Throwable cause) {

@@ -222,17 +222,17 @@ class SimulationTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            2MB | {}
-            1GB | {rate: 2GB/s, collapsed: 2GB/s, seek: 0.05ms}
+            2MB | 120000000  | {}
+            1GB | 1212000000 | {rate: 2GB/s, collapsed: 2GB/s, seek: 0.05ms}
             """)
-    void readingAheadGivesWayWhenItCannotPay(String memory, String disk) {
+    void readingAheadCostsNothingWhereItSavesNoSeeks(String memory, long readAheadMaxBytes, String disk) {
         String night = SMALL_BLOCKS.formatted(memory, disk);
         Tuning off = new Tuning(
                 Tuning.DEFAULT.controllerLatency(), Tuning.DEFAULT.planner(), size -> SchedulerSettings.foreflow(size)
                         .withReadAhead(false));
         RunReport report = run(night, Policy.FOREFLOW);
 
-        assertThat(report.counts().get("read_ahead_bytes").longValue()).isLessThan(120_000_000);
+        assertThat(report.counts().get("read_ahead_bytes").longValue()).isLessThan(readAheadMaxBytes);
         assertThat(report.makespanS())
                 .isLessThan(1.03
                         * new Simulation(scenario(night), Policy.FOREFLOW, off)

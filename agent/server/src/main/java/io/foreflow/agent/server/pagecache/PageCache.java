@@ -51,11 +51,6 @@ public final class PageCache implements Cache {
     }
 
     @Override
-    public boolean queuesLoads() {
-        return true;
-    }
-
-    @Override
     public void startLoad(Range range) {
         diskOf(range).startLoad(range.file(), range.offset(), range.end());
     }

@@ -4,12 +4,12 @@ import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Steering;
 import io.foreflow.lab.simulator.flow.Flow;
 import io.foreflow.lab.simulator.flow.SimulatedDisk;
-import java.util.List;
+import io.foreflow.lab.simulator.kernel.FileSender;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to fetch one block, from its request to its last byte. */
-public final class BlockFetch extends Fetch implements Flow.Listener {
+public final class BlockFetch extends Fetch implements FileSender.Owner {
     /** Told in the hub, once for each block of a request. */
     public interface Listener {
         void delivered();
@@ -28,13 +28,23 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
     @Nullable
     Connection connection;
 
-    List<BlockFetch> followers = List.of();
-    boolean isFollower;
-    boolean released;
-    long arrivalNanos;
+    /** The blocks before and after it in a reply of several. */
+    @Nullable
+    BlockFetch previous;
 
     @Nullable
-    Flow flow;
+    BlockFetch next;
+
+    /** Its gate has let it go. It is released once those before it in its reply are. */
+    boolean allowed;
+
+    boolean released;
+
+    /** Present from when the server comes to it until it ends. */
+    @Nullable
+    FileSender sender;
+
+    long arrivalNanos;
 
     Steering steering = Steering.DEFAULT;
     long flowKey;
@@ -44,7 +54,6 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
     Steering.Basis carriedBasis = Steering.Basis.DEFAULT;
 
     long talliedBytes;
-    boolean fromCache;
     boolean moving;
     long silentSinceNanos;
 
@@ -78,14 +87,13 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
         return Objects.requireNonNull(connection);
     }
 
-    @Override
-    public List<BlockFetch> followers() {
-        return followers;
+    /** Whether a block before it in its reply is still held. */
+    public boolean waitsForPrevious() {
+        return previous != null && !previous.released;
     }
 
-    /** Whether the server goes on to it unasked, after an earlier block of its request. */
-    public boolean isFollower() {
-        return isFollower;
+    public long sentBytes() {
+        return sender == null ? 0 : sender.sentBytes();
     }
 
     public Output output() {
@@ -100,9 +108,9 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
         return sizeBytes;
     }
 
-    /** Null before it starts and after it ends. */
+    /** Null while it waits for anything but a stream of its own or the network. */
     public @Nullable Flow flow() {
-        return flow;
+        return sender == null ? null : sender.flow();
     }
 
     public long flowKey() {
@@ -113,8 +121,34 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
         return spine;
     }
 
+    /** The fetch that a flow carries, if any. */
+    public static @Nullable BlockFetch of(Flow flow) {
+        return flow.listener() instanceof FileSender sender && sender.owner() instanceof BlockFetch fetch
+                ? fetch
+                : null;
+    }
+
+    void send() {
+        long offset = block().offset();
+        sender = new FileSender(rack.cache(output.host()), output.file, offset, offset + sizeBytes, this);
+        sender.send();
+    }
+
+    @Override
+    public void opened(Flow flow) {
+        rack.network().connect(flow, output.host(), destination());
+        shape();
+        rack.route(this);
+    }
+
+    @Override
+    public void progressed() {
+        connection().owner.progressed(this);
+    }
+
     /** As in the agent, a cap holds only while nothing else is open on the connection, which it would slow too. */
     void shape() {
+        Flow flow = flow();
         if (flow != null) {
             flow.shape(steering.priority(), connection().open.size() == 1 ? steering.rateCapBytesPerSecond() : 0);
         }
@@ -133,9 +167,11 @@ public final class BlockFetch extends Fetch implements Flow.Listener {
 
     @Override
     public void movingChanged(boolean nowMoving) {
-        rack.noteSilence(this);
-        moving = nowMoving;
-        connection().owner.movingChanged(this);
+        if (moving != nowMoving) {
+            rack.noteSilence(this);
+            moving = nowMoving;
+            connection().owner.movingChanged(this);
+        }
     }
 
     /** The same in every run, so that the order of a hash table cannot change a result. */

@@ -29,7 +29,7 @@ final class Connections {
         this.holdWatch = clock.timer(this::reportLongHolds);
     }
 
-    /** A request has come for this block and its followers. */
+    /** A request has come for this block and those after it. */
     void arrive(BlockFetch first, long client) {
         Connection connection = byClient.get(client);
         if (connection == null) {
@@ -43,28 +43,23 @@ final class Connections {
         if (!holdWatch.isSet()) {
             holdWatch.setIn(HoldLimit.nanosFor(first));
         }
-        first.arrivalNanos = clock.nowNanos();
         first.output().setCalled(true);
-        join(connection, first);
-        for (BlockFetch follower : first.followers()) {
-            join(connection, follower);
+        for (BlockFetch fetch = first; fetch != null; fetch = fetch.next) {
+            join(connection, fetch);
         }
-        connection.reviewCap();
-        gate.requested(first);
     }
 
-    void release(BlockFetch first) {
-        Connection connection = first.connection();
-        if (!first.isFollower && !first.released) {
-            boolean idle = !connection.isBusy();
-            first.released = true;
-            rack.watcher.released(first, clock.nowNanos());
-            connection.released.add(first);
-            if (!first.followers().isEmpty()) {
-                connection.released.addAll(first.followers());
-            }
-            if (idle) {
-                rack.send(first);
+    void release(BlockFetch allowed) {
+        Connection connection = allowed.connection();
+        allowed.allowed = true;
+        for (BlockFetch fetch = allowed;
+                fetch != null && fetch.allowed && !fetch.released && !fetch.waitsForPrevious();
+                fetch = fetch.next) {
+            fetch.released = true;
+            rack.watcher.released(fetch, clock.nowNanos());
+            connection.released.add(fetch);
+            if (connection.released.size() == 1) {
+                fetch.send();
             }
         }
     }
@@ -75,13 +70,10 @@ final class Connections {
         if (!connection.open.remove(fetch)) {
             return;
         }
-        if (!complete && fetch.flow != null) {
-            fetch.flow.abort();
-        }
         if (fetch.moving) {
             connection.activeNanos = clock.nowNanos();
         }
-        boolean wasSending = fetch.flow != null;
+        boolean wasSending = fetch.sender != null;
         connection.released.remove(fetch);
         if (connection.open.isEmpty()) {
             byClient.remove(connection.client);
@@ -90,21 +82,20 @@ final class Connections {
         connection.reviewCap();
         gate.ended(fetch, complete);
         if (wasSending && connection.isBusy()) {
-            BlockFetch next = connection.released.get(0);
-            rack.send(next);
-            if (next.isFollower) {
-                gate.startedUnasked(next);
-            }
+            connection.beingSent().send();
         }
     }
 
     /** From the last block to the first, so that the server starts on none of them. */
     void abort(BlockFetch first) {
-        List<BlockFetch> followers = first.followers();
-        for (int i = followers.size() - 1; i >= 0; i--) {
-            end(followers.get(i), false);
+        if (first.next != null) {
+            abort(first.next);
         }
         end(first, false);
+    }
+
+    void progressed(BlockFetch fetch) {
+        gate.progressed(fetch);
     }
 
     void heldBackChanged(BlockFetch fetch) {
@@ -122,13 +113,16 @@ final class Connections {
     private void join(Connection connection, BlockFetch fetch) {
         fetch.connection = connection;
         connection.open.add(fetch);
+        fetch.arrivalNanos = clock.nowNanos();
         rack.arrived(fetch);
+        connection.reviewCap();
+        gate.requested(fetch);
     }
 
     private void reportLongHolds() {
         List<BlockFetch> held = byClient.values().stream()
                 .flatMap(connection -> connection.open.stream())
-                .filter(fetch -> !fetch.isFollower && !fetch.released)
+                .filter(fetch -> !fetch.released)
                 .sorted(Comparator.comparingLong(fetch -> fetch.arrivalNanos))
                 .toList();
         for (BlockFetch fetch : held) {

@@ -6,7 +6,7 @@ public interface FetchWatcher {
 
     default void arrived(BlockFetch fetch, long nowNanos) {}
 
-    /** Its request has been passed on to the server. The followers of a request are never released. */
+    /** Its request has been passed on to the server.   */
     default void released(BlockFetch fetch, long nowNanos) {}
 
     default void ended(BlockFetch fetch, long nowNanos) {}

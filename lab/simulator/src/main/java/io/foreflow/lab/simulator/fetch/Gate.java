@@ -5,11 +5,11 @@ import java.util.Map;
 
 /** Whatever stands before one host's shuffle server. It starts each fetch, sooner or later, with its {@link Rack}. */
 public interface Gate {
-    /** Its {@link BlockFetch#followers} have come with it, and start after it with no further word. */
+
     void requested(BlockFetch fetch);
 
-    /** The server has gone on to a follower. */
-    default void startedUnasked(BlockFetch fetch) {}
+    /** The server has sent what was in memory of a block, and some is left. */
+    default void progressed(BlockFetch fetch) {}
 
     /** The request has been held for as long as an agent would ever hold one. */
     default void heldTooLong(BlockFetch fetch) {}

@@ -5,7 +5,7 @@ import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
-import java.util.BitSet;
+import io.foreflow.lab.simulator.kernel.CachedFile;
 import java.util.stream.IntStream;
 
 /** One map's file. The product sees it only as a {@link MapOutput}, which is what an index file tells. */
@@ -17,8 +17,7 @@ public final class Output implements MapOutput {
     private final int disk;
     private final Fetcher fetcher;
     private final int partitionsPerReducer;
-    /** The partitions in its host's {@link SimulatedCache}. */
-    final BitSet cached = new BitSet(0);
+    public final CachedFile file;
 
     /** By host, and shared by the job's files: whether the agent there has had a request of the job's. */
     private final boolean[] calledHosts;
@@ -38,6 +37,7 @@ public final class Output implements MapOutput {
         this.map = map;
         this.host = job.mapHost(map);
         this.disk = job.mapDisk(map);
+        this.file = new CachedFile(disk);
         this.fetcher = fetcher;
         this.partitionsPerReducer = fetcher.partitionsPerReducer(job);
     }

@@ -9,11 +9,12 @@ import io.foreflow.lab.simulator.clock.World;
 import io.foreflow.lab.simulator.clock.Zone;
 import io.foreflow.lab.simulator.flow.Flow;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
-import io.foreflow.lab.simulator.flow.SimulatedDisk;
+import io.foreflow.lab.simulator.kernel.PageCache;
 import io.foreflow.wire.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 
 /**
@@ -32,7 +33,7 @@ public final class Rack {
     private final long seed;
     private final Executor fromHub;
     private final Executor toHub;
-    final SimulatedCache[] caches;
+    final PageCache[] caches;
     final SimulatedRuleTable rules;
     final long[] largeBytesByBasis = new long[Basis.values().length];
     long moves;
@@ -50,8 +51,8 @@ public final class Rack {
         this.fromHub = zone.postFrom(world.hub());
         this.toHub = world.hub().postFrom(zone);
         this.rules = new SimulatedRuleTable(cluster.ruleCapacity());
-        caches = new SimulatedCache[cluster.hostsPerRack()];
-        Arrays.setAll(caches, host -> new SimulatedCache(network, cluster.host(number, host)));
+        caches = new PageCache[cluster.hostsPerRack()];
+        Arrays.setAll(caches, host -> new PageCache(clock, network, cluster.host(number, host)));
     }
 
     public Zone zone() {
@@ -70,33 +71,13 @@ public final class Rack {
         return network;
     }
 
-    public SimulatedCache cache(int host) {
+    public PageCache cache(int host) {
         return caches[host % caches.length];
     }
 
     /** Passes a request to the server, which sends it once those before it on its connection have been sent. */
     public void start(BlockFetch fetch) {
         fetch.connection().owner.release(fetch);
-    }
-
-    void send(BlockFetch fetch) {
-        int host = fetch.output().host();
-        fetch.fromCache = fetch.output().cached.nextClearBit(fetch.block().firstPartition())
-                >= fetch.block().endPartition();
-        if (fetch.fromCache) {
-            // Nobody else may be served or drop it, but it takes memory until it has gone.
-            fetch.output()
-                    .cached
-                    .clear(fetch.block().firstPartition(), fetch.block().endPartition());
-        }
-        SimulatedDisk source = fetch.fromCache
-                ? network.memory(host)
-                : network.disk(host, fetch.output().disk());
-        Flow flow = source.open(fetch.sizeBytes, fetch);
-        fetch.flow = flow;
-        network.connect(flow, host, fetch.destination());
-        fetch.shape();
-        route(fetch);
     }
 
     public void steer(BlockFetch fetch, Steering steering) {
@@ -138,7 +119,7 @@ public final class Rack {
     public List<BlockFetch> leaving() {
         List<BlockFetch> fetches = new ArrayList<>();
         for (int spine = 0; spine < cluster.spines(); spine++) {
-            network.uplink(number, spine).forEachFlow(flow -> fetches.add((BlockFetch) flow.listener()));
+            network.uplink(number, spine).forEachFlow(flow -> fetches.add(Objects.requireNonNull(BlockFetch.of(flow))));
         }
         return fetches;
     }
@@ -155,10 +136,10 @@ public final class Rack {
         watcher.ended(fetch, clock.nowNanos());
         noteSilence(fetch);
         tally(fetch);
-        if (fetch.fromCache) {
-            cache(fetch.output().host()).served(fetch.sizeBytes);
+        if (fetch.sender != null) {
+            fetch.sender.stop();
+            fetch.sender = null;
         }
-        fetch.flow = null;
     }
 
     /** Call whenever a fetch's payload starts or stops. */
@@ -170,15 +151,15 @@ public final class Rack {
     }
 
     private void tally(BlockFetch fetch) {
-        if (fetch.flow != null && fetch.spine != BlockFetch.NO_SPINE && fetch.sizeBytes >= LARGE_BYTES) {
-            long sentBytes = fetch.flow.sentBytes();
+        if (fetch.spine != BlockFetch.NO_SPINE && fetch.sizeBytes >= LARGE_BYTES) {
+            long sentBytes = fetch.sentBytes();
             largeBytesByBasis[fetch.carriedBasis.ordinal()] += sentBytes - fetch.talliedBytes;
             fetch.talliedBytes = sentBytes;
         }
     }
 
-    private void route(BlockFetch fetch) {
-        Flow flow = fetch.flow;
+    void route(BlockFetch fetch) {
+        Flow flow = fetch.flow();
         int to = cluster.rackOf(fetch.destination());
         if (flow == null || to == number) {
             return;
@@ -191,8 +172,8 @@ public final class Rack {
         if (!ruled) {
             spine = hashedSpine(fetch.flowKey, to);
         }
-        if (spine != fetch.spine) {
-            moves += fetch.spine != BlockFetch.NO_SPINE && flow.sentBytes() > 0 ? 1 : 0;
+        if (spine != fetch.spine || !flow.isRouted()) {
+            moves += spine != fetch.spine && fetch.spine != BlockFetch.NO_SPINE && fetch.sentBytes() > 0 ? 1 : 0;
             fetch.spine = spine;
             network.route(flow, number, spine, to);
         }

@@ -5,6 +5,7 @@ import io.foreflow.lab.report.RunReport;
 import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.simulator.clock.World;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
+import io.foreflow.lab.simulator.kernel.PageCache;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -60,7 +61,7 @@ public final class Racks {
         return (double) each(rack -> rack.silenceMaxNanos).max().orElse(0) / 1e9;
     }
 
-    public long sumOverCaches(ToLongFunction<SimulatedCache> figure) {
+    public long sumOverCaches(ToLongFunction<PageCache> figure) {
         return each(rack -> Arrays.stream(rack.caches).mapToLong(figure).sum()).sum();
     }
 

@@ -1,9 +1,7 @@
 package io.foreflow.lab.simulator.fetch;
 
-import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.scenario.Fetcher;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,11 +25,12 @@ public final class Server {
     /** Asks for one reducer's block of each output. Returns the first, which stands for the request. */
     public BlockFetch request(Output[] outputs, int reducer, BlockFetch.Listener listener) {
         BlockFetch first = new BlockFetch(rack, outputs[0], reducer, listener);
-        if (outputs.length > 1) {
-            first.followers = Arrays.stream(outputs, 1, outputs.length)
-                    .map(output -> new BlockFetch(rack, output, reducer, listener))
-                    .toList();
-            first.followers.forEach(follower -> follower.isFollower = true);
+        BlockFetch last = first;
+        for (int i = 1; i < outputs.length; i++) {
+            BlockFetch next = new BlockFetch(rack, outputs[i], reducer, listener);
+            next.previous = last;
+            last.next = next;
+            last = next;
         }
         rack.fromHub()
                 .execute(() ->
@@ -60,7 +59,7 @@ public final class Server {
     public void remove(Output output) {
         rack.fromHub().execute(() -> {
             gate.outputRemoved(output);
-            uncache(output);
+            rack.cache(host).delete(output.file);
         });
     }
 
@@ -71,15 +70,10 @@ public final class Server {
     /** Its agent and its cache start afresh, and find these files. Abort its fetches first. */
     public void restart(List<Output> outputs) {
         rack.fromHub().execute(() -> {
-            rack.cache(host).abortReads();
-            outputs.forEach(this::uncache);
+            rack.cache(host).clear();
             outputs.forEach(output -> output.setCalled(false));
             gate.restarted();
             outputs.forEach(gate::outputWritten);
         });
-    }
-
-    private void uncache(Output output) {
-        rack.cache(host).drop(new Block(output, 0, output.partitions()));
     }
 }

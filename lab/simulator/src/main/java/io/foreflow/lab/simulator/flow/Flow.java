@@ -31,6 +31,8 @@ public final class Flow {
 
     double linkOffer;
     double cap = Double.POSITIVE_INFINITY;
+    private double shapedCap = Double.POSITIVE_INFINITY;
+    private double supply = Double.POSITIVE_INFINITY;
     int priority;
     int diskPriority;
     boolean heldBack;
@@ -57,6 +59,10 @@ public final class Flow {
         return disk;
     }
 
+    public boolean isRouted() {
+        return uplink != null;
+    }
+
     public boolean isHeldBack() {
         return heldBack;
     }
@@ -67,7 +73,18 @@ public final class Flow {
 
     /** Lower priorities go first on links. A cap of 0 is none. */
     public void shape(int linkPriority, long capBytesPerSecond) {
-        double newCap = capBytesPerSecond == 0 ? Double.POSITIVE_INFINITY : (double) capBytesPerSecond;
+        shapedCap = capBytesPerSecond == 0 ? Double.POSITIVE_INFINITY : (double) capBytesPerSecond;
+        reshape(linkPriority);
+    }
+
+    /** Keeps it from ending before a flow that brings its bytes would, at that disk's present rate. Null lifts the limit. */
+    public void keepBehind(@Nullable Flow source) {
+        supply = source == null ? Double.POSITIVE_INFINITY : remainingBytes / source.disk.secondsLeft(source);
+        reshape(priority);
+    }
+
+    private void reshape(int linkPriority) {
+        double newCap = least(shapedCap, supply);
         if (priority != linkPriority || cap != newCap) {
             priority = linkPriority;
             cap = newCap;

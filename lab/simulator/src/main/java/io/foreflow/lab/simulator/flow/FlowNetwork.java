@@ -105,6 +105,10 @@ public final class FlowNetwork {
                 uplink(fromRack, spine).lane(0), downlink(toRack, spine).lane(world.zoneNumber(fromRack)));
     }
 
+    public long seeks() {
+        return Arrays.stream(disks).mapToLong(SimulatedDisk::seeks).sum();
+    }
+
     /** Whether any flow will end if nothing changes. */
     public boolean isWorking() {
         return Stream.concat(Arrays.stream(disks), Arrays.stream(memories)).anyMatch(SimulatedDisk::isWorking);

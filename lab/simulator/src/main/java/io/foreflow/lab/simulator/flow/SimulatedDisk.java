@@ -30,6 +30,7 @@ public final class SimulatedDisk extends FlowList {
     private double slack;
     private long advancedNanos;
     private double bytesRead;
+    private long seeks;
 
     SimulatedDisk(Clock clock, WaterLine waterLine, DiskModel model) {
         this.clock = clock;
@@ -42,8 +43,14 @@ public final class SimulatedDisk extends FlowList {
 
     /** The flow crosses no link until {@link FlowNetwork} connects it. */
     public Flow open(long sizeBytes, Flow.Listener listener) {
+        return open(sizeBytes, 1, listener);
+    }
+
+    /** The same for a flow that pays only this part of a seek. */
+    public Flow open(long sizeBytes, double seekShare, Flow.Listener listener) {
         advance();
-        Flow flow = new Flow(this, sizeBytes, seekSeconds, listener);
+        seeks += seekShare > 0 ? 1 : 0;
+        Flow flow = new Flow(this, sizeBytes, seekShare * seekSeconds, listener);
         add(flow);
         unsettle();
         return flow;
@@ -59,9 +66,29 @@ public final class SimulatedDisk extends FlowList {
         return bytesRead;
     }
 
+    public long seeks() {
+        return seeks;
+    }
+
+    /** What its flows have left. */
+    public long unsentBytes() {
+        advance();
+        long bytes = 0;
+        for (int i = 0; i < size; i++) {
+            bytes += (long) items[i].remainingBytes;
+        }
+        return bytes;
+    }
+
     /** Whether some stream will end, or finish its seek, if nothing changes. */
     public boolean isWorking() {
         return nextEvent.isSet();
+    }
+
+    /** If it had the disk to itself. A stream's wait for its share shows only when it ends. */
+    double secondsLeft(Flow flow) {
+        advance();
+        return flow.seekSeconds + flow.remainingBytes / (model.bytesPerSecond(size) * capacityShare);
     }
 
     void close(Flow flow) {

@@ -4,6 +4,7 @@ import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.scheduler.ReadOn;
 import io.foreflow.agent.scheduler.SchedulerCounts;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
@@ -101,18 +102,20 @@ final class AgentGate implements Gate {
     public void requested(BlockFetch fetch) {
         rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
         scheduler().requested(fetch, clock.nowNanos());
-        fetch.followers().forEach(follower -> scheduler.requested(follower, clock.nowNanos()));
     }
 
     @Override
-    public void startedUnasked(BlockFetch fetch) {
-        scheduler().started(fetch, clock.nowNanos());
+    public void progressed(BlockFetch fetch) {
+        report(fetch, fetch.sentBytes());
+        if (fetch.reportedHeldBack) {
+            heldBackChanged(fetch);
+        }
     }
 
     @Override
     public void heldTooLong(BlockFetch fetch) {
         rack.start(fetch);
-        startedUnasked(fetch);
+        scheduler().started(fetch, clock.nowNanos());
     }
 
     @Override
@@ -175,9 +178,9 @@ final class AgentGate implements Gate {
     private void resolveDoubt(BlockFetch fetch) {
         fetch.heldBackInDoubt = false;
         Flow flow = fetch.flow();
-        if (flow != null && flow.isHeldBack() != fetch.reportedHeldBack) {
-            fetch.reportedHeldBack = flow.isHeldBack();
-            flow.disk().forEachFlow(progressReport);
+        if ((flow != null && flow.isHeldBack()) != fetch.reportedHeldBack) {
+            fetch.reportedHeldBack = !fetch.reportedHeldBack;
+            fetch.disk().forEachFlow(progressReport);
             scheduler().heldBack(fetch, fetch.reportedHeldBack, clock.nowNanos());
         }
     }
@@ -195,8 +198,9 @@ final class AgentGate implements Gate {
     }
 
     private void reportProgress(Flow flow) {
-        if (flow.listener() instanceof BlockFetch fetch) {
-            report(fetch, flow.sentBytes());
+        BlockFetch fetch = BlockFetch.of(flow);
+        if (fetch != null) {
+            report(fetch, fetch.sentBytes());
         }
     }
 
@@ -225,14 +229,31 @@ final class AgentGate implements Gate {
 
         @Override
         public void load(Load load) {
-            if (!rack.cache(host).read(load.range(), () -> loadEnded(load, Load.Outcome.FROM_DISK))) {
-                clock.after(0, () -> loadEnded(load, Load.Outcome.FAILED));
-            }
+            Block range = load.range();
+            load((Output) range.output(), range.offset(), range.sizeBytes(), outcome -> scheduler()
+                    .loadEnded(load, outcome, clock.nowNanos()));
+        }
+
+        @Override
+        public void readOn(ReadOn run) {
+            load((Output) run.output(), run.offset(), run.lengthBytes(), outcome -> scheduler()
+                    .readOnEnded(run, outcome, clock.nowNanos()));
+        }
+
+        @Override
+        public void refresh(Block range) {
+            rack.cache(host)
+                    .startReading(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
+        }
+
+        @Override
+        public long deviceBytes(int disk) {
+            return (long) rack.network().disk(host, disk).bytesRead();
         }
 
         @Override
         public void drop(Block range) {
-            rack.cache(host).drop(range);
+            rack.cache(host).drop(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
         }
 
         @Override
@@ -240,8 +261,13 @@ final class AgentGate implements Gate {
             return memoryBytes;
         }
 
-        private void loadEnded(Load load, Load.Outcome outcome) {
-            scheduler().loadEnded(load, outcome, clock.nowNanos());
+        private void load(Output output, long offset, long bytes, Consumer<Load.Outcome> ended) {
+            HostScheduler asker = scheduler;
+            rack.cache(host).load(output.file, offset, offset + bytes, outcome -> {
+                if (asker == scheduler) {
+                    ended.accept(outcome);
+                }
+            });
         }
     }
 }

@@ -81,11 +81,6 @@ final class Varys {
             }
 
             @Override
-            public void startedUnasked(BlockFetch fetch) {
-                queueOf(fetch).streams.add(fetch);
-            }
-
-            @Override
             public void outputRemoved(Output output) {
                 tellHub(output, () -> coflows.remove(output.job()));
             }
@@ -177,7 +172,8 @@ final class Varys {
             for (int i = 0; i < waiting.size(); i++) {
                 BlockFetch fetch = waiting.get(i);
                 if ((best < 0 || rankOf(fetch) < rankOf(waiting.get(best)))
-                        && !fetch.connection().isBusy()) {
+                        && !fetch.connection().isBusy()
+                        && !fetch.waitsForPrevious()) {
                     best = i;
                 }
             }
