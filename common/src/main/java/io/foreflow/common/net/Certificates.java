@@ -1,7 +1,6 @@
 package io.foreflow.common.net;
 
 import io.foreflow.common.BadInputException;
-import io.foreflow.common.model.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -91,16 +90,6 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
                     + own().getNotBefore().toInstant() + ", by this host's clock");
         }
         return objectionTo(chain).map(objection -> files.certificate() + " " + objection);
-    }
-
-    /** Why the node could not use these files, though they agree with each other, after what it has been given before. */
-    public Optional<String> findFaultByRecord(NodeId node, Optional<Path> directory) {
-        AcceptedTrust record = AcceptedTrust.of(files, node, directory);
-        return record.load()
-                .map(earlier -> new CurrentCertificates(this, "CN=" + node).resume(earlier, fault -> {}))
-                .filter(resumed -> resumed.objectionTo(chain).isPresent())
-                .map(refused -> files.certificate() + " was shut out, or its authority dropped, says "
-                        + record.sources() + "; copy the node's present files");
     }
 
     /** Dates play no part here, since a connection that outlives its certificate stays. */

@@ -7,7 +7,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -31,13 +30,11 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketAddress;
 import java.net.SocketException;
-import java.nio.channels.DatagramChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -121,7 +118,7 @@ public final class Network {
         return new SleepingLoop(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), 0);
     }
 
-    /** One daemon thread on Linux's own calls, whose sockets can pass between processes and take Linux's options. */
+    /** One daemon thread on Linux's own calls, which can also serve Unix sockets. */
     public static EventLoop nativeLoop(String name) {
         return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), PausableEpoll.FACTORY).next();
     }
@@ -162,22 +159,6 @@ public final class Network {
                     || address.isLoopbackAddress()
                     || NetworkInterface.getByInetAddress(address) != null;
         } catch (SocketException e) {
-            return false;
-        }
-    }
-
-    /**
-     * Whether a connection from this address comes from this machine. It asks the kernel for one route and sends nothing,
-     * since {@link #isOwn} lists all addresses, which is too slow for an event loop.
-     */
-    public static boolean isOwnSource(InetAddress peer) {
-        if (peer.isLoopbackAddress()) {
-            return true;
-        }
-        try (DatagramChannel route = DatagramChannel.open()) {
-            route.connect(new InetSocketAddress(peer, 1));
-            return ((InetSocketAddress) route.getLocalAddress()).getAddress().equals(peer);
-        } catch (IOException noRoute) {
             return false;
         }
     }
@@ -306,32 +287,6 @@ public final class Network {
         Channel closed = new EmbeddedChannel();
         closed.close();
         return closed.newFailedFuture(connecting.cause());
-    }
-
-    /** Sends one byte to itself on loopback, since a JVM's first connection and handshake take half a second. It blocks. */
-    public void warmUp(EventLoop loop) {
-        ChannelFuture listening = server(loop)
-                .childHandler(initializer(channel -> {
-                    secure(channel, true);
-                    channel.pipeline().addLast(CloseOnError.INSTANCE);
-                    loop.execute(() -> channel.writeAndFlush(
-                                    channel.alloc().buffer(1).writeByte(0))
-                            .addListener(ChannelFutureListener.CLOSE));
-                }))
-                .bind(InetAddress.getLoopbackAddress(), 0)
-                .awaitUninterruptibly();
-        if (listening.isSuccess()) {
-            client(loop)
-                    .handler(initializer(channel -> {
-                        secure(channel, false);
-                        channel.pipeline().addLast(CloseOnError.INSTANCE);
-                    }))
-                    .connect(listening.channel().localAddress())
-                    .channel()
-                    .closeFuture()
-                    .awaitUninterruptibly();
-            listening.channel().close();
-        }
     }
 
     /** Adds TLS to the end of a pipeline, if there are certificates. */

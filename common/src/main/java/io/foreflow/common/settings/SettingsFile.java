@@ -6,10 +6,8 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.composer.Composer;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
@@ -59,7 +57,7 @@ public final class SettingsFile<T extends Record> {
     public static <T extends Record> SettingsFile<T> read(Path file, String text, Class<T> type) {
         YamlLimits.requireShort(file, text);
         try {
-            return compose(file, text, type, root -> {});
+            return compose(file, text, type);
         } catch (BadInputException refusal) {
             // It cannot be seen, and YAML often stumbles over it only on a later line.
             Matcher space = NO_BREAK_SPACE_AS_SYNTAX.matcher(text);
@@ -73,34 +71,11 @@ public final class SettingsFile<T extends Record> {
         }
     }
 
-    /** Reads one key of a file whose others may be wrong. If the file is not even YAML, each line is tried alone. */
-    public static <T extends Record> Optional<T> salvage(Path file, String key, Class<T> type) throws IOException {
-        String text = YamlLimits.damagedText(file);
-        Stream<String> lines = text.lines().map(line -> line.strip().replaceFirst(",$", ""));
-        return Stream.concat(Stream.of(text), lines)
-                .flatMap(part -> readOnly(key, file, part, type).stream())
-                .findFirst();
-    }
-
-    private static <T extends Record> Optional<T> readOnly(String key, Path file, String text, Class<T> type) {
-        try {
-            return Optional.of(compose(file, text, type, root -> {
-                        if (root instanceof MappingNode mapping) {
-                            mapping.getValue().removeIf(entry -> !hasKey(entry, key));
-                        }
-                    })
-                    .value());
-        } catch (BadInputException e) {
-            return Optional.empty();
-        }
-    }
-
     private static boolean hasKey(NodeTuple entry, String key) {
         return entry.getKeyNode() instanceof ScalarNode name && name.getValue().equalsIgnoreCase(key);
     }
 
-    private static <T extends Record> SettingsFile<T> compose(
-            Path file, String text, Class<T> type, Consumer<Node> trim) {
+    private static <T extends Record> SettingsFile<T> compose(Path file, String text, Class<T> type) {
         LoadSettings limits = LoadSettings.builder()
                 .setCodePointLimit(YamlLimits.CHARACTERS_MAX)
                 .setMaxAliasesForCollections(YamlLimits.ALIASES_MAX)
@@ -114,7 +89,6 @@ public final class SettingsFile<T extends Record> {
                 throw new BadInputException(file + ":1: the file is empty");
             }
             Node root = documents.next();
-            trim.accept(root);
             SettingsFile<T> settings = new SettingsFile<>(file, root, type);
             if (documents.hasNext()) {
                 throw settings.binder.error(documents.next(), "a second YAML document starts here; keep one to a file");

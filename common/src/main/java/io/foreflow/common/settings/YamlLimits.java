@@ -2,10 +2,7 @@ package io.foreflow.common.settings;
 
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.Reader;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -53,17 +50,6 @@ final class YamlLimits implements Parser {
                 requireShort(file, text.append(buffer, 0, read));
             }
             return text.toString();
-        }
-    }
-
-    /** What can be made out of a file that may be too long, or have bytes that are not UTF-8. */
-    static String damagedText(Path file) throws IOException {
-        try {
-            return text(file);
-        } catch (CharacterCodingException | BadInputException e) {
-            try (InputStream in = Files.newInputStream(file)) {
-                return new String(in.readNBytes(CHARACTERS_MAX), StandardCharsets.UTF_8);
-            }
         }
     }
 

@@ -41,8 +41,4 @@ public final class Allowance {
     public void giveAll() {
         give(takenBytes);
     }
-
-    public long takenBytes() {
-        return takenBytes;
-    }
 }

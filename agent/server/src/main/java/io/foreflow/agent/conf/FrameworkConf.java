@@ -120,11 +120,6 @@ public final class FrameworkConf {
         return Optional.ofNullable(defaults.getProperty(key)).map(String::strip);
     }
 
-    /** Whether a standalone worker is given the key as a JVM option, and so does not take it from the defaults. */
-    public boolean isSetForWorker(String key) {
-        return workerOptionsWith(key).findAny().isPresent();
-    }
-
     /** What such an option gives it, if that is certain. Of several, the JVM takes the last. */
     public Optional<String> forWorker(String key) {
         String option = "-D" + key + "=";

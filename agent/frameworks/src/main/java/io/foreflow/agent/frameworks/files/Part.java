@@ -10,24 +10,12 @@ public sealed interface Part {
         DATA
     }
 
-    Kind kind();
-
     /** It is old if it is known to have been there before the watch began. */
     record Index(Offsets offsets, boolean old, @Nullable Data place) implements Part {
         public Index(Offsets offsets, boolean old) {
             this(offsets, old, null);
         }
-
-        @Override
-        public Kind kind() {
-            return Kind.INDEX;
-        }
     }
 
-    record Data(int disk, Path directory) implements Part {
-        @Override
-        public Kind kind() {
-            return Kind.DATA;
-        }
-    }
+    record Data(int disk, Path directory) implements Part {}
 }
