@@ -18,6 +18,7 @@
   <modules>
     <module>common</module>
     <module>protocol</module>
+    <module>agent/linux</module>
     <module>agent/scheduler</module>
     <module>agent/frameworks</module>
     <module>agent/hook-protocol</module>

@@ -19,9 +19,9 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>net.java.dev.jna</groupId>
-      <artifactId>jna</artifactId>
-      <version>5.19.1</version>
+      <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-linux</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
 </project>

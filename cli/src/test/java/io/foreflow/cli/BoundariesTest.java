@@ -20,7 +20,8 @@ class BoundariesTest {
     private static final JavaClasses ALL = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.foreflow");
-    private static final String[] PRODUCT = packages("common", "wire", "protocol", "hook", "agent", "controller");
+    private static final String[] PRODUCT =
+            packages("common", "wire", "protocol", "linux", "hook", "agent", "controller");
     private static final String LINKED = "io.foreflow.hook..linked";
 
     @Test

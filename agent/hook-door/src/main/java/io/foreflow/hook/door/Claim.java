@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.foreflow.hook.protocol.Door;
+import io.foreflow.linux.ProcessState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,10 +1,9 @@
 package io.foreflow.hook.door;
 
 import com.sun.jna.LastErrorException;
-import com.sun.jna.Native;
-import com.sun.jna.Platform;
 import io.foreflow.hook.protocol.Door;
 import io.foreflow.hook.protocol.Pipes;
+import io.foreflow.linux.Libc;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,14 +14,6 @@ import java.util.List;
 
 /** Two pipes that wait for a hook. Until it is withdrawn they have names, and seem to have the hook at their far ends. */
 record Invitation(Pipes pipes, List<Closeable> scaffolding) {
-    /** Java cannot make a named pipe. */
-    private static final class Libc {
-        static {
-            Native.register(Libc.class, Platform.C_LIBRARY_NAME);
-        }
-
-        static native int mkfifo(String path, int mode) throws LastErrorException;
-    }
 
     static Invitation make(Path door, String name) throws IOException {
         List<Closeable> scaffolding = new ArrayList<>();

@@ -2,8 +2,7 @@ package io.foreflow.agent.doctor;
 
 import com.sun.jna.Memory;
 import com.sun.jna.Native;
-import com.sun.jna.Platform;
-import com.sun.jna.Pointer;
+import io.foreflow.linux.Libc;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.unix.Socket;
 import io.netty.util.NetUtil;
@@ -79,7 +78,7 @@ final class ExpiringProbes implements MarkChecks.Probe, AutoCloseable {
 
     /** A pollfd that asks for no event is told of errors. */
     private boolean hasAnswer(int waitMillis) {
-        return Calls.poll(new int[] {socket.intValue(), 0}, 1, waitMillis) > 0;
+        return Libc.poll(new int[] {socket.intValue(), 0}, 1, waitMillis) > 0;
     }
 
     private Optional<String> takeAnswer() throws IOException {
@@ -89,7 +88,7 @@ final class ExpiringProbes implements MarkChecks.Probe, AutoCloseable {
             message.clear();
             header.setPointer(CONTROL, message);
             header.setLong(CONTROL_LENGTH, MESSAGE_BYTES);
-            if (Calls.recvmsg(socket.intValue(), header, MSG_ERRQUEUE) < 0) {
+            if (Libc.recvmsg(socket.intValue(), header, MSG_ERRQUEUE) < 0) {
                 throw new IOException("a router's answer could not be read, with error " + Native.getLastError());
             }
             int origin = message.getByte(ORIGIN);
@@ -108,15 +107,5 @@ final class ExpiringProbes implements MarkChecks.Probe, AutoCloseable {
     @Override
     public void close() throws IOException {
         socket.close();
-    }
-
-    private static final class Calls {
-        static {
-            Native.register(Calls.class, Platform.C_LIBRARY_NAME);
-        }
-
-        static native int poll(int[] descriptors, long count, int waitMillis);
-
-        static native long recvmsg(int descriptor, Pointer header, int flags);
     }
 }

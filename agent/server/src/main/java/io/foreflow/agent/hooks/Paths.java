@@ -3,6 +3,7 @@ package io.foreflow.agent.hooks;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Topology;
+import io.foreflow.linux.SocketDiagnostics;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

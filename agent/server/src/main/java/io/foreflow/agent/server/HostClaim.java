@@ -6,7 +6,7 @@ import io.foreflow.agent.hooks.AgentUser;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
-import io.foreflow.hook.door.ProcessState;
+import io.foreflow.linux.ProcessState;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

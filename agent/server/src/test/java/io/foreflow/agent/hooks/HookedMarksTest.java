@@ -8,6 +8,7 @@ import io.foreflow.agent.marks.TcpInfoReader;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.common.model.Steering;
 import io.foreflow.hook.protocol.Events;
+import io.foreflow.linux.SocketDiagnostics;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;

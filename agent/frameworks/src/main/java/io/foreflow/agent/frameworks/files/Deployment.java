@@ -1,5 +1,6 @@
 package io.foreflow.agent.frameworks.files;
 
+import io.foreflow.linux.Libc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.foreflow.agent.frameworks.files;
 
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Native;
+import io.foreflow.linux.Libc;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,7 @@
 package io.foreflow.agent.frameworks.files;
 
 import com.sun.jna.LastErrorException;
+import io.foreflow.linux.Libc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

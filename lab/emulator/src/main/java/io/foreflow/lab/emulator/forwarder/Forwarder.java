@@ -1,6 +1,5 @@
 package io.foreflow.lab.emulator.forwarder;
 
-import io.foreflow.agent.hooks.SocketDiagnostics;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
 import io.foreflow.common.model.Topology;
@@ -12,6 +11,7 @@ import io.foreflow.lab.emulator.tunnel.Tunnel;
 import io.foreflow.lab.emulator.tunnel.TunnelCounts;
 import io.foreflow.lab.scenario.SlowFlows;
 import io.foreflow.lab.shim.PacedSend;
+import io.foreflow.linux.SocketDiagnostics;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;

@@ -1,7 +1,5 @@
-package io.foreflow.agent.hooks;
+package io.foreflow.linux;
 
-import com.sun.jna.Native;
-import com.sun.jna.Platform;
 import java.net.Inet4Address;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -16,7 +14,7 @@ public final class SocketDiagnostics {
     private static final int AF_INET = 2;
     private static final int AF_INET6 = 10;
     private static final int AF_NETLINK = 16;
-    private static final int SOCK_RAW_NONBLOCK_CLOEXEC = 3 | 0x800 | 0x80000;
+    private static final int SOCK_RAW_NONBLOCK_CLOEXEC = 3 | Libc.O_NONBLOCK | Libc.O_CLOEXEC;
     private static final int NETLINK_SOCK_DIAG = 4;
     private static final short SOCK_DIAG_BY_FAMILY = 20;
     private static final short NLM_F_REQUEST = 1;
@@ -35,17 +33,13 @@ public final class SocketDiagnostics {
 
     private static final int ADDRESS_BYTES = 16;
 
-    static {
-        Native.register(SocketDiagnostics.class, Platform.C_LIBRARY_NAME);
-    }
-
     /** It stays open until the process ends. If it could not be opened, every call on it fails. */
-    private final int netlink = socket(AF_NETLINK, SOCK_RAW_NONBLOCK_CLOEXEC, NETLINK_SOCK_DIAG);
+    private final int netlink = Libc.socket(AF_NETLINK, SOCK_RAW_NONBLOCK_CLOEXEC, NETLINK_SOCK_DIAG);
 
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(4096).order(ByteOrder.nativeOrder());
 
     /** Empty if there is no such connection. The result is valid until the next call. */
-    Optional<ByteBuffer> tcpInfo(InetSocketAddress local, InetSocketAddress remote) {
+    public Optional<ByteBuffer> tcpInfo(InetSocketAddress local, InetSocketAddress remote) {
         return ask(INET_DIAG_INFO, local, remote);
     }
 
@@ -75,9 +69,9 @@ public final class SocketDiagnostics {
             buffer.put(address).put(new byte[ADDRESS_BYTES - address.length]);
         }
         buffer.putInt(0).putLong(NO_COOKIE).clear();
-        long length = send(netlink, buffer, HEADER_BYTES + REQUEST_BYTES, 0) < 0
+        long length = Libc.send(netlink, buffer, HEADER_BYTES + REQUEST_BYTES, 0) < 0
                 ? -1
-                : recv(netlink, buffer, buffer.capacity(), 0);
+                : Libc.recv(netlink, buffer, buffer.capacity(), 0);
         // For a connection that has gone, the kernel describes the socket that listens on its port.
         if (length < HEADER_BYTES + MESSAGE_BYTES
                 || buffer.getShort(Integer.BYTES) != SOCK_DIAG_BY_FAMILY
@@ -93,10 +87,4 @@ public final class SocketDiagnostics {
         }
         return Optional.empty();
     }
-
-    private static native int socket(int domain, int type, int protocol);
-
-    private static native long send(int socket, ByteBuffer from, long bytes, int flags);
-
-    private static native long recv(int socket, ByteBuffer into, long bytes, int flags);
 }

@@ -1,4 +1,4 @@
-package io.foreflow.hook.door;
+package io.foreflow.linux;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
