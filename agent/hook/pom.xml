@@ -159,7 +159,7 @@
             </configuration>
           </execution>
           <execution>
-            <id>older-shuffle-handlers</id>
+            <id>hadoop-servers</id>
             <phase>package</phase>
             <goals>
               <goal>copy</goal>
@@ -167,6 +167,12 @@
             <configuration>
               <outputDirectory>${project.build.directory}/hadoop</outputDirectory>
               <artifactItems>
+                <artifactItem>
+                  <groupId>org.apache.hadoop</groupId>
+                  <artifactId>hadoop-hdfs</artifactId>
+                  <version>${hadoop.version}</version>
+                  <destFileName>hdfs.jar</destFileName>
+                </artifactItem>
                 <artifactItem>
                   <groupId>org.apache.hadoop</groupId>
                   <artifactId>hadoop-mapreduce-client-shuffle</artifactId>

@@ -3,6 +3,7 @@ package io.foreflow.hook;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Link;
 import io.foreflow.hook.hadoop.Hadoop;
+import io.foreflow.hook.hdfs.DataNodePatcher;
 import io.foreflow.hook.protocol.Door;
 import io.foreflow.hook.spark.Spark;
 import java.io.File;
@@ -57,6 +58,7 @@ public final class Hook {
         sites = new Sites(servers, OwnClasses.loadAll(jar), book, jvm);
         Link.start(book, directory, Hook::log);
         new Patcher(servers, book).install(jvm);
+        DataNodePatcher.install(book, jvm);
         System.setProperty(Door.LOADED_PROPERTY, directory.toString());
     }
 

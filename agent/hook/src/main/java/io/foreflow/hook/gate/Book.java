@@ -137,7 +137,7 @@ public final class Book {
         return lease;
     }
 
-    boolean hasAgent() {
+    public boolean hasAgent() {
         return agent != NOBODY;
     }
 
@@ -171,7 +171,7 @@ public final class Book {
         return spentBytes.get();
     }
 
-    synchronized void accepted(String framework, byte[] call, boolean lasts) {
+    public synchronized void accepted(String framework, byte[] call, boolean lasts) {
         if (lasts) {
             lasting.add(new Calls.Call(framework, clockNanos.getAsLong(), 0, call));
         }

@@ -2,6 +2,7 @@ package io.foreflow.hook.gate;
 
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Events.Reason;
+import io.foreflow.hook.protocol.Orders;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -130,6 +131,17 @@ public final class Gate {
             holds.passThrough(stream, Integer.MAX_VALUE, Reason.ORDER);
             end(stream);
         }
+    }
+
+    /** Sends all that is held on, for a framework that has no other sign of life. */
+    public void passHeld() {
+        holds.passAll(Reason.LIMIT);
+    }
+
+    /** Whether an agent follows the stream, and has not released the whole of it. */
+    public boolean mayHold(long key) {
+        Stream stream = open(key);
+        return stream != null && stream.released != Orders.ALL && heldUnder == book.lease();
     }
 
     /** A request that is of no known stream is about to go to the server. */

@@ -115,6 +115,26 @@ public final class Host implements AutoCloseable {
         return this;
     }
 
+    /** A hooked {@link SmallHdfs}. {@code -Dhdfs.classpath=PATH} runs it on another release. */
+    public void startHdfs(String... steps) throws IOException {
+        // Its jar lacks the servers' pages, without which they do not start.
+        for (String pages : List.of("hdfs", "datanode", "static")) {
+            Files.createDirectories(home.resolve("webapps").resolve(pages));
+        }
+        String hdfs =
+                System.getProperty("hdfs.classpath", HadoopLine.HADOOP_3_5.classPath() + ":target/hadoop/hdfs.jar");
+        List<String> arguments = new ArrayList<>(List.of(
+                hookOption(JAR),
+                "-Djava.io.tmpdir=" + home,
+                "-cp",
+                hdfs + ":target/test-classes:" + home,
+                SmallHdfs.class.getName(),
+                home.toString()));
+        arguments.addAll(List.of(steps));
+        server = own(new Jvm(OWN_JAVA, arguments, home.resolve("server.log")));
+        server.line();
+    }
+
     public MapOutputs mapOutputs(int maps, int blockBytes) throws IOException {
         return new MapOutputs(home.resolve("local"), maps, blockBytes).write();
     }

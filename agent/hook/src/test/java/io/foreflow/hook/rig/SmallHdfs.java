@@ -1,0 +1,86 @@
+package io.foreflow.hook.rig;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.Random;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+
+/**
+ * {@code SmallHdfs DIRECTORY STEP...} is a NameNode, a DataNode and their client. Each line that it reads makes it take the next step
+ * on its one file, and say whether the bytes were right. A step is {@code write}, {@code range:FROM:TO} or {@code stream:FROM:TO}.
+ */
+public final class SmallHdfs {
+    public static final int FILE_BYTES = 30_000_123;
+
+    private static final Path FILE = new Path("/table");
+
+    private SmallHdfs() {}
+
+    public static void main(String[] args) throws Exception {
+        // The servers' threads would keep it alive.
+        Thread.currentThread().setUncaughtExceptionHandler((thread, cause) -> {
+            System.err.println(cause + " " + cause.getCause());
+            Runtime.getRuntime().halt(1);
+        });
+        FileSystem hdfs = start(args[0]);
+        byte[] bytes = new byte[FILE_BYTES];
+        new Random(1).nextBytes(bytes);
+        System.out.println("up");
+        for (int step = 1; System.in.read() >= 0; step++) {
+            System.out.println(take(args[step].split(":", -1), hdfs, bytes) ? "right" : "wrong");
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static FileSystem start(String directory) throws Exception {
+        DefaultMetricsSystem.setMiniClusterMode(true);
+        Configuration settings = new Configuration();
+        settings.set("fs.defaultFS", "hdfs://127.0.0.1:0");
+        settings.set("dfs.namenode.name.dir", directory + "/names");
+        settings.set("dfs.datanode.data.dir", directory + "/blocks");
+        settings.set("dfs.datanode.hostname", "localhost");
+        for (String key : new String[] {"namenode.http-", "datanode.", "datanode.http.", "datanode.ipc."}) {
+            settings.set("dfs." + key + "address", "127.0.0.1:0");
+        }
+        Class<?> nameNode = Class.forName("org.apache.hadoop.hdfs.server.namenode.NameNode");
+        nameNode.getMethod("format", Configuration.class).invoke(null, settings);
+        Object names = nameNode.getConstructor(Configuration.class).newInstance(settings);
+        FileSystem.setDefaultUri(
+                settings,
+                URI.create("hdfs://" + nameNode.getMethod("getHostAndPort").invoke(names)));
+        Class.forName("org.apache.hadoop.hdfs.server.datanode.DataNode")
+                .getMethod("createDataNode", String[].class, Configuration.class)
+                .invoke(null, new String[0], settings);
+        FileSystem hdfs = FileSystem.get(settings);
+        while (hdfs.getStatus().getCapacity() == 0) {
+            Thread.sleep(20);
+        }
+        return hdfs;
+    }
+
+    private static boolean take(String[] step, FileSystem hdfs, byte[] bytes) throws IOException {
+        if (step[0].equals("write")) {
+            try (OutputStream out = hdfs.create(FILE, (short) 1)) {
+                out.write(bytes);
+                return true;
+            }
+        }
+        int from = Integer.parseInt(step[1]);
+        byte[] read = new byte[Integer.parseInt(step[2]) - from];
+        try (FSDataInputStream in = hdfs.open(FILE)) {
+            if (step[0].equals("range")) {
+                in.readFully(from, read);
+            } else {
+                in.seek(from);
+                in.readFully(read);
+            }
+        }
+        return Arrays.equals(read, 0, read.length, bytes, from, from + read.length);
+    }
+}
