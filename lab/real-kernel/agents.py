@@ -19,8 +19,8 @@ STATUS_PORT = 7612
 # Where the shuffle service goes when a proxy takes its port.
 BEHIND_PROXY_PORT = 7338
 ANOTHER_USER = "daemon"
-# Standalone Spark lets no group into its directories, so another user needs this capability to read them.
-AS_ANOTHER_USER = [f"--reuid={ANOTHER_USER}", "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+# Neither HDFS nor standalone Spark lets another user into its directories.
+READS_ALL = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
 # What systemd's Restart=always does.
 RESTARTED = ["sh", "-c", 'while :; do "$@"; sleep 0.1; done', "sh"]
 
@@ -87,8 +87,8 @@ class Agents:
             service = {"port": SERVICE_PORT, "listen": f"0.0.0.0:{SERVICE_PORT}", "server": BEHIND_PROXY_PORT}
             command = self.configure("supervisor", f"agent{host}", settings | {"gateway": {"services": [service]}})
         view = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/meminfo && exec "$@"', meminfo]
-        user = AS_ANOTHER_USER if self.options.another_user else AS_SPARK
-        return self.programs.running("agent", user, command, view if meminfo else [])
+        user = [f"--reuid={ANOTHER_USER}"] if self.options.another_user else AS_SPARK
+        return self.programs.running("agent", user + READS_ALL, command, view if meminfo else [])
 
     @staticmethod
     def kill(agent):

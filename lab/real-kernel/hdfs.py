@@ -46,11 +46,11 @@ class Hdfs:
         stack.enter_context(self.java("namenode", [f"{SERVERS}.namenode.NameNode"]))
         await_true(lambda: self.programs.has_logged("namenode", "NameNode RPC up at"), "the NameNode")
 
-    def data_node(self):
+    def data_node(self, java_options):
         for directory in self.directories:
             directory.mkdir(exist_ok=True)
             shutil.chown(directory, DATA_USER)
-        return self.java("datanode", [f"{SERVERS}.datanode.DataNode"], user=[f"--reuid={DATA_USER}"])
+        return self.java("datanode", [*java_options, f"{SERVERS}.datanode.DataNode"], user=[f"--reuid={DATA_USER}"])
 
     def await_data_node(self):
         await_true(lambda: self.programs.has_logged("datanode", "Successfully sent block report"), "the DataNode")

@@ -57,7 +57,7 @@ def take_part(run, programs, disks, ballast, master, running):
 
     master.meet("masters are up")
     if hdfs:
-        running.enter_context(hdfs.data_node())
+        running.enter_context(hdfs.data_node(agents.hook_options()))
     if run.contender.has_agents:
         sampler.agent = running.enter_context(agents.agent(meminfo if options.hosts else None))
     running.enter_context(spark.worker())

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * can overtake those, so they are bounded in seconds, and the rest wait in the agent. journal/queue-in-seconds.md has the
  * figures.
  */
-final class KernelQueue {
+public final class KernelQueue {
     /** With less, tasks that read their own host's files get ahead of the runs, and pay a seek for each miss. */
     private static final double DEPTH_SECONDS = 1;
 
@@ -40,12 +40,12 @@ final class KernelQueue {
     private double seconds;
     private double bytes;
 
-    KernelQueue(long seekBytes, LongSupplier deviceBytes) {
+    public KernelQueue(long seekBytes, LongSupplier deviceBytes) {
         this.seekBytes = Math.max(seekBytes, Runs.KERNEL_BYTES);
         this.deviceBytes = deviceBytes;
     }
 
-    void begun(long nowNanos) {
+    public void begun(long nowNanos) {
         if (inFlight++ == 0) {
             countedNanos = nowNanos;
             countedDeviceBytes = deviceBytes.getAsLong();
@@ -56,7 +56,7 @@ final class KernelQueue {
      * The disk is credited with what it has moved for other programs meanwhile. Judged by the agent's share alone, a busy
      * disk would seem slow, get a shorter queue, and give the agent a smaller share still.
      */
-    void ended(long sizeBytes, Load.Outcome outcome, long nowNanos) {
+    public void ended(long sizeBytes, Load.Outcome outcome, long nowNanos) {
         inFlight--;
         if (outcome == Load.Outcome.FROM_DISK) {
             double moreSeconds = (double) (nowNanos - countedNanos) / 1e9;
@@ -81,7 +81,7 @@ final class KernelQueue {
                         < Math.min((double) DEPTH_SEEKS_MAX * seekBytes, DEPTH_SECONDS * bytesPerSecond());
     }
 
-    long runBytes() {
+    public long runBytes() {
         return Math.max(Runs.KERNEL_BYTES, (long) (RUN_SECONDS * bytesPerSecond()));
     }
 

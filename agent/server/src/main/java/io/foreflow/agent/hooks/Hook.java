@@ -4,8 +4,10 @@ import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
+import io.foreflow.agent.tables.DataNode;
 import io.foreflow.common.model.Block;
 import io.foreflow.hook.door.HookListener;
+import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -43,6 +45,7 @@ final class Hook implements HookListener {
     /** Present unless the hook runs as a user whom shuffle servers run as. */
     private final OptionalInt guest;
 
+    private final DataNode dataNode;
     private final Recovery recovery;
 
     private final Set<Calls> served = new HashSet<>();
@@ -57,14 +60,16 @@ final class Hook implements HookListener {
     private boolean inBatch;
 
     Hook(Hooks hooks, Orders orders, int uid, boolean trusted, Allowance memory) {
+        this.dataNode = hooks.tables.dataNode(orders, uid, memory);
         this.hooks = hooks;
         this.session = hooks.session;
         this.orders = orders;
         this.uid = uid;
         this.state = new HookState(uid, trusted);
         this.guest = trusted ? OptionalInt.empty() : OptionalInt.of(uid);
-        this.memory = memory;
-        this.recovery = new Recovery(session, hooks.timers, memory, guest);
+        // A part, since all of it is given back when the hook leaves, and a DataNode's loads may outlast that.
+        this.memory = memory.part(Long.MAX_VALUE);
+        this.recovery = new Recovery(session, hooks.timers, this.memory, guest);
     }
 
     /** Until then it has no lease, and so holds nothing. */
@@ -96,6 +101,8 @@ final class Hook implements HookListener {
             if (guest.isEmpty() && served.add(calls.get())) {
                 calls.get().hooked(true);
             }
+        } else if (framework.equals(BlockCall.FRAMEWORK)) {
+            state.serving(framework, version);
         } else {
             state.stoodAside(framework, true, "the agent is not set to watch this framework's files");
         }
@@ -108,8 +115,10 @@ final class Hook implements HookListener {
 
     @Override
     public void accepted(String framework, long ageMillis, byte[] call) {
-        // Executors register with the shuffle service, and never with each other.
-        if (guest.isEmpty()) {
+        if (framework.equals(BlockCall.FRAMEWORK)) {
+            dataNode.written(call);
+        } else if (guest.isEmpty()) {
+            // Executors register with the shuffle service, and never with each other.
             session.adapter().callsOf(framework).ifPresent(calls -> calls.accepted(call));
         }
     }
@@ -146,6 +155,9 @@ final class Hook implements HookListener {
         tellTime();
         ended(number);
         Client client = clients.get(connection);
+        if (client == null && asked == 0 && dataNode.opened(number, call)) {
+            return;
+        }
         Calls.Opening opening =
                 client == null ? null : client.calls.opening(call, guest).orElse(null);
         boolean makesSense = number >= 0 && answered >= 0 && answered <= asked && asked <= chunks;
@@ -170,6 +182,7 @@ final class Hook implements HookListener {
 
     @Override
     public void asked(long stream, int chunk, boolean held, boolean inLine) {
+        dataNode.asked(stream, chunk);
         tell(stream, known -> known.asked(chunk, held, inLine));
     }
 
@@ -214,6 +227,7 @@ final class Hook implements HookListener {
     @Override
     public void ended(long number) {
         tellTime();
+        dataNode.ended(number);
         HookedStream stream = streams.remove(number);
         if (stream != null) {
             stream.connection.streams.remove(stream);
@@ -250,6 +264,7 @@ final class Hook implements HookListener {
         }
         closed = true;
         served.forEach(calls -> calls.hooked(false));
+        dataNode.closed();
         recovery.close();
         memory.giveAll();
         state.closed(why);

@@ -1,5 +1,6 @@
 package io.foreflow.agent.hooks;
 
+import io.foreflow.hook.protocol.BlockCall;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +20,12 @@ public record HookStatus(String directory, List<Server> servers, Map<String, Lon
      * @param serving each framework that it has found, with its version
      */
     public record Server(long pid, int uid, boolean trusted, List<String> serving, List<Aside> stoodAside) {
+        /** Whether it has found a DataNode, and no shuffle server. */
+        boolean isDataNode() {
+            return !serving.isEmpty()
+                    && serving.stream().allMatch(server -> server.startsWith(BlockCall.FRAMEWORK + " "));
+        }
+
         /** Whether it has left a framework's server alone, and found no other. */
         boolean isAside() {
             return stoodAside.stream().anyMatch(Aside::wholly)
@@ -36,6 +43,8 @@ public record HookStatus(String directory, List<Server> servers, Map<String, Lon
 
     /** How many hooks tell the agent of their servers' fetches. */
     public int working() {
-        return (int) servers.stream().filter(server -> !server.isAside()).count();
+        return (int) servers.stream()
+                .filter(server -> !server.isAside() && !server.isDataNode())
+                .count();
     }
 }

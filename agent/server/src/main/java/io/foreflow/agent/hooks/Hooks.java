@@ -4,6 +4,7 @@ import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
+import io.foreflow.agent.tables.Tables;
 import io.foreflow.common.BadInputException;
 import io.foreflow.hook.door.HookDoor;
 import io.foreflow.hook.door.HookListener;
@@ -45,6 +46,7 @@ public final class Hooks {
     final Session session;
     final Timers timers;
     final Paths paths;
+    final Tables tables;
 
     private final Set<Hook> connected = new LinkedHashSet<>();
     private final Map<String, Long> letGo = new TreeMap<>();
@@ -58,10 +60,11 @@ public final class Hooks {
     private volatile List<HookStatus.Server> servers = List.of();
     private long refusedStreams;
 
-    public Hooks(Session session, Timers timers, Paths paths, long heapBytes) {
+    public Hooks(Session session, Timers timers, Paths paths, Tables tables, long heapBytes) {
         this.session = session;
         this.timers = timers;
         this.paths = paths;
+        this.tables = tables;
         this.heapBytes = heapBytes;
         this.heap = new Allowance(heapBytes);
         this.guestsHeap = heap.part(heapBytes / 2);
@@ -129,7 +132,9 @@ public final class Hooks {
 
     /** Whether any hook is a job's. */
     public boolean hasGuests() {
-        return !heapByGuest.isEmpty();
+        return connected.stream()
+                .map(hook -> hook.state.status())
+                .anyMatch(server -> !server.trusted() && !server.isDataNode());
     }
 
     public int connections() {

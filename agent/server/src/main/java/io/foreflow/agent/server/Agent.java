@@ -21,6 +21,7 @@ import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
 import io.foreflow.agent.session.Trial;
+import io.foreflow.agent.tables.Tables;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
@@ -142,7 +143,9 @@ final class Agent {
                 observer -> Adapters.open(framework, timers::afterIo, observer));
         this.operatorMode = new OperatorMode(state, loop, stateDisk, this::applyMode);
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
-        this.hooks = new Hooks(session, timers, paths, Runtime.getRuntime().maxMemory() / 3);
+        Tables tables = Tables.ofThisHost(session, timers, config.scheduler().readAhead(), statusServer.metrics());
+        this.hooks =
+                new Hooks(session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3);
         this.serviceLog = config.serviceLog().map(file -> new ServiceLog(file, hooks));
         paths.follow(topology);
         this.looks = new ConnectionHistory(history, session);

@@ -10,6 +10,7 @@ import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.server.Cache;
 import io.foreflow.agent.session.FakeTimers;
 import io.foreflow.agent.session.Session;
+import io.foreflow.agent.tables.Tables;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
@@ -18,6 +19,7 @@ import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.hook.door.HookListener;
 import io.foreflow.hook.protocol.Orders;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -59,7 +61,8 @@ final class HookedHost {
     HookedHost() {
         Paths paths = new Paths(0, () -> Optional.of(marks), now -> leaseLeftNanos);
         paths.follow(TOPOLOGY);
-        hooks = new Hooks(session, timers, paths, HEAP_BYTES);
+        Tables tables = Tables.ofThisHost(session, timers, true, new SimpleMeterRegistry());
+        hooks = new Hooks(session, timers, paths, tables, HEAP_BYTES);
         session.start();
         hooks.start();
         timers.every(SocketMarks.REVIEW_NANOS, () -> marks.review(timers.nanoTime()));

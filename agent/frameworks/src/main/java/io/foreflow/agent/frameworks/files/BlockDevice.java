@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
  * caches, so a hung device shows only here: it has requests in flight, and completes none. Safe from any thread.
  */
 public final class BlockDevice {
+    private static final Path DEVICES = Path.of("/sys/dev/block");
     private static final long POLL_MILLIS = 50;
 
     /** Columns of the device's {@code stat}. The completions are of reads, writes, discards and flushes. */
@@ -27,7 +28,7 @@ public final class BlockDevice {
     private volatile long completed = -1;
 
     public BlockDevice(Path directory) {
-        this(directory, Path.of("/sys/dev/block"));
+        this(directory, DEVICES);
     }
 
     BlockDevice(Path directory, Path devices) {
@@ -37,7 +38,15 @@ public final class BlockDevice {
 
     /** Where Linux describes it. That does not exist for Btrfs, tmpfs and overlays, which have no device of their own. */
     public Path description() throws IOException {
-        long number = (Long) Files.getAttribute(directory, "unix:dev");
+        return describe(devices, (Long) Files.getAttribute(directory, "unix:dev"));
+    }
+
+    /** Where Linux describes the device with this {@code st_dev}, if there is one. */
+    public static Path describe(long number) {
+        return describe(DEVICES, number);
+    }
+
+    private static Path describe(Path devices, long number) {
         long major = (number >> 8) & 0xfff;
         long minor = (number & 0xff) | ((number >> 12) & 0xfff00);
         return devices.resolve(major + ":" + minor);

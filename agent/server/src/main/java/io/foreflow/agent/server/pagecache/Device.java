@@ -28,7 +28,7 @@ record Device(long pieceBytes, @Nullable Path stat) {
     }
 
     static Device describedAt(Path device) throws IOException {
-        Path queue = device.resolve(Files.exists(device.resolve("partition")) ? "../queue" : "queue");
+        Path queue = queueOf(device);
         long bytes = Math.min(
                 number(queue.resolve("max_sectors_kb")) << 10,
                 number(queue.resolve("max_segments")) * Kernel.PAGE_BYTES);
@@ -46,6 +46,14 @@ record Device(long pieceBytes, @Nullable Path stat) {
         } catch (IOException unplugged) {
             return 0;
         }
+    }
+
+    static boolean rotates(Path device) throws IOException {
+        return number(queueOf(device).resolve("rotational")) != 0;
+    }
+
+    private static Path queueOf(Path device) {
+        return device.resolve(Files.exists(device.resolve("partition")) ? "../queue" : "queue");
     }
 
     private static long number(Path file) throws IOException {

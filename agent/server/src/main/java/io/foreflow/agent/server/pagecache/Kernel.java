@@ -22,6 +22,7 @@ final class Kernel {
     private static final int FADV_DONTNEED = 4;
 
     private static final int SYNC_FILE_RANGE_WRITE = 2;
+    private static final int SYNC_FILE_RANGE_WAIT_AFTER = 4;
 
     /** The same number on x86-64 and ARM64. */
     private static final long SYS_CACHESTAT = 451;
@@ -60,6 +61,11 @@ final class Kernel {
         if (end > 0) {
             sync_file_range(file.descriptor(), 0, end, SYNC_FILE_RANGE_WRITE);
         }
+    }
+
+    /** Writes all of a file's dirty pages, and waits until the device has taken them. */
+    static void write(RegularFile file) {
+        sync_file_range(file.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
     }
 
     /**

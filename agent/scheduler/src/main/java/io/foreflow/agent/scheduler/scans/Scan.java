@@ -1,0 +1,50 @@
+package io.foreflow.agent.scheduler.scans;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A client's read of bytes {@code [start, end)} of a table's file. Its source extends it, to carry out what is decided. */
+public abstract class Scan {
+    final String file;
+    final String client;
+    final long fileBytes;
+    final long start;
+    final long end;
+
+    /** Those that take memory, oldest first. */
+    final Queue<Run> runs = new ArrayDeque<>(2);
+
+    /** The reader is done with all before this. */
+    long position;
+
+    /** Runs have been begun for all before this. */
+    long begunTo;
+
+    /** Its place in its disk's order, while it waits there. */
+    long dueNanos;
+
+    boolean isWaiting;
+
+    /** Whether its pages stay, however crowded the cache is. */
+    boolean isReadAgain;
+
+    protected Scan(String file, String client, long fileBytes, long start, long end) {
+        this.file = file;
+        this.client = client;
+        this.fileBytes = fileBytes;
+        this.start = start;
+        this.end = end;
+        position = start;
+        begunTo = start;
+    }
+
+    /** Reads the run into the cache, and lets the reader go as far as its end. {@link DiskScans#loadEnded} must follow, later. */
+    protected abstract void load(Run run);
+
+    protected abstract void drop(Run run);
+
+    /** A client that reads a stream asks for all the rest of the file, and hangs up when it has what it wants. */
+    boolean mayStopEarly() {
+        return end == fileBytes;
+    }
+}

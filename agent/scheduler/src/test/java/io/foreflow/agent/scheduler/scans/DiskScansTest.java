@@ -1,0 +1,208 @@
+package io.foreflow.agent.scheduler.scans;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.scheduler.Load.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DiskScansTest {
+    private static final long MB = 1 << 20;
+    private static final long STEP = 2 * MB;
+    private static final long FILE = 128 * MB;
+
+    private final List<Run> loading = new ArrayList<>();
+    private long spareBytes = 1000 * MB;
+    private long shuffleBytes;
+    private long nanosPerByte = 6;
+    private long nowNanos;
+    private final ScanMemory memory = new ScanMemory(() -> spareBytes, () -> shuffleBytes);
+    private final DiskScans disk = new DiskScans(memory, STEP, () -> 0);
+
+    private final class Reader extends Scan {
+        final List<Run> loaded = new ArrayList<>();
+        final List<Run> dropped = new ArrayList<>();
+
+        Reader(String file, String client, long start, long end) {
+            super(file, client, FILE, start, end);
+            disk.reached(this, start, nowNanos++);
+        }
+
+        @Override
+        protected void load(Run run) {
+            loaded.add(run);
+            loading.add(run);
+        }
+
+        @Override
+        protected void drop(Run run) {
+            assertThat(position).isGreaterThanOrEqualTo(run.end);
+            dropped.add(run);
+        }
+
+        /** Returns whether it has more to read. */
+        boolean stepIfReleased() {
+            if (begunTo > position && position + STEP >= end) {
+                disk.ended(this);
+                return false;
+            } else if (begunTo > position) {
+                disk.reached(this, position + STEP, nowNanos++);
+            }
+            return true;
+        }
+
+        Reader finish(Outcome outcome) {
+            do {
+                endLoads(outcome);
+            } while (stepIfReleased());
+            return this;
+        }
+
+        List<Long> runsMb() {
+            return loaded.stream().map(run -> run.sizeBytes() / MB).toList();
+        }
+    }
+
+    @BeforeEach
+    void measureTheDisk() {
+        new Reader("first", "first", 0, 8 * MB).finish(Outcome.FROM_DISK);
+    }
+
+    @Test
+    void aRangeIsReadInLongRunsAndNoFurther() {
+        assertThat(read("a", 4, 4 + 70 * MB).runsMb()).containsExactly(32L, 32L, 6L);
+    }
+
+    @Test
+    void aStreamEarnsItsRuns() {
+        Reader stream = new Reader("a", "x", 0, FILE);
+        endLoads(Outcome.FROM_DISK);
+        assertThat(stream.runsMb()).containsExactly(2L);
+
+        assertThat(stream.finish(Outcome.FROM_DISK).runsMb()).contains(32L).hasSizeLessThan(12);
+    }
+
+    @Test
+    void theNextRunIsBegunBeforeTheReaderNeedsIt() {
+        Reader reader = new Reader("a", "x", 0, 100 * MB);
+        endLoads(Outcome.FROM_DISK);
+        while (reader.loaded.size() < 2) {
+            reader.stepIfReleased();
+        }
+        assertThat(reader.position).isEqualTo(16 * MB);
+    }
+
+    @Test
+    void longReadsTakeTurnsAndShortOnesGoPastThem() {
+        for (int i = 0; i < 5; i++) {
+            var unused = new Reader("a" + i, "x", 0, 20 * MB);
+        }
+        assertThat(loading).hasSize(2).noneMatch(run -> run.overtakes);
+
+        Run footer = new Reader("b", "x", FILE - 8, FILE).loaded.get(0);
+
+        assertThat(footer.overtakes).isTrue();
+        assertThat(footer.sizeBytes()).isEqualTo(64 << 10);
+    }
+
+    @Test
+    void aClientThatHasReadLittleGoesFirstButNotForEver() {
+        for (int i = 0; i < 20; i++) {
+            read("a" + i, 0, 100 * MB);
+        }
+        for (int i = 0; i < 2; i++) {
+            var unused = new Reader("b" + i, "x", 0, 20 * MB);
+        }
+        Reader heavy = new Reader("c", "x", 0, 20 * MB);
+        int overtaken = 0;
+        while (heavy.loaded.isEmpty()) {
+            var unused = new Reader("d" + overtaken, "light" + overtaken++, 0, 20 * MB);
+            endLoad(0, Outcome.FROM_DISK);
+        }
+        assertThat(overtaken).isBetween(5, 20);
+    }
+
+    @Test
+    void runsAreShortOnASlowDiskAndInLittleMemory() {
+        spareBytes = 16 * MB;
+        assertThat(read("a", 0, 40 * MB).runsMb()).allMatch(size -> size <= 4);
+
+        spareBytes = 1000 * MB;
+        nanosPerByte = 250;
+        read("b", 0, 40 * MB);
+        assertThat(read("c", 0, 40 * MB).runsMb()).containsOnly(2L);
+    }
+
+    @Test
+    void onlyLongScansThatCrowdShufflesAreDropped() {
+        assertThat(read("a", 0, 20 * MB).dropped).isEmpty();
+
+        shuffleBytes = 600 * MB;
+        assertThat(read("b", 0, 20 * MB).dropped).hasSize(1);
+        assertThat(read("c", 0, 3 * MB).dropped).isEmpty();
+        assertThat(new Reader("d", "x", 0, 20 * MB).finish(Outcome.WAS_CACHED).dropped)
+                .isEmpty();
+    }
+
+    @Test
+    void aTableThatIsReadAgainStaysIfItFits() {
+        shuffleBytes = 600 * MB;
+        read("small", 0, 100 * MB);
+        assertThat(read("small", 0, 100 * MB).dropped).isEmpty();
+
+        for (int i = 0; i < 12; i++) {
+            read("large" + i, 0, 100 * MB);
+        }
+        assertThat(read("large0", 0, 100 * MB).dropped).isNotEmpty();
+    }
+
+    @Test
+    void everyReaderEndsAndNoByteIsLoadedTwiceWhateverHappens() {
+        Random random = new Random(1);
+        List<Reader> open = new ArrayList<>();
+        for (int turn = 0; turn < 50_000 || !open.isEmpty(); turn++) {
+            assertThat(turn).isLessThan(100_000);
+            spareBytes = random.nextLong(500 * MB);
+            shuffleBytes = random.nextLong(500 * MB);
+            if (turn < 50_000 && open.size() < 20) {
+                long start = random.nextLong(FILE - MB);
+                open.add(new Reader(
+                        "f" + turn % 50, "c" + turn % 3, start, Math.min(FILE, start + 1 + random.nextLong(FILE))));
+            }
+            if (!loading.isEmpty() && random.nextBoolean()) {
+                endLoad(random.nextInt(loading.size()), Outcome.values()[random.nextInt(3)]);
+            }
+            Reader reader = open.get(random.nextInt(open.size()));
+            if (random.nextInt(100) == 0) {
+                disk.ended(reader);
+                open.remove(reader);
+            } else if (!reader.stepIfReleased()) {
+                assertThat(reader.loaded).allMatch(run -> run.sizeBytes() > 0);
+                assertThat(reader.loaded.stream().mapToLong(Run::sizeBytes).sum())
+                        .isEqualTo(reader.end - reader.start);
+                open.remove(reader);
+            }
+        }
+        endLoads(Outcome.FROM_DISK);
+        assertThat(memory.aheadBytes).isZero();
+    }
+
+    private Reader read(String file, long start, long end) {
+        return new Reader(file, "x", start, end).finish(Outcome.FROM_DISK);
+    }
+
+    private void endLoads(Outcome outcome) {
+        while (!loading.isEmpty()) {
+            endLoad(0, outcome);
+        }
+    }
+
+    private void endLoad(int index, Outcome outcome) {
+        Run run = loading.remove(index);
+        nowNanos += nanosPerByte * run.sizeBytes();
+        disk.loadEnded(run, outcome, nowNanos);
+    }
+}

@@ -1,0 +1,169 @@
+package io.foreflow.agent.server.pagecache;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.foreflow.agent.frameworks.files.BlockDevice;
+import io.foreflow.agent.frameworks.files.RegularFile;
+import io.foreflow.agent.scheduler.Load;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A real disk of HDFS's. It has threads of its own, so one that hangs delays no other. */
+public final class BlockPages implements BlockDisk {
+    /** Even starting a read waits while the device's queue is full, so short reads do not share one thread. */
+    private static final int SHORT_THREADS = 8;
+
+    /** Reading this much more of the checksums is quicker than a second seek. */
+    private static final long CHECKSUMS_WHOLE_BYTES = 512 << 10;
+
+    /** The kernel spares pages that a socket still holds. */
+    private static final long DROP_DELAY_MILLIS = 100;
+
+    /** Further drops and flushes are left to the kernel. */
+    private static final int WAITING_MAX = 256;
+
+    private static final Logger LOG = LoggerFactory.getLogger(BlockPages.class);
+
+    private interface Work {
+        long on(RegularFile file) throws IOException;
+    }
+
+    private final long number;
+    private final Device device;
+    private final Executor starter;
+    private final Executor waiter;
+    private final Executor overtakers;
+    private final Executor dropper;
+    private final Executor writer;
+
+    BlockPages(long number, Device device) {
+        this.number = number;
+        this.device = device;
+        starter = threads("scan", 1, Integer.MAX_VALUE);
+        waiter = threads("await-scan", 1, Integer.MAX_VALUE);
+        overtakers = threads("short-scan", SHORT_THREADS, Integer.MAX_VALUE);
+        dropper = CompletableFuture.delayedExecutor(
+                DROP_DELAY_MILLIS, MILLISECONDS, threads("drop-scan", 1, WAITING_MAX));
+        writer = threads("flush", 1, WAITING_MAX);
+    }
+
+    /** Empty unless Linux says that the device with this {@code st_dev} rotates. This never waits for a disk. */
+    public static Optional<BlockDisk> of(long number) {
+        try {
+            Path description = BlockDevice.describe(number);
+            // Linux's numbers have 32 bits, and a hook must not make many disks of one by setting others.
+            return number >>> Integer.SIZE == 0 && Device.rotates(description)
+                    ? Optional.of(new BlockPages(number, Device.describedAt(description)))
+                    : Optional.empty();
+        } catch (IOException noSuchDevice) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public CompletableFuture<Load.Outcome> load(
+            BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
+        return CompletableFuture.supplyAsync(() -> startReading(files, start, end), overtakes ? overtakers : starter)
+                .thenCompose(deviceBytes -> {
+                    if (deviceBytes < 0) {
+                        return CompletableFuture.completedFuture(Load.Outcome.FAILED);
+                    }
+                    begun.run();
+                    Load.Outcome outcome =
+                            2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
+                    return overtakes || deviceBytes == 0
+                            ? CompletableFuture.completedFuture(outcome)
+                            : CompletableFuture.runAsync(() -> awaitByte(files, end - 1), waiter)
+                                    .thenApply(arrived -> outcome);
+                });
+    }
+
+    @Override
+    public void drop(BlockFiles files, long start, long end) {
+        dropper.execute(() -> with(files.data(), files.uid(), file -> {
+            Kernel.dontNeed(file, start & -Kernel.PAGE_BYTES, end);
+            return 0;
+        }));
+    }
+
+    @Override
+    public void flush(BlockFiles files) {
+        writer.execute(() -> with(files.data(), files.uid(), file -> {
+            Kernel.write(file);
+            Kernel.dontNeed(file, 0, file.sizeBytes());
+            return 0;
+        }));
+    }
+
+    @Override
+    public long movedBytes() {
+        return device.movedBytes();
+    }
+
+    /** Returns how many of the block's bytes the device was asked for, or -1. */
+    private long startReading(BlockFiles files, long start, long end) {
+        return with(files.data(), files.uid(), data -> {
+            with(files.checksums(), files.uid(), checksums -> {
+                long size = checksums.sizeBytes();
+                if (size <= CHECKSUMS_WHOLE_BYTES) {
+                    return Kernel.startReading(checksums, 0, size, device.pieceBytes());
+                }
+                // A header of a few bytes comes first, and then a checksum for each equal piece of the block.
+                double scale = (double) size / (double) Math.max(end, data.sizeBytes());
+                return Kernel.startReading(checksums, 0, 1, device.pieceBytes())
+                        + Kernel.startReading(
+                                checksums,
+                                (long) (scale * (double) start),
+                                (long) (scale * (double) end) + Kernel.PAGE_BYTES,
+                                device.pieceBytes());
+            });
+            return Kernel.startReading(data, start, end, device.pieceBytes());
+        });
+    }
+
+    private void awaitByte(BlockFiles files, long offset) {
+        with(files.data(), files.uid(), file -> {
+            Kernel.readNoFurther(file);
+            return file.read(new byte[1], 1, offset);
+        });
+    }
+
+    /** Returns what the work does, or -1 if it could not be done. */
+    private long with(String path, int uid, Work work) {
+        try (RegularFile file = RegularFile.open(Path.of(path))) {
+            if (!Files.readAttributes(Path.of("/proc/self/fd/" + file.descriptor()), "unix:uid,dev")
+                    .equals(Map.of("uid", uid, "dev", number))) {
+                throw new IOException(path + " is another user's, or on another disk");
+            }
+            return work.on(file);
+        } catch (IOException | InvalidPathException e) {
+            LOG.debug("Left a block alone: {}", e.toString());
+            return -1;
+        }
+    }
+
+    private Executor threads(String name, int count, int waitingMax) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                count,
+                count,
+                1,
+                MINUTES,
+                new LinkedBlockingQueue<>(waitingMax),
+                new DefaultThreadFactory(name + "-" + number, true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

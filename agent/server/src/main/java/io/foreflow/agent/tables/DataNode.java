@@ -1,0 +1,153 @@
+package io.foreflow.agent.tables;
+
+import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.scheduler.scans.Run;
+import io.foreflow.agent.scheduler.scans.Scan;
+import io.foreflow.agent.server.pagecache.BlockDisk.BlockFiles;
+import io.foreflow.hook.protocol.BlockCall;
+import io.foreflow.hook.protocol.Orders;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Turns what one DataNode's hook says into scans. Any user may connect a hook, so a read that makes no sense, or finds no
+ * memory, is released whole and forgotten. The DataNode then reads it as it would with no agent. The event loop owns this.
+ */
+public final class DataNode {
+    /** About what a read or a load takes of the heap, besides its names. */
+    private static final int READ_BYTES = 600;
+
+    private final Tables tables;
+    private final Orders orders;
+    private final int uid;
+    private final Allowance heap;
+    private final Long2ObjectMap<Read> reads = new Long2ObjectOpenHashMap<>();
+
+    DataNode(Tables tables, Orders orders, int uid, Allowance heap) {
+        this.tables = tables;
+        this.orders = orders;
+        this.uid = uid;
+        this.heap = heap;
+    }
+
+    public void written(byte[] bytes) {
+        decode(bytes).filter(call -> tables.memory.mustMakeRoom(call.fileBytes)).ifPresent(call -> tables.diskOf(call)
+                .ifPresent(disk -> {
+                    tables.droppedBytes.increment((double) call.fileBytes);
+                    disk.pages().flush(filesOf(call));
+                }));
+    }
+
+    /** Returns whether it will release the stream's chunks. */
+    public boolean opened(long stream, byte[] bytes) {
+        ended(stream);
+        long heapBytes = READ_BYTES + 2L * bytes.length;
+        decode(bytes).ifPresent(call -> tables.diskOf(call).ifPresent(disk -> {
+            if (heap.take(heapBytes)) {
+                reads.put(stream, new Read(stream, call, disk, heapBytes));
+            }
+        }));
+        return reads.containsKey(stream);
+    }
+
+    public void asked(long stream, int chunk) {
+        Read read = reads.get(stream);
+        if (read == null) {
+            return;
+        }
+        if (chunk == read.asked++
+                && chunk < read.call.chunks()
+                && tables.diskOf(read.call).isPresent()) {
+            read.disk.scans().reached(read, read.call.startOf(chunk), tables.timers.nanoTime());
+        } else {
+            read.letGo();
+        }
+    }
+
+    public void ended(long stream) {
+        Read read = reads.remove(stream);
+        if (read != null) {
+            read.disk.scans().ended(read);
+            read.unuse();
+        }
+    }
+
+    public void closed() {
+        for (long stream : reads.keySet().toLongArray()) {
+            ended(stream);
+        }
+    }
+
+    private BlockFiles filesOf(BlockCall call) {
+        return new BlockFiles(call.file, call.checksumFile, uid);
+    }
+
+    private static Optional<BlockCall> decode(byte[] bytes) {
+        try {
+            return Optional.of(BlockCall.decode(bytes));
+        } catch (IOException nonsense) {
+            return Optional.empty();
+        }
+    }
+
+    private final class Read extends Scan {
+        final long stream;
+        final BlockCall call;
+        final Tables.Disk disk;
+        final long heapBytes;
+        int asked;
+
+        /** Its stream and its loads. Those may outlast the stream on a disk that hangs. */
+        int users = 1;
+
+        Read(long stream, BlockCall call, Tables.Disk disk, long heapBytes) {
+            super(call.file, call.client, call.fileBytes, call.start, call.end);
+            this.stream = stream;
+            this.call = call;
+            this.disk = disk;
+            this.heapBytes = heapBytes;
+        }
+
+        @Override
+        protected void load(Run run) {
+            users++;
+            disk.pages()
+                    .load(
+                            filesOf(call),
+                            run.start,
+                            run.end,
+                            run.overtakes,
+                            () -> orders.release(stream, call.chunkAt(run.end - 1)))
+                    .thenAccept(outcome -> tables.timers.afterIo(() -> loaded(run, outcome)));
+        }
+
+        @Override
+        protected void drop(Run run) {
+            tables.droppedBytes.increment((double) run.sizeBytes());
+            disk.pages().drop(filesOf(call), run.start, run.end);
+        }
+
+        void loaded(Run run, Load.Outcome outcome) {
+            if (outcome == Load.Outcome.FAILED) {
+                letGo();
+            }
+            tables.count(run, outcome);
+            disk.scans().loadEnded(run, outcome, tables.timers.nanoTime());
+            unuse();
+        }
+
+        void letGo() {
+            orders.release(stream, Orders.ALL);
+            ended(stream);
+        }
+
+        void unuse() {
+            if (--users == 0) {
+                heap.give(heapBytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.foreflow.agent.tables;
+
+import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.scheduler.DiskStatus;
+import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.scheduler.scans.DiskScans;
+import io.foreflow.agent.scheduler.scans.Run;
+import io.foreflow.agent.scheduler.scans.ScanMemory;
+import io.foreflow.agent.server.pagecache.BlockDisk;
+import io.foreflow.agent.server.pagecache.BlockPages;
+import io.foreflow.agent.session.Session;
+import io.foreflow.agent.session.Timers;
+import io.foreflow.hook.protocol.BlockCall;
+import io.foreflow.hook.protocol.Orders;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The disks on which this host's DataNodes keep tables. Each is found when a hook first names it. The event loop owns this. */
+public final class Tables {
+    /** A single load may fail because its block was deleted. */
+    private static final int SUSPICIOUS_FAILURES = 16;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Tables.class);
+
+    record Disk(BlockDisk pages, DiskScans scans) {}
+
+    final Timers timers;
+    final ScanMemory memory;
+    final Counter droppedBytes;
+
+    private final BooleanSupplier isActive;
+    private final LongFunction<Optional<BlockDisk>> findDisk;
+    private final Map<Long, Disk> disks = new HashMap<>();
+    private final Counter readBytes;
+    private final Counter failedLoads;
+
+    /** @param findDisk gives the disk with an {@code st_dev}, unless that is to be left alone */
+    Tables(
+            Timers timers,
+            ScanMemory memory,
+            BooleanSupplier isActive,
+            LongFunction<Optional<BlockDisk>> findDisk,
+            MeterRegistry metrics) {
+        this.timers = timers;
+        this.memory = memory;
+        this.isActive = isActive;
+        this.findDisk = findDisk;
+        readBytes = Counter.builder("foreflow_agent_table_read_bytes")
+                .description("Bytes of HDFS's blocks that the agent has read from disk for a DataNode.")
+                .register(metrics);
+        droppedBytes = Counter.builder("foreflow_agent_table_dropped_bytes")
+                .description("Bytes of HDFS's blocks that were to leave the page cache, to make room for shuffles.")
+                .register(metrics);
+        failedLoads = Counter.builder("foreflow_agent_table_failed_loads")
+                .description("How often the agent could not open a block that a DataNode was about to read.")
+                .register(metrics);
+    }
+
+    /** Nothing says which application a read is for, so in a trial all of them are left alone. */
+    public static Tables ofThisHost(Session session, Timers timers, boolean readsAhead, MeterRegistry metrics) {
+        ScanMemory memory = new ScanMemory(session.actions()::memoryBytes, () -> session.scheduler().disks().stream()
+                .mapToLong(DiskStatus::remainingBytes)
+                .sum());
+        return new Tables(
+                timers,
+                memory,
+                () -> readsAhead && session.isActive() && session.trial().isAll(),
+                BlockPages::of,
+                metrics);
+    }
+
+    /** For a new hook, whose reads may take so much of the agent's heap. */
+    public DataNode dataNode(Orders orders, int uid, Allowance heap) {
+        return new DataNode(this, orders, uid, heap);
+    }
+
+    Optional<Disk> diskOf(BlockCall call) {
+        if (!isActive.getAsBoolean()) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(disks.computeIfAbsent(call.device, device -> findDisk.apply(device)
+                .map(pages -> new Disk(pages, new DiskScans(memory, BlockCall.CHUNK_BYTES, pages::movedBytes)))
+                .orElse(null)));
+    }
+
+    void count(Run run, Load.Outcome outcome) {
+        readBytes.increment(outcome == Load.Outcome.FROM_DISK ? (double) run.sizeBytes() : 0);
+        if (outcome == Load.Outcome.FAILED) {
+            failedLoads.increment();
+            if (failedLoads.count() == SUSPICIOUS_FAILURES && readBytes.count() == 0) {
+                LOG.warn(
+                        "Tables are not scheduled, since the agent cannot open the DataNode's blocks. See docs/tables.md.");
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.foreflow.agent.server.pagecache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.agent.server.pagecache.BlockDisk.BlockFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against this machine's own kernel. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BlockPagesTest {
+    private static final int MIB = 1 << 20;
+    private static final Duration PATIENCE = Duration.ofSeconds(100);
+
+    private final AtomicInteger begun = new AtomicInteger();
+    private final Path data;
+    private final Path checksums;
+    private final long device;
+    private final BlockFiles files;
+    private final BlockPages pages;
+
+    BlockPagesTest(@TempDir Path directory) throws IOException {
+        data = Files.write(directory.toRealPath().resolve("blk_1"), new byte[16 * MIB]);
+        checksums = Files.write(data.resolveSibling("blk_1.meta"), new byte[MIB]);
+        device = (Long) Files.getAttribute(data, "unix:dev");
+        files = new BlockFiles(data.toString(), checksums.toString(), (Integer) Files.getAttribute(data, "unix:uid"));
+        pages = new BlockPages(device, Device.under(data));
+    }
+
+    @Test
+    void aLoadBringsInItsRangeAndItsChecksumsAndADropTakesTheRangeOut() throws IOException {
+        DiskFiles.evict(data);
+        DiskFiles.evict(checksums);
+
+        assertThat(load(pages, files)).isEqualTo(Outcome.FROM_DISK);
+
+        assertThat(begun).hasValue(1);
+        assertThat(DiskFiles.loadedBytes(data, 4 * MIB, 8 * MIB)).isEqualTo(4 * MIB);
+        assertThat(DiskFiles.loadedBytes(data, 0, 16 * MIB)).isEqualTo(4 * MIB);
+        assertThat(DiskFiles.loadedBytes(checksums, MIB / 4, MIB / 2)).isEqualTo(MIB / 4);
+        assertThat(DiskFiles.loadedBytes(checksums, 0, MIB)).isEqualTo(MIB / 4 + 2 * Kernel.PAGE_BYTES);
+
+        await().atMost(PATIENCE).until(() -> {
+            pages.drop(files, 4 * MIB, 8 * MIB);
+            return DiskFiles.cachedBytes(data, 0, 16 * MIB) == 0;
+        });
+    }
+
+    @Test
+    void aFlushedBlockLeavesTheCache() throws IOException {
+        DiskFiles.evict(checksums);
+
+        pages.flush(files);
+
+        // A drop passes over a page that the kernel is moving just then.
+        await().atMost(PATIENCE).until(() -> DiskFiles.cachedBytes(data, 0, 16 * MIB) < 8 * MIB);
+    }
+
+    @Test
+    void onlyTheHooksOwnFilesOnThisDiskAreTouched() throws IOException {
+        DiskFiles.evict(data);
+        Path link = Files.createSymbolicLink(data.resolveSibling("link"), data);
+
+        assertThat(load(pages, new BlockFiles(files.data(), files.checksums(), files.uid() + 1)))
+                .isEqualTo(Outcome.FAILED);
+        assertThat(load(pages, new BlockFiles(link.toString(), files.checksums(), files.uid())))
+                .isEqualTo(Outcome.FAILED);
+        assertThat(load(pages, new BlockFiles("\0", files.checksums(), files.uid())))
+                .isEqualTo(Outcome.FAILED);
+        assertThat(load(new BlockPages(device + 1, Device.UNKNOWN), files)).isEqualTo(Outcome.FAILED);
+
+        assertThat(begun).hasValue(0);
+        assertThat(DiskFiles.loadedBytes(data, 0, 16 * MIB)).isZero();
+    }
+
+    private Outcome load(BlockPages disk, BlockFiles block) {
+        return disk.load(block, 4 * MIB, 8 * MIB, false, begun::incrementAndGet).join();
+    }
+}

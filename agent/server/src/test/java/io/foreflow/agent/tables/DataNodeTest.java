@@ -1,0 +1,152 @@
+package io.foreflow.agent.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.agent.scheduler.scans.ScanMemory;
+import io.foreflow.agent.server.pagecache.BlockDisk;
+import io.foreflow.agent.session.FakeTimers;
+import io.foreflow.hook.protocol.BlockCall;
+import io.foreflow.hook.protocol.Orders;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class DataNodeTest implements BlockDisk {
+    private static final long MB = 1 << 20;
+    private static final long DEVICE = 7;
+
+    private record Loading(Runnable begun, CompletableFuture<Outcome> ended) {}
+
+    private final Queue<Loading> loads = new ArrayDeque<>();
+    private final List<BlockFiles> flushed = new ArrayList<>();
+    private final List<Object> released = new ArrayList<>();
+    private final FakeTimers timers = new FakeTimers();
+    private final Allowance heap = new Allowance(2000);
+    private boolean isActive = true;
+    private long shuffleBytes;
+
+    private final Orders orders = (Orders) Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Orders.class},
+            (self, method, fields) -> released.add(fields[1]));
+    private final DataNode node = new Tables(
+                    timers,
+                    new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
+                    () -> isActive,
+                    device -> device == DEVICE ? Optional.of(this) : Optional.empty(),
+                    new SimpleMeterRegistry())
+            .dataNode(orders, 5, heap);
+
+    @Test
+    void aReadGoesOnceItsLoadHasBegun() throws IOException {
+        assertThat(node.opened(1, call(DEVICE, 0, 3 * MB))).isTrue();
+        node.asked(1, 0);
+        assertThat(released).isEmpty();
+
+        loads.element().begun.run();
+
+        assertThat(released).containsExactly(1);
+    }
+
+    @Test
+    void aBlockThatCannotBeLoadedIsLeftToTheDataNode() throws IOException {
+        node.opened(1, call(DEVICE, 0, 30 * MB));
+        node.asked(1, 0);
+
+        endLoad(Outcome.FAILED);
+
+        assertThat(released).containsExactly(Orders.ALL);
+        assertThat(heap.takenBytes()).isZero();
+    }
+
+    @Test
+    void nonsenseAndOtherDisksAreLeftAlone() throws IOException {
+        assertThat(node.opened(1, new byte[] {1, 2, 3})).isFalse();
+        assertThat(node.opened(2, call(DEVICE, -1, MB))).isFalse();
+        assertThat(node.opened(3, call(DEVICE, 0, Long.MAX_VALUE))).isFalse();
+        assertThat(node.opened(4, call(DEVICE + 1, 0, MB))).isFalse();
+
+        node.opened(5, call(DEVICE, 0, 30 * MB));
+        node.asked(5, 3);
+        assertThat(released).containsExactly(Orders.ALL);
+        assertThat(loads).isEmpty();
+    }
+
+    @Test
+    void loadsOnADiskThatHangsAreBoundedByTheHooksMemory() throws IOException {
+        for (int stream = 0; stream < 100; stream++) {
+            node.opened(stream, call(DEVICE, 0, MB));
+            node.asked(stream, 0);
+            node.ended(stream);
+        }
+        assertThat(loads).hasSize(2);
+
+        node.closed();
+        endLoad(Outcome.FROM_DISK);
+        endLoad(Outcome.FROM_DISK);
+        assertThat(heap.takenBytes()).isZero();
+    }
+
+    @Test
+    void aWrittenBlockIsFlushedOnlyWhereItCrowdsShuffles() throws IOException {
+        node.written(call(DEVICE, 0, 64 * MB));
+        assertThat(flushed).isEmpty();
+
+        shuffleBytes = 600 * MB;
+        node.written(call(DEVICE, 0, 64 * MB));
+        assertThat(flushed).containsExactly(new BlockFiles("/blk_1", "/blk_1.meta", 5));
+    }
+
+    @Test
+    void anAgentThatStopsActingLetsReadsGoAndTouchesNothing() throws IOException {
+        shuffleBytes = 600 * MB;
+        node.opened(1, call(DEVICE, 0, 30 * MB));
+        isActive = false;
+
+        node.asked(1, 0);
+        node.written(call(DEVICE, 0, 64 * MB));
+
+        assertThat(node.opened(2, call(DEVICE, 0, MB))).isFalse();
+        assertThat(released).containsExactly(Orders.ALL);
+        assertThat(loads).isEmpty();
+        assertThat(flushed).isEmpty();
+    }
+
+    private static byte[] call(long device, long start, long end) throws IOException {
+        return new BlockCall("/blk_1", "/blk_1.meta", device, 64 * MB, start, end, "client").encode();
+    }
+
+    private void endLoad(Outcome outcome) {
+        loads.remove().ended.complete(outcome);
+        timers.passMillis(1);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
+        Loading load = new Loading(begun, new CompletableFuture<>());
+        loads.add(load);
+        return load.ended;
+    }
+
+    @Override
+    public void drop(BlockFiles files, long start, long end) {}
+
+    @Override
+    public void flush(BlockFiles files) {
+        flushed.add(files);
+    }
+
+    @Override
+    public long movedBytes() {
+        return 0;
+    }
+}
