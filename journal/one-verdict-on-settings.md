@@ -8,7 +8,7 @@ different combinations. Commands had two rules, one of which guessed from the se
 ## The rule
 
 Settings that serve are never given up for ones that serve less, and ones that no longer serve are not held on to. `SettingsChange.check` is the one verdict, and
-`SettingsChangeTest` is its table. [The manual](../docs/proxy.md#the-supervisor) has the details.
+`SettingsChangeTest` is its table. The manual has the details.
 
 - **One fact replaces the guesses.** An operator's drain proves that the agent takes commands, and somebody hears a refusal, so it is always strict.
   An adoption, or a drain that the agent begins, ranks clients first, as a start does.

@@ -23,6 +23,6 @@ So the agent loses no job here that Spark would have kept. But the barrier does 
 **What was done.** The manual now states the limit, and the barrier is unchanged. Without it, a task's fourth failed login aborts jobs that Spark alone finishes, which is worse.
 Letting one try through before 67 s was considered, and not built. That login would fail if the service stayed down, and count against its task, so a long outage would abort those jobs again.
 
-**It breaks no promise.** [The guarantees](../../docs/guarantees.md#4-no-job-waits-for-the-controller) let a job fail after an outage of 15 s, as it does without Foreflow. So it is no known issue, and [the manual](../../docs/proxy.md#the-supervisor) says what such an outage does.
+**It breaks no promise.** [The guarantees](../../docs/guarantees.md#4-no-job-waits-for-the-controller) let a job fail after an outage of 15 s, as it does without Foreflow. So it is no known issue, and the manual says what such an outage does.
 
 **Test.** None, since the code did not change. The tester's case still reports the abort.
