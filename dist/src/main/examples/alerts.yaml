@@ -15,7 +15,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The shuffle service behind {{ $labels.instance }} is dead or silent."
+          summary: "The shuffle service on {{ $labels.instance }} is dead or silent."
           description: Fetches from this host fail or hang. The agent's /health names the cause.
 
       - alert: ForeflowLongHold

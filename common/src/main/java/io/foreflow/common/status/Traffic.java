@@ -3,13 +3,13 @@ package io.foreflow.common.status;
 import io.foreflow.wire.TrafficCounts;
 
 /**
- * Bytes that went to reducers through agents, by what the agent could do about them.
+ * Bytes that went to reducers, by what agents could do about them.
  *
  * @param managedBytes of fetches that an active agent scheduled
  * @param observedBytes of fetches that it only timed, because it was not active
- * @param passThroughBytes of connections that it did not parse, because it was in pass-through mode
- * @param encryptedBytes of connections that it could not parse
- * @param unlabelledBytes of other replies: blocks whose files it did not find, and the protocol's own messages
+ * @param passThroughBytes of fetches that it only counted, in pass-through mode or outside a trial
+ * @param encryptedBytes of connections that the proxy of 0.2.0 could not parse, in the accounts that it saved
+ * @param unlabelledBytes of blocks whose files it did not find
  */
 public record Traffic(
         long managedBytes, long observedBytes, long passThroughBytes, long encryptedBytes, long unlabelledBytes) {

@@ -81,7 +81,7 @@ final class Verdict {
         if (sum(counted, Summary::fetchedBytes) < ENOUGH_BYTES) {
             sentences.add(
                     sum(hosts, Summary::fetchedBytes) < ENOUGH_BYTES
-                            ? "Verdict: none yet. Run a large job through agents that are in observe mode."
+                            ? "Verdict: none yet. Run a large job while the agents are in observe mode."
                             : "Verdict: none. What the disks read is not known.");
             return sentences;
         }

@@ -11,6 +11,7 @@ import io.foreflow.wire.ShuffleReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,20 @@ class AccountArchiveTest {
 
         assertThat(start(2, new FetchMeter(shuffle -> false, 0)).knownAgeMillis(0))
                 .isGreaterThanOrEqualTo(62_000);
+    }
+
+    @Test
+    void theAccountsThatRelease020SavedAreTold() throws IOException {
+        Files.write(
+                directory.resolve("shuffles"),
+                Base64.getDecoder()
+                        .decode(
+                                "CM7TmLCvNBCY+Q4aQwoaYXBwLTIwMjcwMTA4MTU1ODI5LTAwMTUvMzQQpuHlBxgIMgUI1Lb5AUIDEOkkUOkkcFZ4D4ABApEBnKvAiYPEEAA="));
+
+        assertThat(start(1, new FetchMeter(shuffle -> false, 0)).takeUnreported(10, 0))
+                .extracting(ShuffleReport::getName, ShuffleReport::getOutputs, report -> report.getTraffic()
+                        .getManagedBytes())
+                .containsExactly(tuple("app-20270108155829-0015/34", 8, 4_086_612L));
     }
 
     private void backdateByAMinute() throws IOException {
