@@ -41,4 +41,8 @@ public final class Allowance {
     public void giveAll() {
         give(takenBytes);
     }
+
+    public long takenBytes() {
+        return takenBytes;
+    }
 }
