@@ -62,11 +62,12 @@ final class DiskPages {
     }
 
     CompletableFuture<Load.Outcome> load(Path path, long start, long end) {
+        // Pages that are there already must not wait behind those that are on their way.
         return startLoad(path, start, end)
-                .thenCompose(deviceBytes -> deviceBytes > 0
-                        ? CompletableFuture.supplyAsync(() -> awaitPages(path, start, end, deviceBytes), waiter)
-                        : CompletableFuture.completedFuture(
-                                deviceBytes == 0 ? Load.Outcome.WAS_CACHED : Load.Outcome.FAILED));
+                .thenCompose(deviceBytes -> deviceBytes < 0
+                        ? CompletableFuture.completedFuture(Load.Outcome.FAILED)
+                        : CompletableFuture.supplyAsync(
+                                () -> awaitPages(path, start, end, deviceBytes), deviceBytes > 0 ? waiter : refresher));
     }
 
     /** Completes with what {@link #startReading} returns. */
@@ -124,16 +125,10 @@ final class DiskPages {
         }
     }
 
-    /** A disk ends requests in any order, so this reads the last byte of each. */
-    private Load.Outcome awaitPages(Path path, long start, long end, long deviceBytes) {
+    private static Load.Outcome awaitPages(Path path, long start, long end, long deviceBytes) {
         try (RegularFile file = RegularFile.open(path)) {
-            Kernel.readNoFurther(file);
-            long pieceBytes = device().pieceBytes();
-            byte[] last = new byte[1];
-            for (long at = start & -Kernel.PAGE_BYTES; at < end; at += pieceBytes) {
-                if (file.read(last, 1, Math.min(end, at + pieceBytes) - 1) == 0) {
-                    return Load.Outcome.FAILED;
-                }
+            if (!Kernel.activate(file, start, end)) {
+                return Load.Outcome.FAILED;
             }
             return 2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
         } catch (IOException e) {

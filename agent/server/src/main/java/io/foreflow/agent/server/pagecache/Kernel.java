@@ -3,6 +3,7 @@ package io.foreflow.agent.server.pagecache;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import io.foreflow.agent.frameworks.files.RegularFile;
+import io.foreflow.linux.Libc;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ final class Kernel {
     private static final int RUSAGE_LONGS = 18;
     private static final int RUSAGE_INBLOCK = 11;
 
+    private static final int O_WRONLY = 1;
+    private static final int NOWHERE = Libc.open("/dev/null", O_WRONLY | Libc.O_CLOEXEC);
+
     static {
         Native.register(Kernel.class, Platform.C_LIBRARY_NAME);
         PAGE_BYTES = getpagesize();
@@ -54,6 +58,22 @@ final class Kernel {
             posix_fadvise(file.descriptor(), at, Math.min(end - at, pieceBytes), FADV_WILLNEED);
         }
         return deviceBytesOfThread() - before;
+    }
+
+    /**
+     * Waits for the pages, and uses each twice without copying it, which moves it to the kernel's active list. What other
+     * programs read or write only once then goes before it. Returns false if the file does not have them all.
+     */
+    static boolean activate(RegularFile file, long start, long end) {
+        readNoFurther(file);
+        for (int use = 0; use < 2; use++) {
+            for (long[] at = {start}; at[0] < end; ) {
+                if (sendfile(NOWHERE, file.descriptor(), at, end - at[0]) <= 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** Starts to write the dirty pages before {@code end}, as the kernel would in time. It waits while the disk's queue is full. */
@@ -121,6 +141,8 @@ final class Kernel {
     private static native int clock_gettime(int clock, long[] time);
 
     private static native int posix_fadvise(int descriptor, long offset, long length, int advice);
+
+    private static native long sendfile(int to, int from, long[] offset, long count);
 
     private static native int sync_file_range(int descriptor, long offset, long length, int flags);
 

@@ -12,8 +12,7 @@ import java.util.Map;
  * MemAvailable}, the free memory and the file pages, less those that are dirty or mapped, and without the slabs. Pages that
  * the agent reads are charged to its control group, so every limit on that group counts too.
  *
- * <p>Stale pages on the active list can outlast the agent's, which begin on the inactive one. So active pages count
- * only while the kernel is not seen to take the agent's. journal/spare-memory.md has the reasons.
+ * <p>Active pages count too, since the agent's own are {@linkplain Kernel#activate made active} and so outlast stale ones.
  *
  * <p>The kernel frees clean pages before it refuses anyone memory, so a wrong figure cannot get a process killed.
  */
@@ -28,12 +27,6 @@ public final class SpareMemory {
     private static final double FADING = 0.999;
 
     private static final double LOSS_FADING = 0.98;
-
-    /** Losing this much cuts the part of the active pages that counts to a third. Each reading then restores a little. */
-    private static final double DISTRUST_BYTES = 64 << 20;
-
-    private static final double TRUST_GROWTH = 1.02;
-    private static final double TRUST_LEAST = 1.0 / 256;
 
     /** How much of a rise one reading passes on. Dirty memory swings, and so do the lists' sizes under MGLRU. */
     private static final double SMOOTHING = 0.25;
@@ -79,7 +72,6 @@ public final class SpareMemory {
     private double keptFreeKibibytes;
     private long knownLostBytes;
     private double latelyLostBytes;
-    private double activeShare = 1;
     private double smoothBytes = Double.POSITIVE_INFINITY;
 
     /** {@code /proc} and {@code /sys} are looked for under {@code root}. */
@@ -96,8 +88,6 @@ public final class SpareMemory {
     long readShareBytes(long lostBytes) throws IOException {
         long newlyLostBytes = lostBytes - knownLostBytes;
         knownLostBytes = lostBytes;
-        activeShare = Math.max(
-                TRUST_LEAST, Math.min(1, activeShare * TRUST_GROWTH * Math.exp(-newlyLostBytes / DISTRUST_BYTES)));
         long shareBytes = readShareBytes();
         smoothBytes = shareBytes < smoothBytes ? shareBytes : smoothBytes + SMOOTHING * (shareBytes - smoothBytes);
         latelyLostBytes = Math.min(smoothBytes / 2, LOSS_FADING * latelyLostBytes + newlyLostBytes);
@@ -160,9 +150,9 @@ public final class SpareMemory {
     }
 
     /** Mapped files are mostly running programs. Mapped shared memory is counted with them, but is on no list of files. */
-    private long spareOfActive(Map<String, Long> table, String active, String mapped, String shared) {
+    private static long spareOfActive(Map<String, Long> table, String active, String mapped, String shared) {
         long mappedFiles = Math.max(0, sum(table, List.of(mapped)) - sum(table, List.of(shared)));
-        return (long) (activeShare * Math.max(0, sum(table, List.of(active)) - mappedFiles));
+        return Math.max(0, sum(table, List.of(active)) - mappedFiles);
     }
 
     private static long sum(Map<String, Long> table, List<String> keys) {

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Against this machine's own kernel. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -44,6 +46,20 @@ class PageCacheTest {
 
         assertThat(DiskFiles.loadedBytes(file, MIB, 21 * MIB)).isEqualTo(20 * MIB);
         assertThat(DiskFiles.loadedBytes(file, 0, 24 * MIB)).isEqualTo(20 * MIB);
+    }
+
+    /** Only root may see which list a page is on, but Linux counts what a process has used. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoadUsesEachPageTwiceWhichMakesItActive(boolean wasCached) throws IOException {
+        if (!wasCached) {
+            DiskFiles.evict(file);
+        }
+        long before = usedBytes();
+
+        load(0, 24 * MIB);
+
+        assertThat(usedBytes() - before).isGreaterThanOrEqualTo(48 * MIB);
     }
 
     @Test
@@ -153,6 +169,11 @@ class PageCacheTest {
 
     private Outcome load(long offset, long lengthBytes) {
         return cache.load(new Range(0, file, offset, lengthBytes)).join();
+    }
+
+    private static long usedBytes() throws IOException {
+        return Long.parseLong(
+                Files.readAllLines(Path.of("/proc/self/io")).get(0).replace("rchar: ", ""));
     }
 
     private boolean isOfFile(Path descriptor) {

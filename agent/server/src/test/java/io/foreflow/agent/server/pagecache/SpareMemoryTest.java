@@ -73,19 +73,6 @@ class SpareMemoryTest {
     }
 
     @Test
-    void activePagesStopCountingWhileTheKernelTakesTheAgentsInstead() throws IOException {
-        SpareMemory memory = new SpareMemory(root);
-        host(150, 97_300, 3000, 0);
-
-        assertThat(memory.readShareBytes(MIB) / MIB).isGreaterThan(50_000);
-        assertThat(memory.readShareBytes(400 * MIB) / MIB).isBetween(1000L, 3000L);
-        for (int reading = 0; reading < 320; reading++) {
-            memory.readShareBytes(400 * MIB);
-        }
-        assertThat(memory.readShareBytes(400 * MIB) / MIB).isGreaterThan(50_000);
-    }
-
-    @Test
     void theShareFallsAtOnceAndRisesSmoothly() throws IOException {
         SpareMemory memory = new SpareMemory(root);
         host(150, 900, 0);
