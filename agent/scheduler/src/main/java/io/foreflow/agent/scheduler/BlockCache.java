@@ -29,6 +29,9 @@ final class BlockCache {
 
     private static final int CACHED_LOADS_MIN = 64;
 
+    /** Shuffles that stay cached from their writing take less than this part of the memory. */
+    private static final double KEPT_SHARE = 0.5;
+
     /** Where a range's bytes are. */
     enum State {
         ABSENT,
@@ -48,6 +51,7 @@ final class BlockCache {
     private long windowBytes;
     private long heldBlocks;
     private long earlyBytes;
+    private long keptBytes;
     private long loadingBytes;
     private long readBytes;
     private long usedBytes;
@@ -304,11 +308,30 @@ final class BlockCache {
         }
     }
 
-    /** The kernel frees the oldest pages first, so what maps write would push out what has been read from the disk. */
+    /**
+     * The kernel frees the oldest pages first, so what maps write would push out what has been read from the disk. But a
+     * small shuffle stays, and then needs no read at all. It may take half of what other such shuffles have left.
+     */
     void written(LocalOutput output) {
-        if (heldBytes > 0 && !haveLoadsBeenCached()) {
+        LocalShuffle shuffle = output.shuffle;
+        stopKeeping(shuffle);
+        if (2 * shuffle.sizeBytes <= KEPT_SHARE * capacityBytes() - keptBytes) {
+            shuffle.keptBytes = shuffle.sizeBytes;
+            keptBytes += shuffle.keptBytes;
+        } else if (heldBytes > 0 && !haveLoadsBeenCached()) {
             drops.drop(output, 0, output.file.partitions());
         }
+    }
+
+    /** From now on the shuffle's pages count only as they are loaded. */
+    void stopKeeping(LocalShuffle shuffle) {
+        keptBytes -= shuffle.keptBytes;
+        shuffle.keptBytes = 0;
+    }
+
+    /** The size of the shuffles that stay cached from their {@linkplain #written writing}. They are not among the held bytes. */
+    long keptBytes() {
+        return keptBytes;
     }
 
     boolean isLoadingAny(LocalOutput output, int first, int end) {

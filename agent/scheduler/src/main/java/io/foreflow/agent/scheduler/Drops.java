@@ -8,8 +8,14 @@ import java.util.function.BooleanSupplier;
 
 /** Tells the operating system which pages the {@link BlockCache} no longer needs. */
 final class Drops {
-    /** Served blocks are dropped in batches, so that neighbours go in one call. */
-    private static final long DROP_INTERVAL_NANOS = 20_000_000;
+    /**
+     * Served blocks gather until they take this part of the memory, or all that is free. Dropped one by one, their pages would come back
+     * scattered over the next runs, and whatever the kernel then took by address would leave a hole in each.
+     */
+    private static final int BATCH_DIVISOR = 8;
+
+    private static final long GATHER_MIN_NANOS = 20_000_000;
+    private static final long GATHER_MAX_NANOS = 5_000_000_000L;
 
     /** A larger block is not dropped merely for the page that it shares with a neighbour. */
     private static final long NEIGHBOUR_MAX_BYTES = 8_000_000;
@@ -19,6 +25,9 @@ final class Drops {
     private final BooleanSupplier allFits;
     private final ReferenceLinkedOpenHashSet<LocalOutput> withUndropped = new ReferenceLinkedOpenHashSet<>();
     private long droppedNanos;
+
+    /** Since the last batch. */
+    private long servedBytes;
 
     /** @param allFits whether the memory holds all of the shuffles that are being read */
     Drops(HostScheduler.Actions actions, Chores chores, BooleanSupplier allFits) {
@@ -30,6 +39,7 @@ final class Drops {
     void served(LocalOutput output, int first, int end) {
         Blocks.of(output).undropped.set(first, end);
         withUndropped.add(output);
+        servedBytes += output.file.sizeBytes(first, end);
     }
 
     boolean areDue(LocalOutput output) {
@@ -37,11 +47,14 @@ final class Drops {
     }
 
     /** Lets the operating system have the served blocks' pages, unless there is room for all that may be read again. */
-    void dropServed(long nowNanos) {
-        if (Math.abs(nowNanos - droppedNanos) < DROP_INTERVAL_NANOS || allFits.getAsBoolean()) {
+    void dropServed(long capacityBytes, long freeBytes, long nowNanos) {
+        boolean isFull = servedBytes >= Math.min(capacityBytes / BATCH_DIVISOR, freeBytes);
+        if (Math.abs(nowNanos - droppedNanos) < (isFull ? GATHER_MIN_NANOS : GATHER_MAX_NANOS)
+                || allFits.getAsBoolean()) {
             return;
         }
         droppedNanos = nowNanos;
+        servedBytes = 0;
         Chore drop = stepNanos -> !withUndropped.isEmpty() && dropNext();
         if (chores.begin(drop, nowNanos)) {
             chores.add(Kind.DROP_SERVED, this, drop);

@@ -70,6 +70,9 @@ final class LocalShuffle {
     /** Summed over the outputs. A partition of which nothing is held has no entry. */
     final Int2LongOpenHashMap heldBytesByPartition = new Int2LongOpenHashMap(0);
 
+    /** Its part of {@link BlockCache#keptBytes}. */
+    long keptBytes;
+
     int waitingRuns;
 
     /** How many open fetches reach into the latter half of the partitions. */

@@ -336,7 +336,7 @@ public final class PredictiveScheduler implements HostScheduler {
         // Chores and disks have a budget each, so that neither can starve the other.
         chores.budget.renew();
         chores.run(nowNanos);
-        cache.drops.dropServed(nowNanos);
+        cache.drops.dropServed(cache.capacityBytes(), cache.freeBytes(), nowNanos);
         chores.budget.renew();
         boolean hasMore = turns.advance(nowNanos) || !chores.areDone();
         cache.checkTotals();

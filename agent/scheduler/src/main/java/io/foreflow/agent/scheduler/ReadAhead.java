@@ -226,6 +226,7 @@ final class ReadAhead {
 
     /** A reader that missed an index would wait behind the disk's whole queue, once for each file. */
     private void begin(LocalShuffle shuffle, long nowNanos) {
+        cache.stopKeeping(shuffle);
         shuffle.launches = new Launches(shuffle.seen, nowNanos);
         cache.loadIndexes(shuffle);
     }
@@ -267,6 +268,7 @@ final class ReadAhead {
 
     private void unfollow(LocalShuffle shuffle) {
         followed.remove(shuffle);
+        cache.stopKeeping(shuffle);
         inventory.setLive(shuffle, false);
         workAhead.forget(shuffle);
         localReducers.forget(shuffle);
