@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The agent's state is on a frozen file system. Whoever writes there sleeps as on a hung disk, and cannot be killed. */
 @Timeout(120)
@@ -65,5 +66,17 @@ class HungDiskIT {
         assertThat(first.isAlive()).isTrue();
         assertThat(agent.log()).doesNotContain("No hook can reach the agent");
         Knock.connect(agent.files.directory.resolve("hook"), refusal -> {}).close();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a process keeps its sockets until its last thread has ended",
+            withExceptions = AssertionError.class)
+    void thatSuccessorHasTheStatusPortToo() throws Exception {
+        first.destroyForcibly();
+
+        agent.start("");
+
+        assertThat(agent.log()).doesNotContain("There is no status port");
     }
 }

@@ -17,9 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out which partitions of which shuffles one application's tasks on this host will read. A task's log line comes
- * before its requests, but names only a stage and an index. So stages
- * are matched to shuffles by what follows their start, and indexes to partitions by {@link TaskRanges}. Pure, and owned
- * by the loop.
+ * before its requests, but names only a stage and an index. So stages are matched to shuffles by what follows their
+ * start, and indexes to partitions by {@link TaskRanges}. Pure, and owned by the loop.
  */
 final class Reducers implements Maps {
     /** A stage asks for its shuffles as soon as its first task is running. */
