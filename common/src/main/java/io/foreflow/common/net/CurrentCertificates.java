@@ -4,6 +4,7 @@ import io.foreflow.common.BadInputException;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,9 @@ final class CurrentCertificates {
     private KnownShutOuts known;
     private Certificates held;
 
+    /** The files' texts when they were last found to be sound and in use. Judging them checks signatures, which takes milliseconds. */
+    private Optional<List<String>> settledTexts = Optional.empty();
+
     /** {@code subject} is the name that a new certificate must have, such as CN=agent7. */
     CurrentCertificates(Certificates first, String subject) {
         this.files = first.files();
@@ -37,6 +41,7 @@ final class CurrentCertificates {
      */
     Certificates resume(AcceptedTrust.Memory earlier, Consumer<String> faults) {
         Certificates found = held;
+        settledTexts = Optional.empty();
         known = earlier.shutOuts();
         dropped.addAll(earlier.dropped());
         held = found.trusting(new Trust(earlier.trusted(), known.addTo(Set.of(), earlier.trusted())));
@@ -68,6 +73,20 @@ final class CurrentCertificates {
 
     /** {@code faults} is told why something was not taken up. */
     Certificates reread(Instant now, Consumer<String> faults) {
+        Optional<List<String>> texts = tolerate(
+                () -> List.of(Pem.textOf(files.authority()), Pem.textOf(files.certificate()), Pem.textOf(files.key())),
+                fault -> {});
+        if (texts.isEmpty() || !texts.equals(settledTexts)) {
+            Certificates before = held;
+            List<String> found = new ArrayList<>();
+            takeUpFiles(now, found::add);
+            found.forEach(faults);
+            settledTexts = texts.filter(read -> found.isEmpty() && held.equals(before));
+        }
+        return held;
+    }
+
+    private void takeUpFiles(Instant now, Consumer<String> faults) {
         Trust trust = tolerate(() -> judge(Trust.read(files.authority()), faults), faults)
                 .orElse(held.trust());
         Certificates ownPair = held.trusting(trust);
@@ -78,7 +97,6 @@ final class CurrentCertificates {
             faults.accept(files.certificate() + " is not signed by " + files.authority());
         }
         hold(chooseBetweenHeldAnd(next));
-        return held;
     }
 
     private void hold(Certificates next) {
