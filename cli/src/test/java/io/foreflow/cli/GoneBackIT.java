@@ -188,6 +188,9 @@ class GoneBackIT {
         public void assigned(Assignments assignments, long nowNanos) {}
 
         @Override
+        public void restored(long nowNanos) {}
+
+        @Override
         public void lapsed(long nowNanos) {}
     }
 }

@@ -1,25 +1,20 @@
 package io.foreflow.protocol;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Reports;
-import io.foreflow.wire.Answer;
-import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Advice;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Refusal;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class AgentReceiver extends Receiver implements Reports {
     /** Longer than a renewal's period, so that a report of endings alone gets through between two refusals. */
-    private static final long RETRY_NANOS = Protocol.RENEWAL_MAX_NANOS;
+    private static final long RETRY_NANOS = Protocol.RENEWAL_NANOS * 5 / 4;
+
+    /** With one, an announcement would often wait a whole round trip for the answer to the last. */
+    private static final int IN_FLIGHT_MAX = 4;
 
     private static final int OBSERVATION_MAX_BYTES = Protocol.TO_CONTROLLER_MAX_BYTES / 2;
     private static final Logger LOG = LoggerFactory.getLogger(AgentReceiver.class);
@@ -47,8 +45,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     public record Counts(
             long acknowledged, long acknowledgedEnd, int backlog, long dropped, long refusals, long announcedAgain) {}
 
-    /** @param dueNanos since when what it holds has waited */
-    private record Sent(UnacknowledgedReports.Offer offer, long dueNanos) {}
+    private record Sent(UnacknowledgedReports.Offer offer, long sentNanos) {}
 
     /** Acknowledged or not. Beyond the backlog's limit the oldest are forgotten here too. */
     private final TransferTable live = new TransferTable();
@@ -57,7 +54,10 @@ public final class AgentReceiver extends Receiver implements Reports {
     private UnacknowledgedReports backlog = new UnacknowledgedReports();
 
     private final Deque<Sent> inFlight = new ArrayDeque<>();
-    private int inFlightMax;
+    private final Waiting waiting;
+
+    /** Of this session. */
+    private int reportsAcknowledged;
 
     /** From a refusal until nothing is in flight, since the leader refuses whatever follows a refused report. */
     private boolean draining;
@@ -65,9 +65,6 @@ public final class AgentReceiver extends Receiver implements Reports {
     private LongConsumer acknowledgements = end -> {};
 
     private boolean announcedSinceFlush;
-    private boolean packing;
-    /** Since when announcements have waited for a report to carry them. */
-    private OptionalLong queuedNanos = OptionalLong.empty();
 
     /** Transfers below this may be live though {@link #live} lacks them. */
     private long forgottenEnd;
@@ -84,6 +81,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     public AgentReceiver(int host, Guidance guidance, ReceiverIo surroundings, long nowNanos) {
         super(new NodeId(NodeId.Role.AGENT, host), surroundings, nowNanos);
         this.guidance = guidance;
+        this.waiting = new Waiting(safeguards.patienceNanos());
         this.retryNanos = nowNanos;
     }
 
@@ -119,7 +117,7 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     @Override
     public void observed(Observation observation) {
-        if (!status().leased()) {
+        if (!isResumed()) {
             return;
         }
         int demands = observation.getDemandsCount();
@@ -143,11 +141,14 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     /** Offers what has been announced, if the leader is free to take it. */
     public void flush(long nowNanos) {
-        if (announcedSinceFlush && queuedNanos.orElse(nowNanos) - nowNanos >= 0 && status().leased()) {
-            queuedNanos = OptionalLong.of(nowNanos);
+        if (!isResumed()) {
+            return;
         }
-        announcedSinceFlush = false;
-        if (mayAnnounce(nowNanos) && isLeased(nowNanos)) {
+        if (announcedSinceFlush) {
+            announcedSinceFlush = false;
+            waiting.announced(backlog.transfers().nextSequence(), nowNanos);
+        }
+        if (mayAnnounce(nowNanos)) {
             renewEarly(nowNanos);
             offer(nowNanos);
         }
@@ -191,65 +192,76 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     @Override
     void resumed(Resume resume, long nowNanos) {
-        packing = resume.getReadsPacked();
-        inFlightMax = resume.getReportsInFlightMax();
         if (resume.getNextSequence() < acknowledgedEnd) {
             offerAgainFrom(resume.getNextSequence());
         }
         acknowledgeBelow(resume.getNextSequence());
+        endLeftovers(resume);
+        // Whatever is left waits for this leader from now.
+        announcedSinceFlush = true;
         guidance.resumed(nowNanos);
         flush(nowNanos);
     }
 
     @Override
-    void guided(FromController message, long nowNanos) {
-        switch (message.getBodyCase()) {
-            case ASSIGNMENTS -> {
-                endLeftovers(message.getAssignments().getFirstSequence(), message.getLiveRows());
-                guidance.assigned(unpack(message.getAssignments()), nowNanos);
-            }
-            case ADVICE -> guidance.advised(message.getAdvice(), nowNanos);
-            case ANSWER -> {
-                if (message.getRoom() > 0) {
-                    backlog.limitNextOffer(message.getRoom());
-                }
-                answered(message.getAnswer(), nowNanos);
-            }
-            default -> {}
+    void told(FromController message, long nowNanos) {
+        if (message.hasAssignments()) {
+            guidance.assigned(message.getAssignments(), nowNanos);
+        } else if (message.hasRefusal()) {
+            refused(message.getRefusal(), nowNanos);
         }
+    }
+
+    @Override
+    void advised(Advice item, long nowNanos) {
+        guidance.advised(item, nowNanos);
+    }
+
+    @Override
+    void stamped(int reports, long nowNanos) {
+        for (; reports - reportsAcknowledged > 0; reportsAcknowledged++) {
+            UnacknowledgedReports.Offer offer = inFlight.removeFirst().offer();
+            acknowledgeBelow(offer.endSequence());
+            backlog.forgetEndings(offer);
+            rewindIfIdle();
+        }
+        flush(nowNanos);
     }
 
     @Override
     void lapsed(long nowNanos) {
-        queuedNanos = OptionalLong.empty();
-        inFlight.clear();
-        rewindIfIdle();
         guidance.lapsed(nowNanos);
     }
 
     @Override
+    void restored(long nowNanos) {
+        guidance.restored(nowNanos);
+    }
+
+    @Override
+    void sessionEnded() {
+        waiting.clear();
+        inFlight.clear();
+        reportsAcknowledged = 0;
+        rewindIfIdle();
+    }
+
+    @Override
     void renewing(long nowNanos) {
-        if (!draining && !backlog.hasTransfersToOffer()) {
-            queuedNanos = OptionalLong.empty();
-        }
         if (mayAnnounce(nowNanos) || (inFlight.isEmpty() && backlog.hasEndings())) {
             offer(nowNanos);
         }
     }
 
     /**
-     * A leader whose disk or planner is slow can still renew leases, so its answers are timed as well. The wait behind an
-     * earlier report counts, or two slow answers in a row would keep guidance for two leases.
+     * A leader whose disk is slow, or that refuses reports, can still renew leases, so its acknowledgements are timed as well. An
+     * announcement is timed from when it was made, however often it is offered.
      */
     @Override
     long patienceNanos(long nowNanos) {
-        if (inFlight.isEmpty() && queuedNanos.isEmpty()) {
-            return Long.MAX_VALUE;
-        }
-        long waitedNanos = Math.max(
-                inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().dueNanos(),
-                nowNanos - queuedNanos.orElse(nowNanos));
-        return safeguards.leaseNanos() - waitedNanos;
+        long reportNanos =
+                inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().sentNanos();
+        return safeguards.patienceNanos() - Math.max(reportNanos, waiting.longestNanos(backlog.transfers(), nowNanos));
     }
 
     /** The ledger has never heard of these numbers, so they need no new name, and what it still holds can stay. */
@@ -269,64 +281,44 @@ public final class AgentReceiver extends Receiver implements Reports {
      * A ledger that has gone back, as after {@code replica recover}, holds transfers whose endings were acknowledged and
      * forgotten. Their causes are forgotten too, and the ledger keeps none.
      */
-    private void endLeftovers(long firstSequence, ByteString liveRows) {
-        if (liveRows.isEmpty()) {
-            return;
-        }
+    private void endLeftovers(Resume resume) {
         Endings.Builder over = Endings.newBuilder().setCause(Cause.REDUCER_GONE);
-        BitSet.valueOf(liveRows.asReadOnlyByteBuffer()).stream()
-                .mapToLong(row -> firstSequence + row)
-                .filter(sequence -> sequence >= forgottenEnd && !live.contains(sequence))
-                .forEach(over::addSequence);
-        backlog.add(over.build());
-    }
-
-    private static Assignments unpack(Assignments assignments) {
-        try {
-            return Packing.unpack(assignments);
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
+        for (int page = 0; page < resume.getLiveBaseCount(); page++) {
+            long base = resume.getLiveBase(page);
+            for (long rest = resume.getLiveBits(page) & ~live.liveBits(base); rest != 0; rest &= rest - 1) {
+                long sequence = base + Long.numberOfTrailingZeros(rest);
+                if (sequence >= forgottenEnd) {
+                    over.addSequence(sequence);
+                }
+            }
         }
+        backlog.add(over.build());
     }
 
     private boolean mayAnnounce(long nowNanos) {
         return !draining
-                && inFlight.size() < inFlightMax
+                && inFlight.size() < IN_FLIGHT_MAX
                 && backlog.hasTransfersToOffer()
                 && nowNanos - retryNanos >= 0;
     }
 
     private void offer(long nowNanos) {
-        boolean announcing = mayAnnounce(nowNanos);
-        UnacknowledgedReports.Offer offer = backlog.offer(announcing, packing);
+        UnacknowledgedReports.Offer offer = backlog.offer(mayAnnounce(nowNanos));
         send(ToController.newBuilder().setReport(offer.report()).setFollowsReport(!inFlight.isEmpty()));
-        inFlight.addLast(new Sent(offer, announcing ? queuedNanos.orElse(nowNanos) : nowNanos));
-        if (announcing) {
-            queuedNanos = OptionalLong.empty();
-        }
+        inFlight.addLast(new Sent(offer, nowNanos));
     }
 
-    private void answered(Answer answer, long nowNanos) {
-        if (inFlight.isEmpty()) {
-            throw new IllegalStateException("an answer came with no report in flight");
+    private void refused(Refusal refusal, long nowNanos) {
+        if (refusal.getRoom() > 0) {
+            backlog.limitNextOffer(refusal.getRoom());
         }
-        if (answer == Answer.ACKNOWLEDGED) {
-            UnacknowledgedReports.Offer offer = inFlight.removeFirst().offer();
-            acknowledgeBelow(offer.endSequence());
-            backlog.forgetEndings(offer);
-            rewindIfIdle();
-            flush(nowNanos);
-        } else {
-            // Refused reports are always the newest, so it does not matter which of them this answer is for.
-            inFlight.removeLast();
-            draining = true;
-            rewindIfIdle();
-            refusals++;
-            retryNanos = nowNanos + RETRY_NANOS;
-            // The next offer may have to wait behind a report of endings, and that wait counts too.
-            queuedNanos = backlog.transfers().size() > 0 ? OptionalLong.of(retryNanos) : OptionalLong.empty();
-            history.record("report_refused", "term", heldTerm());
-        }
+        // Refused reports are always the newest, so it does not matter which of them this is for.
+        inFlight.removeLast();
+        draining = true;
+        rewindIfIdle();
+        refusals++;
+        retryNanos = nowNanos + RETRY_NANOS;
+        history.record("report_refused", "term", heldTerm());
     }
 
     private void rewindIfIdle() {

@@ -2,6 +2,10 @@ package io.foreflow.protocol;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.settings.Address;
+import io.foreflow.protocol.feed.ExcerptCipher;
+import io.foreflow.protocol.feed.Seal;
+import io.foreflow.protocol.feed.Stamp;
+import io.foreflow.wire.Excerpt;
 import io.foreflow.wire.ToController;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -32,6 +36,9 @@ final class Connections implements ControllerLinks {
         this.loop = loop;
         this.access = access;
         access.controllers().forEach(access.network()::requireAllowed);
+        if (!access.controllers().isEmpty()) {
+            loadCiphers();
+        }
     }
 
     ReceiverIo surroundings(History history) {
@@ -95,7 +102,9 @@ final class Connections implements ControllerLinks {
     @Override
     public void send(int controller, ToController message) {
         controllers.get(controller).send(message);
-        flushSoon();
+        if (!canWait(message)) {
+            flushSoon();
+        }
     }
 
     /** Whatever {@code sender} sends just before each flush shares a packet with all else that is waiting. */
@@ -113,6 +122,19 @@ final class Connections implements ControllerLinks {
     @Override
     public void reconnect(int controller) {
         loop.execute(controllers.get(controller)::reconnect);
+    }
+
+    /** Nobody waits for demand or the state of disks, so they share the packet of the next renewal or report. */
+    private static boolean canWait(ToController message) {
+        return message.hasObservation()
+                && message.getObservation().getReducersCount() == 0
+                && message.getObservation().getStartedCount() == 0;
+    }
+
+    /** A JVM's first use of them takes much of a lease. */
+    private static void loadCiphers() {
+        ExcerptCipher cipher = new ExcerptCipher(Seal.newKey());
+        new Seal(Seal.newKey()).seal(new Stamp(0, 0, 0), cipher.digest(cipher.encrypt(Excerpt.getDefaultInstance())));
     }
 
     private void flush() {

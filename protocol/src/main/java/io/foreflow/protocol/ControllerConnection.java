@@ -2,6 +2,7 @@ package io.foreflow.protocol;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.Handshakes;
 import io.foreflow.common.net.MessageReader;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
@@ -36,6 +37,12 @@ final class ControllerConnection {
     private static final long RETURN_MIN_MILLIS = 2000;
 
     private static final long RETURN_MAX_MILLIS = 60_000;
+
+    /** Each try costs the controller a handshake, and during an upgrade every node is trying. */
+    private static final long OTHER_VERSION_MILLIS = 20_000;
+
+    private static final Handshakes HANDSHAKES =
+            new Handshakes(Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
 
     private final EventLoop loop;
     private final ControllerAccess access;
@@ -81,13 +88,12 @@ final class ControllerConnection {
                 current.roundTrips.probed(System.nanoTime());
             }
             current.writer().add(message);
-            current.urgent |= Protocol.isUrgent(message);
         }
     }
 
     void flush() {
         if (current != null) {
-            current.flush();
+            current.writer().flush();
         }
     }
 
@@ -128,7 +134,7 @@ final class ControllerConnection {
         Network network = access.network();
         Attempt attempt = new Attempt();
         ChannelFuture connecting = relay.isEmpty()
-                ? network.connect(loop, access.controllers().get(controller), channel -> {
+                ? network.connectUnsecured(loop, access.controllers().get(controller), channel -> {
                     Network.giveUpSoon(channel);
                     attempt.install(channel);
                 })
@@ -136,10 +142,10 @@ final class ControllerConnection {
                         loop,
                         relays.get(relay.getAsInt()),
                         channel -> RelayLink.install(
-                                channel, controller, access.controllers().get(controller), () -> {
-                                    network.secure(channel, false);
-                                    attempt.install(channel);
-                                }));
+                                channel,
+                                controller,
+                                access.controllers().get(controller),
+                                () -> attempt.install(channel)));
         dialling = attempt;
         connecting.channel().closeFuture().addListener(ended -> {
             attempt.timedOut = connecting.cause() instanceof ConnectTimeoutException;
@@ -191,6 +197,10 @@ final class ControllerConnection {
         if (dialling != null) {
             return;
         }
+        if (attempt.metOtherVersion) {
+            dialLater(OTHER_VERSION_MILLIS);
+            return;
+        }
         if (attempt.trusted && !attempt.isSlowRelay()) {
             if (attempt.link != null) {
                 routes.lost();
@@ -227,11 +237,13 @@ final class ControllerConnection {
         private final RoundTrips roundTrips = new RoundTrips();
         private @Nullable MessageWriter writer;
         private @Nullable RelayLink link;
-        private boolean urgent;
+
         private boolean trusted;
         private boolean timedOut;
+        private boolean metOtherVersion;
 
         void install(Channel channel) {
+            access.network().secure(channel, false, HANDSHAKES.of(channel));
             writer = new MessageWriter(channel);
             link = channel.pipeline().get(RelayLink.class);
             channel.pipeline()
@@ -254,15 +266,6 @@ final class ControllerConnection {
 
         boolean hasLasted() {
             return System.nanoTime() - beganNanos > TimeUnit.MILLISECONDS.toNanos(RETURN_MAX_MILLIS);
-        }
-
-        void flush() {
-            if (link == null || urgent) {
-                writer().flush();
-            } else {
-                link.sendAsRoutine(writer()::flush);
-            }
-            urgent = false;
         }
 
         /** From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening. */
@@ -288,8 +291,9 @@ final class ControllerConnection {
             if (this != current) {
                 return;
             }
-            if (!trusted) {
-                trust(context.channel(), message.getStanding());
+            if (!trusted && !trust(context.channel(), message.getStanding())) {
+                hangUp();
+                return;
             }
             receiver.received(controller, message, System.nanoTime());
             if (message.hasStanding()) {
@@ -309,17 +313,23 @@ final class ControllerConnection {
             }
         }
 
-        private void trust(Channel channel, Standing first) {
+        private boolean trust(Channel channel, Standing first) {
             NodeId expected = new NodeId(NodeId.Role.CONTROLLER, controller);
             if (!Network.isFrom(channel, expected)) {
                 throw new SecurityException(channel.remoteAddress() + " has no certificate for " + expected);
             }
             if (first.getVersion() != Protocol.VERSION) {
-                throw new IllegalStateException(expected + " speaks protocol version " + first.getVersion()
-                        + ", and this node " + Protocol.VERSION);
+                LoggerFactory.getLogger(ControllerConnection.class)
+                        .warn(
+                                "{}: {}",
+                                expected,
+                                Greeting.objectionIn(first, access.controllers().size()));
+                metOtherVersion = true;
+                return false;
             }
             trusted = true;
             trusted(this, first.getObjection().isEmpty());
+            return true;
         }
     }
 }

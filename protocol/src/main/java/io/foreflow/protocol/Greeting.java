@@ -36,6 +36,10 @@ public final class Greeting {
 
     /** What is wrong with the settings of a node that lists this many controllers. Empty if nothing is. */
     static String objectionIn(Standing standing, int listed) {
+        if (standing.getVersion() != Protocol.VERSION) {
+            return "the controller speaks protocol version " + standing.getVersion() + ", and this node "
+                    + Protocol.VERSION + ", so this node works alone. Upgrade both to the same release";
+        }
         return standing.getObjection().isEmpty() && standing.getReplicas() > listed
                 ? "the cluster has " + standing.getReplicas() + " replicas, and 'controllers' lists " + listed
                         + ", so this node has no lease while one of the others leads. List them all"

@@ -11,12 +11,12 @@ final class Lease {
     private final long lengthNanos;
     private final long[] sentNanos = new long[REMEMBERED];
     private long lastNonce;
-    private long expiryNanos;
+    private long sinceNanos;
 
-    /** A session that has had no answer yet expires one lease after it began. */
+    /** Until a nonce is echoed it runs from now, when the first is sent. */
     Lease(long lengthNanos, long nowNanos) {
         this.lengthNanos = lengthNanos;
-        this.expiryNanos = nowNanos + lengthNanos;
+        this.sinceNanos = nowNanos;
     }
 
     long nextNonce(long nowNanos) {
@@ -25,23 +25,19 @@ final class Lease {
         return lastNonce;
     }
 
-    /** {@link Long#MAX_VALUE} for a nonce that was never sent, or too long ago to remember. */
-    long ageNanos(long nonce, long nowNanos) {
-        boolean known = nonce > 0 && nonce <= lastNonce && lastNonce - nonce < REMEMBERED;
-        return known ? nowNanos - sentNanos[(int) (nonce % REMEMBERED)] : Long.MAX_VALUE;
+    /** A nonce that was never sent, or too long ago to remember, renews nothing. */
+    void renew(long nonce) {
+        if (nonce > 0 && nonce <= lastNonce && lastNonce - nonce < REMEMBERED) {
+            sinceNanos += Math.max(0, sentNanos[(int) (nonce % REMEMBERED)] - sinceNanos);
+        }
     }
 
-    /** Returns whether the nonce is still good, and if so runs the lease to its end. */
-    boolean renew(long nonce, long nowNanos) {
-        long ageNanos = ageNanos(nonce, nowNanos);
-        if (ageNanos >= lengthNanos) {
-            return false;
-        }
-        expiryNanos = nowNanos + Math.max(lengthNanos - ageNanos, remainingNanos(nowNanos));
-        return true;
+    /** Since the newest echoed nonce was sent. */
+    long ageNanos(long nowNanos) {
+        return nowNanos - sinceNanos;
     }
 
     long remainingNanos(long nowNanos) {
-        return expiryNanos - nowNanos;
+        return lengthNanos - ageNanos(nowNanos);
     }
 }

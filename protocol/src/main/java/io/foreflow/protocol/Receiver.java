@@ -3,14 +3,19 @@ package io.foreflow.protocol;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Epoch;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.feed.Stamp;
+import io.foreflow.wire.Advice;
 import io.foreflow.wire.Close;
+import io.foreflow.wire.Excerpt;
+import io.foreflow.wire.FeedFrame;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.FromController.BodyCase;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * What agents and switches have in common: finding the leader, holding a lease from it, and refusing whatever is stale.
  * One thread owns it, and it knows no socket and no clock.
  *
- * <p>It has at most one session. Whatever goes wrong, the session ends, all guidance with it, and a new one starts from
- * nothing. So there is one way to recover, and it is the way of every start.
+ * <p>It has at most one session. A leader that is late only suspends guidance: the session goes on, and the next prompt frame
+ * restores it. Whatever else goes wrong ends the session, and a new one starts from nothing, as at every start.
  */
 public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
-    /** Why a session ended. */
+    /** A leader stamps every nonce of a receiver that has no lease, so a way that brings only its answers is losing frames. */
+    private static final int ANSWERS_WITHOUT_FRAME_MAX = 3;
+
+    /** Why a lease ended. The first two leave the session as it is. */
     enum Lapse {
         EXPIRED,
         UNANSWERED,
@@ -42,24 +50,6 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
      */
     public record Status(boolean leased, int controller, long term, long lapses, long epochsRefused) {}
 
-    private static final class Session {
-        final long id;
-        final int controller;
-        final long claimedTerm;
-        final Lease lease;
-        long sent;
-        long received;
-        Epoch joined = Epoch.NONE;
-        boolean resumed;
-
-        Session(long id, int controller, long claimedTerm, Lease lease) {
-            this.id = id;
-            this.controller = controller;
-            this.claimedTerm = claimedTerm;
-            this.lease = lease;
-        }
-    }
-
     final History history;
 
     final Safeguards safeguards;
@@ -78,6 +68,11 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private Epoch resumedJoin = Epoch.NONE;
 
     private @Nullable Session session;
+
+    /** Whether the subclass was last told that guidance applies. */
+    private boolean guided;
+
+    private long leasedNonces;
     private long incarnation;
     private long lastSessionId;
     private long triedTerm;
@@ -89,7 +84,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         this.safeguards = surroundings.safeguards();
         this.wire = surroundings.wire();
         this.random = surroundings.random();
-        this.backoff = new Backoff(surroundings.topology().getHosts(), surroundings.random(), nowNanos);
+        this.backoff = new Backoff(surroundings.random(), nowNanos);
         this.replicas = new Replicas(self, surroundings.controllers(), surroundings.topology(), wire, () -> held);
         beginIncarnation();
         this.lastSessionId = random.nextLong(Long.MAX_VALUE / 2);
@@ -114,14 +109,27 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     /** Called with no session, when this process has begun a new incarnation, of which the ledger knows nothing. */
     void reincarnated() {}
 
+    /** A session has begun. Guidance applies from now, unless {@link #lapsed} follows at once. */
     abstract void resumed(Resume resume, long nowNanos);
 
-    /** Takes a message whose epoch and nonce have passed. */
-    abstract void guided(FromController message, long nowNanos);
+    /** Takes a message whose epoch has passed. During a lapse, its guidance must be kept and not used. */
+    abstract void told(FromController message, long nowNanos);
+
+    /** Takes an item of the feed, in the same way. */
+    void advised(Advice item, long nowNanos) {}
+
+    /** This many of the session's reports are committed. */
+    void stamped(int acknowledged, long nowNanos) {}
 
     abstract void lapsed(long nowNanos);
 
-    /** Called just after each request for renewal, while leased. What is sent now shares its packet. */
+    /** What was kept through a lapse applies again. */
+    abstract void restored(long nowNanos);
+
+    /** A session that had been resumed is over. */
+    void sessionEnded() {}
+
+    /** Called just after each request for renewal in a resumed session. What is sent now shares its packet. */
     void renewing(long nowNanos) {}
 
     /** How much longer the leader may take over what it owes, apart from renewals. */
@@ -136,16 +144,11 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     /** For how long guidance holds if nothing more is heard. Not positive without a lease. */
     public final long leaseLeftNanos(long nowNanos) {
-        return session != null && session.resumed ? remainingNanos(session, nowNanos) : 0;
+        return session != null && guided ? remainingNanos(session, nowNanos) : 0;
     }
 
     public final Status status() {
-        return new Status(
-                session != null && session.resumed,
-                session == null ? -1 : session.controller,
-                held.term(),
-                lapses,
-                epochsRefused);
+        return new Status(guided, session == null ? -1 : session.controller, held.term(), lapses, epochsRefused);
     }
 
     public final void connected(int controller, long nowNanos) {
@@ -170,32 +173,49 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
                 }
             } else {
                 askForLease(session, nowNanos);
-                if (isLeased(nowNanos)) {
+                if (isResumed()) {
                     renewing(nowNanos);
                 }
             }
         }
         long untilRenewalNanos = renewals.untilDueNanos(nowNanos);
-        return session == null ? untilRenewalNanos : Math.min(untilRenewalNanos, remainingNanos(session, nowNanos));
+        return guided ? Math.min(untilRenewalNanos, leaseLeftNanos(nowNanos)) : untilRenewalNanos;
     }
 
     public final void received(int controller, FromController message, long nowNanos) {
         expire(nowNanos);
+        Session current = session != null && session.controller == controller ? session : null;
+        if (message.hasFrame()) {
+            if (current != null) {
+                fed(current, message.getFrame(), nowNanos);
+            }
+            return;
+        }
         replicas.heard(controller, message);
-        Session current = session;
+        Epoch epoch = new Epoch(message.getTerm(), message.getSequence());
         if (message.hasStanding()) {
             standing(controller, replicas.claims(controller, message.getStanding()), nowNanos);
-        } else if (current == null || current.controller != controller || current.id != message.getSession()) {
-            refuse(controller, message, "no_session");
+        } else if (current == null || current.id != message.getSession()) {
+            if (!message.hasClose()) {
+                refuse(controller, epoch, message.getBodyCase(), "no_session");
+            }
         } else if (message.hasClose()) {
             end(Lapse.CLOSED, nowNanos);
         } else if (message.getIndex() > current.received) {
             end(Lapse.MESSAGE_LOST, nowNanos);
         } else if (message.getIndex() < current.received) {
-            refuse(controller, message, "repeat");
+            refuse(controller, epoch, message.getBodyCase(), "repeat");
+        } else if (passesFence(current, epoch, message.getBodyCase())) {
+            accept(current, epoch, message.getBodyCase(), nowNanos);
+            take(current, message, nowNanos);
         } else {
-            offered(current, message, nowNanos);
+            end(Lapse.STALE, nowNanos);
         }
+    }
+
+    /** Whether a leader takes this receiver's reports, as it does during a lapse too. */
+    final boolean isResumed() {
+        return session != null && session.resumed;
     }
 
     /** Does nothing without a session. */
@@ -231,13 +251,16 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     }
 
     private void askForLease(Session current, long nowNanos) {
+        leasedNonces += guided ? 1 : 0;
         send(ToController.newBuilder()
                 .setNonce(current.lease.nextNonce(nowNanos))
-                .setDoubtsLedger(!current.resumed || isRestoring()));
+                .setDoubtsLedger(!current.resumed || isRestoring())
+                .setLeasedNonces(leasedNonces)
+                .setGapSequence(current.gapSequence));
     }
 
     private void probe(long nowNanos) {
-        if (session != null && session.resumed) {
+        if (session != null && guided) {
             replicas.postponeProbe(session.controller, nowNanos);
         }
         replicas.tick(nowNanos);
@@ -248,6 +271,10 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         if (session != null
                 && (leadingTerm > session.claimedTerm || (controller == session.controller && leadingTerm == 0))) {
             end(Lapse.SUPERSEDED, nowNanos);
+        } else if (session != null
+                && controller == session.controller
+                && ++session.answersWithoutFrame > ANSWERS_WITHOUT_FRAME_MAX) {
+            replicas.reconnect(controller);
         }
         // A new leader is asked at once. One that has been tried waits for a tick, and for the backoff.
         if (session == null && leadingTerm > triedTerm) {
@@ -267,31 +294,21 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         }
     }
 
-    private void offered(Session current, FromController message, long nowNanos) {
-        Epoch epoch = new Epoch(message.getTerm(), message.getSequence());
-        boolean admitted = safeguards.fence().admits(epoch, held);
-        if (!admitted || !current.lease.renew(message.getNonce(), nowNanos)) {
-            refuse(current.controller, message, admitted ? "nonce_expired" : "older_epoch");
-            end(Lapse.STALE, nowNanos);
-            return;
-        }
-        held = epoch;
-        if (history.isKept()) {
-            long ageMicros = current.lease.ageNanos(message.getNonce(), nowNanos) / 1000;
-            recordEpoch("epoch_accepted", current.controller, message, "nonce_age_us", ageMicros);
-        }
-        if (current.received++ == 0) {
-            current.joined = epoch;
+    private void take(Session current, FromController message, long nowNanos) {
+        current.received++;
+        if (message.hasKeys()) {
+            current.use(message.getKeys());
+            current.joined = held;
             send(ToController.newBuilder()
                     .setJoin(Join.newBuilder()
-                            .setTerm(epoch.term())
-                            .setSequence(epoch.sequence())
+                            .setTerm(held.term())
+                            .setSequence(held.sequence())
                             .setIncarnation(incarnation)
                             .setAcknowledgedEnd(acknowledgedEnd())
                             .setResumedTerm(resumedJoin.term())
                             .setResumedSequence(resumedJoin.sequence())));
         } else if (current.resumed) {
-            guided(message, nowNanos);
+            told(message, nowNanos);
         } else if (message.hasResume() && isCancelledBy(message.getResume())) {
             // The ledger takes each sequence number once, so the transfers can only come back under another name.
             end(Lapse.TRANSFERS_CANCELLED, nowNanos);
@@ -300,10 +317,75 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         } else if (message.hasResume()) {
             current.resumed = true;
             resumedJoin = current.joined;
-            renewals.setPeriod(TimeUnit.MILLISECONDS.toNanos(message.getResume().getRenewalMillis()));
-            history.record("lease_began", "controller", current.controller, "term", epoch.term());
+            history.record("session_began", "controller", current.controller, "term", held.term());
+            boolean leased = beginLease(current, nowNanos);
             resumed(message.getResume(), nowNanos);
+            if (!leased) {
+                lapsed(nowNanos);
+            }
         }
+    }
+
+    /** A frame renews the lease only of a receiver that has everything which the leader sent before it. */
+    private void fed(Session current, FeedFrame frame, long nowNanos) {
+        Optional<Session.Authentic> authentic = current.verify(frame);
+        if (authentic.isEmpty()) {
+            refuse(current.controller, Epoch.NONE, BodyCase.FRAME, "wrong_seal");
+            return;
+        }
+        Stamp stamp = authentic.get().stamp();
+        Excerpt excerpt = authentic.get().excerpt();
+        Epoch epoch = new Epoch(excerpt.getTerm(), excerpt.getSequence());
+        if (!passesFence(current, epoch, BodyCase.FRAME)) {
+            return;
+        }
+        if (stamp.messages() - (int) current.received > 0) {
+            end(Lapse.MESSAGE_LOST, nowNanos);
+            return;
+        } else if (excerpt.getStart() > current.position) {
+            refuse(current.controller, epoch, BodyCase.FRAME, "gap");
+            current.gapSequence = Math.max(current.gapSequence, epoch.sequence());
+            return;
+        }
+        current.answersWithoutFrame = 0;
+        current.lease.renew(stamp.nonce());
+        accept(current, epoch, BodyCase.FRAME, nowNanos);
+        if (excerpt.getEnd() > current.position) {
+            current.position = excerpt.getEnd();
+            excerpt.getItemsList().forEach(item -> advised(item, nowNanos));
+        }
+        if (current.resumed) {
+            stamped(stamp.acknowledged(), nowNanos);
+            if (!guided && beginLease(current, nowNanos)) {
+                restored(nowNanos);
+            }
+        }
+    }
+
+    private boolean passesFence(Session current, Epoch epoch, BodyCase kind) {
+        boolean admitted = safeguards.fence().admits(epoch, held);
+        if (!admitted) {
+            refuse(current.controller, epoch, kind, "older_epoch");
+        }
+        return admitted;
+    }
+
+    /** What comes after the lease has run out is only kept. It is accepted with the frame that renews the lease, if one does. */
+    private void accept(Session current, Epoch epoch, BodyCase kind, long nowNanos) {
+        held = epoch;
+        if (history.isKept() && current.lease.remainingNanos(nowNanos) > 0) {
+            long ageMicros = current.lease.ageNanos(nowNanos) / 1000;
+            recordEpoch("epoch_accepted", current.controller, epoch, kind, "nonce_age_us", ageMicros);
+        }
+    }
+
+    /** No lease begins that could end before the next tick, which would notice too late. */
+    private boolean beginLease(Session current, long nowNanos) {
+        guided = remainingNanos(current, nowNanos) >= Protocol.RENEWAL_NANOS;
+        if (guided) {
+            history.record("lease_began", "controller", current.controller, "term", held.term());
+        }
+        return guided;
     }
 
     private long remainingNanos(Session current, long nowNanos) {
@@ -311,39 +393,51 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     }
 
     private void expire(long nowNanos) {
-        if (session != null && remainingNanos(session, nowNanos) <= 0) {
-            end(session.lease.remainingNanos(nowNanos) <= 0 ? Lapse.EXPIRED : Lapse.UNANSWERED, nowNanos);
+        if (session == null || remainingNanos(session, nowNanos) > 0) {
+            return;
+        }
+        if (session.received == 0) {
+            // Keys that came now would not show that their sender still leads.
+            end(Lapse.EXPIRED, nowNanos);
+        } else {
+            suspend(session.lease.remainingNanos(nowNanos) <= 0 ? Lapse.EXPIRED : Lapse.UNANSWERED, nowNanos);
         }
     }
 
-    private void end(Lapse cause, long nowNanos) {
-        boolean wasLeased = session != null && session.resumed;
-        send(ToController.newBuilder().setClose(Close.getDefaultInstance()));
-        session = null;
-        backoff.ended(wasLeased, nowNanos);
-        if (wasLeased) {
+    private void suspend(Lapse cause, long nowNanos) {
+        if (guided) {
+            guided = false;
+            leasedNonces = 0;
             lapses++;
             lapsed(nowNanos);
             history.record("lease_ended", "term", held.term(), "cause", lowerCase(cause));
         }
     }
 
+    private void end(Lapse cause, long nowNanos) {
+        boolean wasResumed = isResumed();
+        send(ToController.newBuilder().setClose(Close.getDefaultInstance()));
+        session = null;
+        backoff.ended(nowNanos);
+        if (wasResumed) {
+            sessionEnded();
+        }
+        suspend(cause, nowNanos);
+    }
+
     void topologyChanged(TopologySummary summary) {
         replicas.topologyChanged(summary);
     }
 
-    private void refuse(int controller, FromController message, String cause) {
-        if (!message.hasClose()) {
-            epochsRefused++;
-            recordEpoch("epoch_refused", controller, message, "cause", cause);
-        }
+    private void refuse(int controller, Epoch epoch, BodyCase kind, String cause) {
+        epochsRefused++;
+        recordEpoch("epoch_refused", controller, epoch, kind, "cause", cause);
     }
 
-    private void recordEpoch(String event, int controller, FromController message, String name, Object value) {
-        boolean renewal = message.getBodyCase() == FromController.BodyCase.BODY_NOT_SET;
-        String kind = renewal ? "renewal" : lowerCase(message.getBodyCase());
-        long term = message.getTerm();
-        long sequence = message.getSequence();
+    private void recordEpoch(String event, int controller, Epoch epoch, BodyCase body, String name, Object value) {
+        String kind = lowerCase(body);
+        long term = epoch.term();
+        long sequence = epoch.sequence();
         history.record(event, "controller", controller, "term", term, "sequence", sequence, "kind", kind, name, value);
     }
 

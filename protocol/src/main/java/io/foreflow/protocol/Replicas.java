@@ -71,6 +71,13 @@ final class Replicas {
         replicas[controller] = new Replica();
     }
 
+    void reconnect(int controller) {
+        if (replicas[controller].connected) {
+            disconnected(controller);
+            wire.reconnect(controller);
+        }
+    }
+
     /** A replica tells of a new term unasked, so that does not show that it hears this node. */
     void heard(int controller, FromController message) {
         Replica replica = replicas[controller];
@@ -87,6 +94,7 @@ final class Replicas {
 
     /** A lease says more of a connection than a probe could. */
     void postponeProbe(int controller, long nowNanos) {
+        replicas[controller].unansweredProbes = 0;
         replicas[controller].probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
     }
 
@@ -132,8 +140,7 @@ final class Replicas {
             if (replica.unansweredProbes < UNANSWERED_PROBES_MAX) {
                 probe(controller, nowNanos);
             } else {
-                disconnected(controller);
-                wire.reconnect(controller);
+                reconnect(controller);
             }
         }
     }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** A switch's end of the protocol: rules come in under a lease, and counters go out. */
 public final class SwitchReceiver extends Receiver {
     private final Consumer<Rules> table;
+    private Rules kept = Rules.getDefaultInstance();
 
     /** {@code table} gets each whole rule table, and an empty one when the lease ends. */
     public SwitchReceiver(NodeId self, Consumer<Rules> table, ReceiverIo surroundings, long nowNanos) {
@@ -20,21 +21,29 @@ public final class SwitchReceiver extends Receiver {
 
     /** Dropped if no leader is listening. */
     public void report(Counters counters) {
-        if (status().leased()) {
+        if (isResumed()) {
             send(ToController.newBuilder().setCounters(counters));
         }
     }
 
     @Override
     void resumed(Resume resume, long nowNanos) {
-        // The table is empty already, and the leader sends a whole one.
+        kept = Rules.getDefaultInstance();
     }
 
     @Override
-    void guided(FromController message, long nowNanos) {
+    void told(FromController message, long nowNanos) {
         if (message.hasRules()) {
-            table.accept(message.getRules());
+            kept = message.getRules();
+            if (isLeased(nowNanos)) {
+                table.accept(kept);
+            }
         }
+    }
+
+    @Override
+    void restored(long nowNanos) {
+        table.accept(kept);
     }
 
     @Override

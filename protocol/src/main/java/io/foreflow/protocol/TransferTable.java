@@ -1,5 +1,6 @@
 package io.foreflow.protocol;
 
+import io.foreflow.wire.Resume;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.function.IntToLongFunction;
  * controller's ledger. A sequence number is taken at most once, so adding a batch again changes nothing.
  */
 public final class TransferTable {
+    /** So many fit in a message, and cover up to 32 million transfers. */
+    private static final int RESUME_PAGES_MAX = 1 << 19;
+
     /** In order, and none of them empty. */
     private final ArrayList<TransferPage> pages = new ArrayList<>();
 
@@ -36,10 +40,19 @@ public final class TransferTable {
         return nextSequence;
     }
 
-    boolean contains(long sequence) {
-        long base = TransferPage.baseOf(sequence);
+    /** A bit for each of the 64 sequence numbers from a multiple of 64 on. */
+    long liveBits(long base) {
         int position = positionOf(base);
-        return position >= 0 && (pages.get(position).live() >>> (sequence - base) & 1) != 0;
+        return position < 0 ? 0 : pages.get(position).live();
+    }
+
+    /** What a leader whose ledger holds this table tells the agent that joins it. */
+    public Resume toResume() {
+        Resume.Builder resume =
+                Resume.newBuilder().setNextSequence(nextSequence).setOldestLiveSequence(firstLiveFrom(0));
+        pages.stream().limit(RESUME_PAGES_MAX).forEach(page -> resume.addLiveBase(page.base())
+                .addLiveBits(page.live()));
+        return resume.build();
     }
 
     boolean hasAnyBetween(long from, long end) {

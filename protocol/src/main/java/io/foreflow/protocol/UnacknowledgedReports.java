@@ -83,11 +83,11 @@ final class UnacknowledgedReports {
     }
 
     /** Goes on where the last offer ended. Everything in it stays here too, until it is acknowledged. */
-    Offer offer(boolean withTransfers, boolean packed) {
+    Offer offer(boolean withTransfers) {
         Report.Builder report = Report.newBuilder();
         long endSequence = 0;
         for (Transfers batch : transfers.oldestFrom(inFlightEnd, withTransfers ? nextOfferMax : 0)) {
-            report.addTransfers((packed ? Packing.pack(batch) : batch).toByteString());
+            report.addTransfers(Packing.pack(batch).toByteString());
             endSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
         }
         nextOfferMax = withTransfers ? REPORT_TRANSFERS_MAX : nextOfferMax;

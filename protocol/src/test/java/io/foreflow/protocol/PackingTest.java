@@ -3,10 +3,8 @@ package io.foreflow.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Transfers;
 import java.io.IOException;
-import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -36,15 +34,6 @@ class PackingTest {
             long sizeBytes = batch.getSizeBytes(row);
             assertThat(back.getSizeBytes(row)).isBetween(sizeBytes - sizeBytes / 512, sizeBytes);
         }
-    }
-
-    @Property(tries = 300, seed = "1")
-    void assignmentsSurviveExactlyWhateverTheyHold(@ForAll List<Long> caps, @ForAll int rank) throws IOException {
-        Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(7);
-        caps.forEach(cap ->
-                rows.addLabel((int) (cap & 3)).addPriority(1).addRank(rank).addRateCapBytesPerSecond(cap));
-
-        assertThat(Packing.unpack(Packing.pack(rows.build()))).isEqualTo(rows.build());
     }
 
     /** The log holds these bytes, so they must always read the same. */

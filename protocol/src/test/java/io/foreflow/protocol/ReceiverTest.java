@@ -3,8 +3,12 @@ package io.foreflow.protocol;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.feed.Seal;
+import io.foreflow.protocol.feed.Stamp;
+import io.foreflow.wire.FeedFrame;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.Rule;
@@ -54,16 +58,16 @@ class ReceiverTest implements ControllerLinks {
             leaf.connected(controller, nowNanos);
         }
         claim(0, 5);
-        leaf.received(0, stamped(5, 10, 1).build(), nowNanos);
-        leaf.received(0, stamped(5, 11, 1).setResume(Resume.newBuilder()).build(), nowNanos);
-        leaf.received(0, stamped(5, 12, 1).setRules(RULES).build(), nowNanos);
+        leaf.received(0, message(5, 10).setKeys(PlayedLeader.KEYS).build(), nowNanos);
+        leaf.received(0, message(5, 11).setResume(Resume.newBuilder()).build(), nowNanos);
+        leaf.received(0, message(5, 12).setRules(RULES).build(), nowNanos);
         assertThat(tables).containsExactly(RULES);
     }
 
     @Test
     void theLeaseRunsFromWhenTheNonceWasSentHoweverLateItsEchoComes() {
         pass(159);
-        leaf.received(0, stamped(5, 13, 1).build(), nowNanos);
+        leaf.received(0, frame(13, 1), nowNanos);
         assertThat(leaf.isLeased(nowNanos)).isTrue();
 
         pass(1);
@@ -72,7 +76,7 @@ class ReceiverTest implements ControllerLinks {
 
     @Test
     void aWokenReceiverIsUnleasedBeforeItsTimerRunsAndTakesNothingThatWaited() {
-        FromController waiting = stamped(5, 13, 1).setRules(RULES).build();
+        FromController waiting = message(5, 13).setRules(RULES).build();
         nowNanos += MILLISECONDS.toNanos(3000);
         assertThat(leaf.isLeased(nowNanos)).isFalse();
 
@@ -82,38 +86,89 @@ class ReceiverTest implements ControllerLinks {
 
     @Test
     void refusesAnOlderEpoch() {
-        leaf.received(0, stamped(5, 11, 1).setRules(RULES).build(), nowNanos);
+        leaf.received(0, message(5, 11).setRules(RULES).build(), nowNanos);
 
         assertThat(tables).containsExactly(RULES, NONE);
         assertThat(leaf.status().epochsRefused()).isEqualTo(1);
     }
 
     @Test
-    void refusesANonceThatItNeverSent() {
-        leaf.received(0, stamped(5, 13, 2).setRules(RULES).build(), nowNanos);
+    void aNonceThatItNeverSentRenewsNothing() {
+        pass(100);
+        leaf.received(0, frame(13, lastNonce().getNonce() + 1), nowNanos);
+        pass(60);
 
         assertThat(tables).containsExactly(RULES, NONE);
     }
 
     @Test
+    void rulesThatComeDuringALapseApplyOnlyOnceTheLeaseIsBack() {
+        Rules next = Rules.newBuilder().addRules(Rule.newBuilder().setLabel(2)).build();
+        pass(300);
+        leaf.received(0, message(5, 13).setRules(next).build(), nowNanos);
+        leaf.received(0, frame(14, 1), nowNanos);
+        assertThat(tables).containsExactly(RULES, NONE);
+
+        leaf.received(0, frame(15, lastNonce().getNonce()), nowNanos);
+
+        assertThat(tables).containsExactly(RULES, NONE, next);
+        assertThat(sent).filteredOn(ToController::hasJoin).hasSize(1);
+    }
+
+    /** Its timer may be a whole period away, and would then end the lease late. */
+    @Test
+    void aLeaseThatHasLessThanAPeriodLeftIsNotRestored() {
+        pass(200);
+        long nonce = lastNonce().getNonce() + 1;
+        while (lastNonce().getNonce() < nonce) {
+            pass(1);
+        }
+        pass(111);
+
+        leaf.received(0, frame(13, nonce), nowNanos);
+
+        assertThat(tables).containsExactly(RULES, NONE);
+    }
+
+    @Test
+    void aFrameWithAnyBitChangedRenewsNothing() {
+        pass(200);
+        FeedFrame sound = frame(13, lastNonce().getNonce()).getFrame();
+        byte[] bytes = sound.getStamp().concat(sound.getExcerpt()).toByteArray();
+
+        for (int bit = 0; bit < Byte.SIZE * bytes.length; bit++) {
+            byte[] changed = bytes.clone();
+            changed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            ByteString both = ByteString.copyFrom(changed);
+            FeedFrame.Builder forged = FeedFrame.newBuilder()
+                    .setStamp(both.substring(0, Seal.SEALED_BYTES))
+                    .setExcerpt(both.substring(Seal.SEALED_BYTES));
+            leaf.received(0, FromController.newBuilder().setFrame(forged).build(), nowNanos);
+        }
+
+        assertThat(leaf.isLeased(nowNanos)).isFalse();
+        assertThat(leaf.status().epochsRefused()).isEqualTo((long) Byte.SIZE * bytes.length);
+    }
+
+    @Test
     void dropsARepeatAndEndsTheSessionAtAGap() {
-        FromController renewal = stamped(5, 13, 1).build();
-        leaf.received(0, renewal, nowNanos);
-        leaf.received(0, renewal, nowNanos);
+        FromController rules = message(5, 13).setRules(RULES).build();
+        leaf.received(0, rules, nowNanos);
+        leaf.received(0, rules, nowNanos);
         assertThat(leaf.isLeased(nowNanos)).isTrue();
 
         index++;
-        leaf.received(0, stamped(5, 15, 1).build(), nowNanos);
+        leaf.received(0, message(5, 15).build(), nowNanos);
         assertThat(leaf.isLeased(nowNanos)).isFalse();
     }
 
     @Test
     void leavesForANewerLeaderAtOnceAndNeverGoesBack() {
-        FromController fromTheDeposed = stamped(5, 13, 1).setRules(RULES).build();
+        FromController fromTheDeposed = message(5, 13).setRules(RULES).build();
         claim(1, 6);
         assertThat(leaf.status().controller()).isEqualTo(1);
         index = 0;
-        leaf.received(1, stamped(6, 1, 1).build(), nowNanos);
+        leaf.received(1, message(6, 1).setKeys(PlayedLeader.KEYS).build(), nowNanos);
 
         leaf.received(0, fromTheDeposed, nowNanos);
         leaf.disconnected(1, nowNanos);
@@ -150,18 +205,23 @@ class ReceiverTest implements ControllerLinks {
                 controller, FromController.newBuilder().setStanding(standing).build(), nowNanos);
     }
 
-    private FromController.Builder stamped(long term, long sequence, long nonce) {
-        long session = sent.stream()
-                .filter(ToController::hasNonce)
-                .reduce((first, second) -> second)
-                .orElseThrow()
-                .getSession();
+    private FromController.Builder message(long term, long sequence) {
         return FromController.newBuilder()
-                .setSession(session)
+                .setSession(lastNonce().getSession())
                 .setIndex(index++)
                 .setTerm(term)
-                .setSequence(sequence)
-                .setNonce(nonce);
+                .setSequence(sequence);
+    }
+
+    private FromController frame(long sequence, long nonce) {
+        return PlayedLeader.frame(5, sequence, new Stamp(nonce, (int) index, 0));
+    }
+
+    private ToController lastNonce() {
+        return sent.stream()
+                .filter(ToController::hasNonce)
+                .reduce((first, second) -> second)
+                .orElseThrow();
     }
 
     private void pass(int millis) {

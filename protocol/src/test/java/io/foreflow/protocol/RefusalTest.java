@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.plan.Guidance;
+import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.Advice;
-import io.foreflow.wire.Answer;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Refusal;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
@@ -34,12 +35,14 @@ class RefusalTest implements ControllerLinks, Guidance {
     private ToController lastNonce = ToController.getDefaultInstance();
     private final List<Observation> observations = new ArrayList<>();
     private long nowNanos;
-    private long index;
+    private long sequence;
+    private int index;
+    private int acknowledged;
     private int reports;
     private int lapses;
 
     @Test
-    void anOfferThatWaitsBehindAReportOfEndingsIsTimedFromWhenItWasDue() {
+    void aRefusedAnnouncementSuspendsGuidanceFromALeaseAfterItWasMadeUntilItIsAcknowledged() {
         agent.connected(0, nowNanos);
         agent.received(
                 0,
@@ -47,8 +50,8 @@ class RefusalTest implements ControllerLinks, Guidance {
                         .setStanding(Standing.newBuilder().setLeadingTerm(1))
                         .build(),
                 nowNanos);
-        tell(FromController.newBuilder());
-        tell(FromController.newBuilder().setResume(Resume.newBuilder().setReportsInFlightMax(1)));
+        tell(FromController.newBuilder().setKeys(PlayedLeader.KEYS));
+        tell(FromController.newBuilder().setResume(Resume.newBuilder()));
         List<Integer> zeros = List.of(0, 0);
         agent.announce(Transfers.newBuilder()
                 .addShuffles(1)
@@ -60,17 +63,22 @@ class RefusalTest implements ControllerLinks, Guidance {
                 .build());
         agent.flush(nowNanos);
         agent.ended(Endings.newBuilder().addSequence(0).build());
-        tell(FromController.newBuilder().setAnswer(Answer.REFUSED));
+        tell(FromController.newBuilder().setRefusal(Refusal.newBuilder()));
 
-        pass(150);
-        assertThat(reports).as("the refused one, and one of endings").isEqualTo(2);
-        tell(FromController.newBuilder().setAnswer(Answer.ACKNOWLEDGED));
-        pass(80);
-        assertThat(reports).isEqualTo(3);
+        pass(159);
+        assertThat(reports)
+                .as("the refused one, one of endings, and the next offer")
+                .isEqualTo(3);
+        acknowledged = 1;
         assertThat(lapses).isZero();
+        pass(1);
+        assertThat(lapses).isOne();
+        pass(1000);
+        assertThat(agent.isLeased(nowNanos)).isFalse();
 
-        pass(10);
-        assertThat(lapses).as("a lease after the retry was due, at 75 ms").isOne();
+        acknowledged = 2;
+        pass(1);
+        assertThat(agent.isLeased(nowNanos)).isTrue();
     }
 
     @Test
@@ -105,8 +113,8 @@ class RefusalTest implements ControllerLinks, Guidance {
                         .setStanding(Standing.newBuilder().setLeadingTerm(1))
                         .build(),
                 nowNanos);
-        tell(FromController.newBuilder());
-        tell(FromController.newBuilder().setResume(Resume.newBuilder().setReportsInFlightMax(1)));
+        tell(FromController.newBuilder().setKeys(PlayedLeader.KEYS));
+        tell(FromController.newBuilder().setResume(Resume.newBuilder()));
         List<Demand> demands = LongStream.range(0, 30_000)
                 .mapToObj(key -> Demand.newBuilder()
                         .setShuffle(key)
@@ -124,17 +132,20 @@ class RefusalTest implements ControllerLinks, Guidance {
     }
 
     private void pass(int millis) {
-        for (int i = 0; i < millis && lapses == 0; i++) {
+        for (int i = 0; i < millis; i++) {
             nowNanos += MILLISECONDS.toNanos(1);
             agent.tick(nowNanos);
-            tell(FromController.newBuilder());
+            agent.received(
+                    0,
+                    PlayedLeader.frame(1, ++sequence, new Stamp(lastNonce.getNonce(), index, acknowledged)),
+                    nowNanos);
         }
     }
 
     private void tell(FromController.Builder message) {
-        message.setSession(lastNonce.getSession()).setNonce(lastNonce.getNonce());
+        message.setSession(lastNonce.getSession());
         agent.received(
-                0, message.setTerm(1).setSequence(index + 1).setIndex(index++).build(), nowNanos);
+                0, message.setTerm(1).setSequence(++sequence).setIndex(index++).build(), nowNanos);
     }
 
     @Override
@@ -145,6 +156,9 @@ class RefusalTest implements ControllerLinks, Guidance {
             observations.add(message.getObservation());
         }
     }
+
+    @Override
+    public void restored(long nowNanos) {}
 
     @Override
     public void lapsed(long nowNanos) {

@@ -11,11 +11,11 @@ class RenewalsTest {
     private static final long MS = 1_000_000;
 
     @Property(tries = 100, seed = "1")
-    void noGapPassesTheLongestPeriodAndNoTimerComesTooLate(
-            @ForAll long seed, @ForAll long wantedNanos, @ForAll @IntRange(min = 1, max = 200) int reportEveryMillis) {
+    void noGapPassesThePeriodAndNoTimerComesTooLate(
+            @ForAll long seed, @ForAll @IntRange(min = 1, max = 200) int reportEveryMillis) {
         Random random = new Random(seed);
         Renewals renewals = new Renewals(random, 0);
-        renewals.setPeriod(wantedNanos);
+
         long askedNanos = 0;
         for (long nowNanos = 0; nowNanos < 2000 * MS; nowNanos += MS) {
             long untilDueNanos = renewals.untilDueNanos(nowNanos);
@@ -24,7 +24,7 @@ class RenewalsTest {
                 askedNanos = nowNanos;
             }
             assertThat(renewals.untilDueNanos(nowNanos)).isGreaterThanOrEqualTo(untilDueNanos);
-            assertThat(nowNanos - askedNanos).isLessThanOrEqualTo(Protocol.RENEWAL_MAX_NANOS);
+            assertThat(nowNanos - askedNanos).isLessThanOrEqualTo(Protocol.RENEWAL_NANOS);
         }
     }
 }

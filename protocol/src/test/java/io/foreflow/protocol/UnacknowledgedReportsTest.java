@@ -15,40 +15,42 @@ class UnacknowledgedReportsTest {
         backlog.add(Batches.of(0, 1));
         backlog.add(Endings.newBuilder().addSequence(0).build());
 
-        assertThat(backlog.offer(true, false).report().getSerializedSize()).isZero();
+        assertThat(backlog.offer(true).report().getSerializedSize()).isZero();
     }
 
     @Test
     void theEndOfAnOfferedTransferIsKeptUntilAcknowledged() {
         backlog.add(Batches.of(0, 2));
-        backlog.offer(true, false);
+        backlog.offer(true);
         backlog.add(Endings.newBuilder().addSequence(0).build());
-        UnacknowledgedReports.Offer offer = backlog.offer(false, false);
+        UnacknowledgedReports.Offer offer = backlog.offer(false);
         backlog.add(Endings.newBuilder().addSequence(1).build());
         backlog.forgetEndings(offer);
 
         assertThat(offer.report().getEndings(0).getSequenceList()).containsExactly(0L);
-        assertThat(backlog.offer(false, false).report().getEndings(0).getSequenceList())
+        assertThat(backlog.offer(false).report().getEndings(0).getSequenceList())
                 .containsExactly(1L);
     }
 
     @Test
     void offersInFlightShareNothingAndAllIsOfferedAgainAfterwards() {
         backlog.add(Batches.of(0, 3));
-        backlog.offer(true, false);
+        backlog.offer(true);
         backlog.add(Endings.newBuilder().addSequence(0).build());
         backlog.add(Batches.of(3, 2));
-        Report second = backlog.offer(true, false).report();
+        Report second = backlog.offer(true).report();
         backlog.add(Endings.newBuilder().addSequence(1).build());
-        Report third = backlog.offer(true, false).report();
+        Report third = backlog.offer(true).report();
 
-        assertThat(second.getTransfersList()).containsExactly(Batches.of(3, 2).toByteString());
+        assertThat(second.getTransfersList())
+                .containsExactly(Packing.pack(Batches.of(3, 2)).toByteString());
         assertThat(third.getTransfersList()).isEmpty();
         assertThat(third.getEndings(0).getSequenceList()).containsExactly(1L);
 
         backlog.rewind();
-        Report again = backlog.offer(true, false).report();
-        assertThat(again.getTransfersList()).containsExactly(Batches.of(2, 3).toByteString());
+        Report again = backlog.offer(true).report();
+        assertThat(again.getTransfersList())
+                .containsExactly(Packing.pack(Batches.of(2, 3)).toByteString());
         assertThat(again.getEndings(0).getSequenceList()).containsExactly(0L, 1L);
     }
 
@@ -71,7 +73,7 @@ class UnacknowledgedReportsTest {
             sparse.add(far + row * 9L, -row, Integer.MAX_VALUE, 65_535, 1023, (1L << 50) - 1);
         }
         sparse.finish().forEach(backlog::add);
-        backlog.offer(true, false);
+        backlog.offer(true);
         backlog.rewind();
         for (int cause = 0; cause <= Cause.MISPREDICTED_VALUE; cause++) {
             Endings.Builder endings = Endings.newBuilder().setCauseValue(cause);
@@ -81,7 +83,6 @@ class UnacknowledgedReportsTest {
             backlog.add(endings.build());
         }
 
-        assertThat(backlog.offer(true, false).report().getSerializedSize())
-                .isLessThan(Protocol.TO_CONTROLLER_MAX_BYTES - 100);
+        assertThat(backlog.offer(true).report().getSerializedSize()).isLessThan(Protocol.TO_CONTROLLER_MAX_BYTES - 100);
     }
 }

@@ -45,11 +45,17 @@ public final class MessageWriter {
 
     /** Writes and flushes, or else closes the connection of a peer that has stopped reading. */
     public static void writeOrCutOff(Channel channel, ByteBuf bytes) {
+        queueOrCutOff(channel, bytes);
+        channel.flush();
+    }
+
+    /** The same, but the caller flushes. */
+    public static void queueOrCutOff(Channel channel, ByteBuf bytes) {
         if (channel.isActive() && channel.bytesBeforeWritable() > UNSENT_MAX_BYTES) {
             bytes.release();
             channel.eventLoop().execute(channel::close);
         } else {
-            channel.writeAndFlush(bytes);
+            channel.write(bytes);
         }
     }
 

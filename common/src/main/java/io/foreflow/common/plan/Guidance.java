@@ -21,5 +21,5 @@ public interface Guidance {
     void lapsed(long nowNanos);
 
     /** The same session has a lease again, so what was kept applies again. */
-    default void restored(long nowNanos) {}
+    void restored(long nowNanos);
 }

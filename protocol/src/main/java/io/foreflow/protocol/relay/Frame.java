@@ -1,35 +1,25 @@
 package io.foreflow.protocol.relay;
 
-import io.foreflow.common.settings.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some bytes of one agent's connection, which a relay passes on unread. On the wire it is a tag and a length, of four
- * big-endian bytes each, and then the bytes.
+ * What a relay passes on unread. On the wire it is a tag and a length, of four big-endian bytes each, and then the bytes.
  *
- * @param tag on a trunk, the stream's number; from an agent to its relay, {@link #ROUTINE}, {@link #URGENT} or {@link #firstTagFor}
+ * @param tag a stream's number for bytes of that agent's connection, and minus that number for the agent's stamp. On a trunk a
+ *     stamp goes with the last {@link #EXCERPT}, and on the way to the agent that excerpt's bytes follow it in the same frame
  * @param bytes none means that the stream has closed. Whoever takes the frame releases them
  */
 record Frame(int tag, ByteBuf bytes) {
-    static final int ROUTINE = 0;
-    static final int URGENT = 1;
+    static final int EXCERPT = Integer.MIN_VALUE;
     static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-    private static final int BYTES_MAX = 64 << 10;
+    /** Of a stream. The feed's frames may be as long as a controller's messages. */
+    static final int BYTES_MAX = 64 << 10;
 
-    /**
-     * Of an agent's first frame, which is urgent: a digest of the machine that its own settings name for the controller. The relay's host
-     * may still have the address of a machine that has been replaced.
-     */
-    static int firstTagFor(Address controller) {
-        return controller.host().toLowerCase(Locale.ROOT).hashCode() | Integer.MIN_VALUE;
-    }
-
-    /** Appends the bytes as one frame or several. */
+    /** Appends a stream's bytes as one frame or several. */
     static void write(ByteBuf out, int tag, ByteBuf bytes) {
         int at = bytes.readerIndex();
         do {
@@ -41,8 +31,8 @@ record Frame(int tag, ByteBuf bytes) {
 
     /** Cuts a connection's bytes into frames. */
     static final class Reader extends LengthFieldBasedFrameDecoder {
-        Reader() {
-            super(HEADER_BYTES + BYTES_MAX, Integer.BYTES, Integer.BYTES);
+        Reader(int bytesMax) {
+            super(HEADER_BYTES + bytesMax, Integer.BYTES, Integer.BYTES);
         }
 
         @Override

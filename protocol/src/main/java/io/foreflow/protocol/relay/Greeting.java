@@ -1,6 +1,7 @@
 package io.foreflow.protocol.relay;
 
 import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.settings.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -8,6 +9,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -16,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** Waits for the fixed number of bytes that begin a connection, hands them over, and leaves the pipeline. */
 final class Greeting extends ByteToMessageDecoder {
     /** Each way on a trunk. No TLS record and no message's length begins like this. */
-    static final byte[] TRUNK = "FFRELAY1".getBytes(StandardCharsets.US_ASCII);
+    static final byte[] TRUNK = "FFRELAY2".getBytes(StandardCharsets.US_ASCII);
 
-    /** From an agent, before the controller's number, and back from its relay once that controller is reached. */
-    static final byte LINK = 'R';
+    /** From an agent, before the controller's number and {@link #digestOf digest}, and back from its relay once that controller is reached. */
+    static final byte LINK = 'F';
+
+    static final int LINK_BYTES = 2 + Integer.BYTES;
 
     private final int length;
     private final long patienceMillis;
@@ -31,6 +35,11 @@ final class Greeting extends ByteToMessageDecoder {
         this.length = length;
         this.patienceMillis = patienceMillis;
         this.onGreeting = onGreeting;
+    }
+
+    /** Of the machine that an agent's own settings name. Its relay's host may still have the address of one that has been replaced. */
+    static int digestOf(Address controller) {
+        return controller.host().toLowerCase(Locale.ROOT).hashCode();
     }
 
     /** Reads {@link #TRUNK}, if that is what comes next. */

@@ -4,6 +4,7 @@ import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.protocol.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -17,25 +18,20 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Carries a rack's connections to each controller over one trunk, so that the leader's packets grow with racks and not
- * with hosts. Each agent's TLS passes through unread. A relay therefore has no key and no state worth keeping, and can
- * only delay or drop what it carries, as any network may. One event loop owns it.
+ * Carries a rack's connections to each controller over one trunk, and copies the feed to each agent, so that the leader's packets
+ * and bytes grow with racks and not with hosts. TLS and the feed pass through unread. A relay therefore has no key and no state
+ * worth keeping, and can only delay, drop or repeat what it carries, as any network may. One event loop owns it.
  */
 public final class RackRelay implements AutoCloseable {
-    /** How long renewals wait for each other. It comes out of the stall that a lease can survive. */
-    public static final long ROUTINE_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    /** How long announcements do. It adds to the time that they take to be placed. */
-    public static final long URGENT_HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** A JVM option that tells a relay's process from its agent's in a list of processes. */
     public static final String PROCESS_MARK = "-Dforeflow.process=relay";
 
+    private static final int COPIED_MAX_BYTES = 4096;
     private static final long GREETING_PATIENCE_MILLIS = 3000;
 
     private final EventLoop loop;
@@ -69,14 +65,14 @@ public final class RackRelay implements AutoCloseable {
             return;
         }
         channels.add(agent);
-        agent.pipeline().addLast(new Greeting(2, GREETING_PATIENCE_MILLIS, greeting -> {
+        agent.pipeline().addLast(new Greeting(Greeting.LINK_BYTES, GREETING_PATIENCE_MILLIS, greeting -> {
             int controller = greeting.readByte() == Greeting.LINK ? greeting.readUnsignedByte() : Integer.MAX_VALUE;
-            if (controller >= controllers.size()) {
+            if (controller >= controllers.size() || !controllers.get(controller).isMeantBy(greeting.readInt())) {
                 agent.close();
                 return;
             }
-            Link link = new Link(agent, controllers.get(controller));
-            agent.pipeline().addLast(new Frame.Reader(), link, CloseOnError.INSTANCE);
+            Link link = new Link(agent);
+            agent.pipeline().addLast(link, CloseOnError.INSTANCE);
             controllers.get(controller).trunk().whenComplete((trunk, failure) -> {
                 if (trunk == null) {
                     agent.close();
@@ -98,8 +94,8 @@ public final class RackRelay implements AutoCloseable {
             this.controller = controller;
         }
 
-        boolean isMeantBy(int tag) {
-            boolean meant = tag == Frame.ROUTINE || tag == Frame.URGENT || tag == Frame.firstTagFor(controller);
+        boolean isMeantBy(int digest) {
+            boolean meant = digest == Greeting.digestOf(controller);
             if (!meant && !warned) {
                 warned = true;
                 LoggerFactory.getLogger(RackRelay.class)
@@ -129,7 +125,8 @@ public final class RackRelay implements AutoCloseable {
             Network.giveUpSoon(channel);
             channel.pipeline().addLast(new Greeting(Greeting.TRUNK.length, GREETING_PATIENCE_MILLIS, greeting -> {
                 if (Greeting.readTrunk(greeting)) {
-                    made.complete(new Trunk(channel, (unused, number) -> channel.close()));
+                    made.complete(new Trunk(
+                            channel, Protocol.FROM_CONTROLLER_MAX_BYTES, (unused, number) -> channel.close()));
                 } else {
                     channel.close();
                 }
@@ -145,12 +142,12 @@ public final class RackRelay implements AutoCloseable {
     /** One agent's connection to one controller. */
     private static final class Link extends ChannelInboundHandlerAdapter implements Trunk.Stream {
         private final Channel agent;
-        private final Upstream upstream;
+
         private @Nullable Trunk trunk;
         private int number;
+        private boolean unflushed;
 
-        Link(Channel agent, Upstream upstream) {
-            this.upstream = upstream;
+        Link(Channel agent) {
             this.agent = agent;
         }
 
@@ -161,15 +158,14 @@ public final class RackRelay implements AutoCloseable {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            Frame frame = (Frame) message;
-            if (trunk == null || !trunk.isOpen() || !agent.isOpen() || !upstream.isMeantBy(frame.tag())) {
+            ByteBuf bytes = (ByteBuf) message;
+            if (trunk == null || !trunk.isOpen() || !agent.isOpen()) {
                 agent.close();
             } else {
                 number = number == 0 ? trunk.open(this) : number;
-                trunk.send(
-                        number, frame.bytes(), frame.tag() == Frame.ROUTINE ? ROUTINE_HOLD_NANOS : URGENT_HOLD_NANOS);
+                trunk.send(number, bytes);
             }
-            frame.bytes().release();
+            bytes.release();
         }
 
         @Override
@@ -181,12 +177,45 @@ public final class RackRelay implements AutoCloseable {
 
         @Override
         public void received(ByteBuf bytes) {
-            MessageWriter.writeOrCutOff(agent, bytes);
+            ByteBuf frame = agent.alloc().ioBuffer(Frame.HEADER_BYTES + bytes.readableBytes());
+            Frame.write(frame, number, bytes);
+            bytes.release();
+            write(frame);
+        }
+
+        /** A short excerpt is copied, which is quicker to write. The rack's agents share a long one, since a snapshot may take a megabyte. */
+        @Override
+        public void fed(ByteBuf stamp, ByteBuf excerpt) {
+            int length = excerpt.readableBytes();
+            boolean copied = length <= COPIED_MAX_BYTES;
+            ByteBuf frame = agent.alloc().ioBuffer(Frame.HEADER_BYTES + stamp.readableBytes() + (copied ? length : 0));
+            frame.writeInt(-number).writeInt(stamp.readableBytes() + length).writeBytes(stamp);
+            if (copied) {
+                write(frame.writeBytes(excerpt, excerpt.readerIndex(), length));
+            } else {
+                write(frame);
+                write(excerpt.retainedDuplicate());
+            }
         }
 
         @Override
         public void ended() {
+            flush();
             agent.close();
+        }
+
+        /** A relay that has fallen behind thus writes several beats at once, and catches up. */
+        private void write(ByteBuf bytes) {
+            MessageWriter.queueOrCutOff(agent, bytes);
+            if (!unflushed) {
+                unflushed = true;
+                agent.eventLoop().execute(this::flush);
+            }
+        }
+
+        private void flush() {
+            unflushed = false;
+            agent.flush();
         }
     }
 }

@@ -1,22 +1,24 @@
 package io.foreflow.protocol.relay;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.settings.Address;
-import io.netty.buffer.ByteBuf;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.protocol.feed.Seal;
+import io.foreflow.wire.FeedFrame;
+import io.foreflow.wire.FromController;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
 
-/** An agent's end of its connection to a relay. It goes first in the pipeline, beneath TLS. */
-public final class RelayLink extends ChannelDuplexHandler {
+/** An agent's end of its connection to a relay. It goes beneath TLS, and hands the feed's frames past it as messages. */
+public final class RelayLink extends ChannelInboundHandlerAdapter {
     /** A paused relay still accepts connections, so only its answer shows that it runs. */
     private static final long ANSWER_PATIENCE_MILLIS = 1500;
 
     private final int controller;
     private final Address address;
-    private boolean begun;
-    private boolean routine;
 
     private RelayLink(int controller, Address address) {
         this.address = address;
@@ -25,41 +27,44 @@ public final class RelayLink extends ChannelDuplexHandler {
 
     /** {@code onReady} runs once the relay has reached the controller. Otherwise the channel closes. */
     public static void install(Channel channel, int controller, Address address, Runnable onReady) {
+        Greeting answered = new Greeting(1, ANSWER_PATIENCE_MILLIS, answer -> {
+            if (answer.readByte() == Greeting.LINK) {
+                onReady.run();
+            } else {
+                channel.close();
+            }
+        });
         channel.pipeline()
-                .addLast(new RelayLink(controller, address), new Greeting(1, ANSWER_PATIENCE_MILLIS, answer -> {
-                    if (answer.readByte() == Greeting.LINK) {
-                        onReady.run();
-                    } else {
-                        channel.close();
-                    }
-                }));
-    }
-
-    /** Lets the relay hold what {@code writing} sends until many others' bytes can leave with it. */
-    public void sendAsRoutine(Runnable writing) {
-        routine = true;
-        try {
-            writing.run();
-        } finally {
-            routine = false;
-        }
+                .addLast(
+                        answered,
+                        new Frame.Reader(Protocol.FROM_CONTROLLER_MAX_BYTES),
+                        new RelayLink(controller, address));
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {Greeting.LINK, (byte) controller}));
+        context.writeAndFlush(Unpooled.buffer(Greeting.LINK_BYTES)
+                .writeByte(Greeting.LINK)
+                .writeByte(controller)
+                .writeInt(Greeting.digestOf(address)));
         context.fireChannelActive();
     }
 
     @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        ByteBuf bytes = (ByteBuf) message;
-        ByteBuf frames = context.alloc().ioBuffer(Frame.HEADER_BYTES + bytes.readableBytes());
-        if (bytes.isReadable()) {
-            Frame.write(frames, !begun ? Frame.firstTagFor(address) : routine ? Frame.ROUTINE : Frame.URGENT, bytes);
-            begun = true;
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        Frame frame = (Frame) message;
+        if (frame.tag() > 0) {
+            context.fireChannelRead(frame.bytes());
+            return;
         }
-        bytes.release();
-        context.write(frames, promise);
+        try {
+            ByteBuffer bytes = frame.bytes().nioBuffer();
+            FeedFrame.Builder fed = FeedFrame.newBuilder()
+                    .setStamp(ByteString.copyFrom(bytes, Seal.SEALED_BYTES))
+                    .setExcerpt(ByteString.copyFrom(bytes));
+            context.fireChannelRead(FromController.newBuilder().setFrame(fed).build());
+        } finally {
+            frame.bytes().release();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.foreflow.protocol.relay;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.MessageWriter;
 import io.netty.buffer.ByteBuf;
@@ -21,12 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of the connection between a relay and a controller. It carries a numbered stream for each agent, and gathers
- * their bytes into few packets. Its channel's loop owns it.
+ * their bytes into few packets. An excerpt of the feed crosses it once, followed by each agent's stamp. Its channel's loop owns it.
  */
 final class Trunk extends ChannelInboundHandlerAdapter {
     /** Where a stream's bytes go. */
     interface Stream {
         void received(ByteBuf bytes);
+
+        /** Only a relay is fed. The trunk releases both. */
+        default void fed(ByteBuf stamp, ByteBuf excerpt) {}
 
         /** The other end has closed it, or the trunk is lost. */
         void ended();
@@ -36,7 +40,10 @@ final class Trunk extends ChannelInboundHandlerAdapter {
     static final int STREAMS_MAX = 4 * RelayGroups.HOSTS_MAX;
 
     /** The least time between two packets, which bounds the leader's packets however busy a rack is. */
-    private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(7);
+    private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** A rack's agents answer the same news at nearly the same time, so the first waits a little for the others. */
+    private static final long HOLD_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** This much fills several packets, so waiting for more would save none. */
     private static final int FULL_BYTES = 16 << 10;
@@ -56,19 +63,21 @@ final class Trunk extends ChannelInboundHandlerAdapter {
     private final Runnable flush = this::flush;
     private int lastNumber = KEEPALIVE_STREAM;
     private @Nullable ByteBuf unsent;
+    private @Nullable ByteString lastSentExcerpt;
+    private ByteBuf lastReceivedExcerpt = Unpooled.EMPTY_BUFFER;
     private long dueNanos;
     private long flushedNanos = System.nanoTime();
     private @Nullable Future<?> timer;
 
     /** {@code onOpened} is told of each stream that the other end begins, and may {@link #attach} it. */
-    Trunk(Channel channel, ObjIntConsumer<Trunk> onOpened) {
+    Trunk(Channel channel, int frameMaxBytes, ObjIntConsumer<Trunk> onOpened) {
         this.channel = channel;
         this.onOpened = onOpened;
         channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 4096, 256 << 10));
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(SILENCE_MAX_SECONDS, KEEPALIVE_SECONDS, 0),
-                        new Frame.Reader(),
+                        new Frame.Reader(frameMaxBytes),
                         this,
                         CloseOnError.INSTANCE);
     }
@@ -87,43 +96,49 @@ final class Trunk extends ChannelInboundHandlerAdapter {
         streams.put(number, stream);
     }
 
-    /** The bytes wait for others for {@code holdNanos} at most, or else until a packet may leave. The caller releases them. */
-    void send(int number, ByteBuf bytes, long holdNanos) {
+    /** The bytes wait a few milliseconds for others. The caller releases them. */
+    void send(int number, ByteBuf bytes) {
+        if (channel.isActive()) {
+            long nowNanos = System.nanoTime();
+            Frame.write(unsent(), number, bytes);
+            boolean full = unsent().readableBytes() >= FULL_BYTES;
+            flushWithin(full ? 0 : Math.max(HOLD_NANOS, flushedNanos + GAP_NANOS - nowNanos), nowNanos);
+        }
+    }
+
+    /** Leaves once the loop's present task is over, with the other stamps that it makes. */
+    void feed(int number, ByteString excerpt, byte[] stamp) {
         if (!channel.isActive()) {
             return;
         }
-        long nowNanos = System.nanoTime();
-
-        if (unsent == null) {
-            unsent = channel.alloc().ioBuffer(4096);
+        if (!excerpt.equals(lastSentExcerpt) || unsent == null) {
+            lastSentExcerpt = excerpt;
+            unsent().writeInt(Frame.EXCERPT).writeInt(excerpt.size()).writeBytes(excerpt.asReadOnlyByteBuffer());
+            dueNanos = System.nanoTime();
+            flushAfter(0);
         }
-        Frame.write(unsent, number, bytes);
-        long waitNanos =
-                unsent.readableBytes() >= FULL_BYTES ? 0 : Math.max(holdNanos, flushedNanos + GAP_NANOS - nowNanos);
-        if (timer != null && nowNanos - dueNanos >= LATE_NANOS) {
-            timer.cancel(false);
-            flush();
-        } else if (timer == null || nowNanos + waitNanos - dueNanos < 0) {
-            dueNanos = nowNanos + waitNanos;
-            flushAfter(waitNanos);
-        }
+        unsent().writeInt(-number).writeInt(stamp.length).writeBytes(stamp);
     }
 
     void close(int number) {
         if (streams.remove(number) != null) {
-            send(number, Unpooled.EMPTY_BUFFER, 0);
+            send(number, Unpooled.EMPTY_BUFFER);
         }
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Frame frame = (Frame) message;
+        if (frame.tag() < 0) {
+            fed(frame);
+            return;
+        }
         if (frame.tag() > lastNumber) {
             lastNumber = frame.tag();
             if (streams.size() < STREAMS_MAX) {
                 onOpened.accept(this, lastNumber);
             } else {
-                send(lastNumber, Unpooled.EMPTY_BUFFER, 0);
+                send(lastNumber, Unpooled.EMPTY_BUFFER);
             }
         }
         boolean ends = !frame.bytes().isReadable();
@@ -143,7 +158,7 @@ final class Trunk extends ChannelInboundHandlerAdapter {
         if (event instanceof IdleStateEvent idle && idle.state() == IdleState.READER_IDLE) {
             context.close();
         } else if (event instanceof IdleStateEvent) {
-            send(KEEPALIVE_STREAM, Unpooled.EMPTY_BUFFER, 0);
+            send(KEEPALIVE_STREAM, Unpooled.EMPTY_BUFFER);
         }
     }
 
@@ -152,7 +167,41 @@ final class Trunk extends ChannelInboundHandlerAdapter {
         List<Stream> lost = List.copyOf(streams.values());
         streams.clear();
         lost.forEach(Stream::ended);
+        keepExcerpt(Unpooled.EMPTY_BUFFER);
         flush();
+    }
+
+    private void fed(Frame frame) {
+        Stream stream = streams.get(-frame.tag());
+        if (frame.tag() == Frame.EXCERPT) {
+            // A slice would pin the buffer that the socket is read into.
+            keepExcerpt(frame.bytes().copy());
+        } else if (stream != null) {
+            stream.fed(frame.bytes(), lastReceivedExcerpt);
+        }
+        frame.bytes().release();
+    }
+
+    private void keepExcerpt(ByteBuf excerpt) {
+        lastReceivedExcerpt.release();
+        lastReceivedExcerpt = excerpt;
+    }
+
+    private ByteBuf unsent() {
+        if (unsent == null) {
+            unsent = channel.alloc().ioBuffer(4096);
+        }
+        return unsent;
+    }
+
+    private void flushWithin(long waitNanos, long nowNanos) {
+        if (timer != null && nowNanos - dueNanos >= LATE_NANOS) {
+            timer.cancel(false);
+            flush();
+        } else if (timer == null || nowNanos + waitNanos - dueNanos < 0) {
+            dueNanos = nowNanos + waitNanos;
+            flushAfter(waitNanos);
+        }
     }
 
     private void flushAfter(long holdNanos) {

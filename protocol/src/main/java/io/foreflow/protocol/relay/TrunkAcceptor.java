@@ -20,10 +20,6 @@ public final class TrunkAcceptor {
         this.setUp = setUp;
     }
 
-    public static boolean isRelayed(Channel channel) {
-        return channel instanceof TrunkChannel;
-    }
-
     /** How many relays are connected. */
     public int trunks() {
         return trunks.get();
@@ -54,7 +50,7 @@ public final class TrunkAcceptor {
                         TimeUnit.MILLISECONDS);
         socket.closeFuture().addListener(closed -> watch.cancel(false));
         socket.writeAndFlush(Unpooled.wrappedBuffer(Greeting.TRUNK));
-        new Trunk(socket, (trunk, number) -> {
+        new Trunk(socket, Frame.BYTES_MAX, (trunk, number) -> {
             TrunkChannel stream = new TrunkChannel(socket, trunk, number);
             trunk.attach(number, stream);
             socket.eventLoop().register(stream);

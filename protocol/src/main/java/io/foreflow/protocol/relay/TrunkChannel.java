@@ -1,5 +1,6 @@
 package io.foreflow.protocol.relay;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AbstractChannel;
 import io.netty.channel.Channel;
@@ -12,7 +13,7 @@ import io.netty.channel.EventLoop;
 import java.net.SocketAddress;
 
 /** One stream of a trunk, as a channel of the controller's. It takes TLS and the same handlers as an agent's own socket. */
-final class TrunkChannel extends AbstractChannel implements Trunk.Stream {
+public final class TrunkChannel extends AbstractChannel implements Trunk.Stream {
     private static final ChannelMetadata METADATA = new ChannelMetadata(false);
 
     private final ChannelConfig config = new DefaultChannelConfig(this);
@@ -24,6 +25,11 @@ final class TrunkChannel extends AbstractChannel implements Trunk.Stream {
         super(socket);
         this.trunk = trunk;
         this.number = number;
+    }
+
+    /** Sends a frame of the feed beside this channel's own bytes, and after all that have been flushed. */
+    public void feed(ByteString excerpt, byte[] stamp) {
+        trunk.feed(number, excerpt, stamp);
     }
 
     @Override
@@ -40,7 +46,7 @@ final class TrunkChannel extends AbstractChannel implements Trunk.Stream {
     protected void doWrite(ChannelOutboundBuffer queued) {
         for (Object next = queued.current(); next != null; next = queued.current()) {
             if (next instanceof ByteBuf bytes && bytes.isReadable()) {
-                trunk.send(number, bytes, 0);
+                trunk.send(number, bytes);
             }
             queued.remove();
         }

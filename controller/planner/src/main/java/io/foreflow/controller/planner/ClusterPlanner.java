@@ -5,7 +5,6 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
@@ -152,22 +151,6 @@ public final class ClusterPlanner implements Planner {
     @Override
     public Advice news(Observation observation) {
         return shuffles.news(observation.getReducersList());
-    }
-
-    @Override
-    public Assignments choose(int host, Transfers transfers) {
-        Assignments.Builder rows = Assignments.newBuilder().setFirstSequence(transfers.getFirstSequence());
-        for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
-            int destination = transfers.getDestination(i);
-            rows.addLabel(
-                            layout.isHost(destination)
-                                    ? paths.labelOf(host, transfers.getFirstSequence() + i, destination)
-                                    : 0)
-                    .addPriority(0)
-                    .addRank(0)
-                    .addRateCapBytesPerSecond(0);
-        }
-        return rows.build();
     }
 
     @Override

@@ -44,9 +44,6 @@ public interface Planner {
      */
     Advice news(Observation observation);
 
-    /** The labels that the plan in force gives a batch. Safe from any thread. */
-    Assignments choose(int host, Transfers transfers);
-
     /** Makes the transfers live. They need no answer, since their places follow from the plan. */
     void announced(int host, Transfers transfers, long nowNanos);
 

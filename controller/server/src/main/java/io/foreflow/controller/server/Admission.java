@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * refusal is quick however long the queue is.
  *
  * <p>There are two limits. Reports that await their answer cost time, so few may. What awaits only the planner costs
- * memory, and may be much more: a long round of planning is no overload.
+ * memory, and may be much more.
  */
 final class Admission {
     /** About 600,000 transfers: more than a storm, and what a leader answers well within a lease. */
@@ -15,8 +15,6 @@ final class Admission {
     /** As encoded. Decoded, it takes several times as much heap. */
     private static final long UNPLANNED_MAX_BYTES = 48L << 20;
 
-    /** Only a storm leaves this much waiting. */
-    static final long BUSY_BYTES = 128 << 10;
     /** What a message costs apart from its bytes. */
     private static final int OVERHEAD_BYTES = 128;
 
@@ -24,7 +22,6 @@ final class Admission {
 
     private final AtomicLong unansweredBytes = new AtomicLong();
     private final AtomicLong unplannedBytes = new AtomicLong();
-    private volatile boolean late;
 
     Admission(LedgerRoom room) {
         this.room = room;
@@ -33,7 +30,7 @@ final class Admission {
     /** Reports of endings alone are taken for longer, because they make room. */
     boolean admitReport(int bytes, boolean announces) {
         double share = announces ? 1 : 1.5;
-        if ((announces && (late || room.left() == 0)) || !admit(unansweredBytes, bytes, share * UNANSWERED_MAX_BYTES)) {
+        if ((announces && room.left() == 0) || !admit(unansweredBytes, bytes, share * UNANSWERED_MAX_BYTES)) {
             return false;
         }
         boolean admitted = admit(unplannedBytes, bytes, share * UNPLANNED_MAX_BYTES);
@@ -63,16 +60,6 @@ final class Admission {
         answered(bytes);
         planned(bytes);
         room.release(reservedTransfers);
-    }
-
-    /** Bytes are a poor measure of delay on a slow machine, so the leader loop also says when it is behind. */
-    void setLate(boolean isLate) {
-        late = isLate;
-    }
-
-    /** Whether a storm is under way. */
-    boolean isBusy() {
-        return unansweredBytes.get() > BUSY_BYTES;
     }
 
     private static boolean admit(AtomicLong waitingBytes, int bytes, double limitBytes) {

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -36,8 +35,8 @@ public final class Controller implements StateMachine {
 
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** Past this, what is admitted might not be answered within a lease. */
-    private static final long LATE_NANOS = Protocol.LEASE_NANOS * 3 / 8;
+    /** A beat may cost a stamp for every host, and its relay a packet, so larger clusters leave longer gaps, of up to a round. */
+    private static final long BEAT_GAP_NANOS_PER_HOST = TimeUnit.MICROSECONDS.toNanos(2);
 
     /**
      * What a controller is made from.
@@ -73,10 +72,9 @@ public final class Controller implements StateMachine {
         static final Leadership NONE = new Leadership(0, false, 0, 0, false, 0);
     }
 
-    private record Tenure(Term term, LeaderLoop leaderLoop, PlannerFeed feed) {}
+    private record Tenure(Term term, LeaderLoop leaderLoop, Planning planning) {}
 
     private final Ledger ledger;
-    private final BurstBackoff ledgerBackoff;
     private final Meters meters;
     private final Watchdog watchdog;
     private final List<IoShard> shards;
@@ -91,7 +89,7 @@ public final class Controller implements StateMachine {
     private volatile Leadership leadership = Leadership.NONE;
 
     // The leader loop's.
-    private TopologyCheck topologyCheck;
+    private long beatNanos;
     private long roundNanos;
     private long sweptNanos;
 
@@ -101,14 +99,19 @@ public final class Controller implements StateMachine {
         this.meters = new Meters(parts.registry());
         this.watchdog = new Watchdog(parts.shards(), parts.clockNanos().getAsLong());
         this.nextParts = parts;
-        this.topologyCheck = new TopologyCheck(parts.topology());
+        TopologyCheck topologyCheck = new TopologyCheck(parts.topology());
         this.shards = parts.shards().stream()
                 .map(thread ->
                         new IoShard(thread, topologyCheck, meters, watchdog, parts.wakeLeader(), parts.clockNanos()))
                 .toList();
         this.sweptNanos = parts.clockNanos().getAsLong();
         this.roundNanos = sweptNanos;
-        this.ledgerBackoff = new BurstBackoff(sweptNanos);
+        this.beatNanos = sweptNanos;
+    }
+
+    /** The least time from one beat of the feed to the next. */
+    static long beatGapNanos(Topology topology) {
+        return Math.min(ROUND_NANOS, topology.hosts().size() * BEAT_GAP_NANOS_PER_HOST);
     }
 
     /** In the order of {@link Parts#shards}. */
@@ -121,8 +124,7 @@ public final class Controller implements StateMachine {
     }
 
     /**
-     * Goes on with a topology that keeps every host's number. A leader starts afresh within its term: every receiver
-     * joins again, as after an election. Safe from any thread.
+     * Goes on with a topology that keeps every host's number. Every session starts again. Safe from any thread.
      */
     public void changeTopology(Topology topology, Supplier<Planner> planners) {
         nextParts = new Parts(
@@ -167,9 +169,10 @@ public final class Controller implements StateMachine {
         watchdog.lookIfDue(log, parts.clockNanos().getAsLong());
     }
 
-    /** Does all that the leader loop has to do. The caller may then wait for a wake, or for {@link #ROUND_NANOS}. */
-    public void runLeader(ReplicatedLog log) {
+    /** Does all that the leader loop has to do. Returns how long the caller may then wait for a wake. */
+    public long runLeader(ReplicatedLog log) {
         watchdog.leaderLoop.step();
+        followTopology();
         Tenure held = followLog(log);
         long nowNanos = parts.clockNanos().getAsLong();
         if (nowNanos - sweptNanos >= SWEEP_NANOS) {
@@ -178,45 +181,32 @@ public final class Controller implements StateMachine {
         }
         if (held == null) {
             leadership = Leadership.NONE;
-            return;
+            return ROUND_NANOS;
         }
         held.leaderLoop().runCycle(nowNanos);
-        held.term().admission.setLate(held.leaderLoop().delayNanos(nowNanos) > LATE_NANOS);
         if (held.leaderLoop().maySteer(nowNanos) && nowNanos - roundNanos >= ROUND_NANOS) {
             roundNanos = nowNanos;
             watchdog.renewals.step();
-            startRound(held.term(), log, nowNanos);
+            startRound(held.term(), log);
         }
-        GuidedSessions leased = held.feed().guidedSessions;
-        RollCall rollCall = held.leaderLoop().rollCall();
-        leadership = new Leadership(
-                held.term().number,
-                held.leaderLoop().isActive(),
-                leased.agents.get(),
-                leased.switches.get(),
-                rollCall.isOver(),
-                rollCall.countAwaited());
+        leadership = leadershipOf(held);
+        return beatIfDue(held.term(), nowNanos);
     }
 
     /** Enters what has been committed, and looks up the books of those who have joined. Call it every {@link #ROUND_NANOS}. */
     public void runLedger() {
         watchdog.ledger.step();
         Tenure held = tenure;
-        boolean storming = ledger.postedBytes() > Admission.BUSY_BYTES;
-        if (!ledgerBackoff.shouldWait(storming, parts.clockNanos().getAsLong())) {
-            if (held == null) {
-                ledger.catchUp();
-            } else {
-                held.term().admission.room.settle(ledger::catchUp);
-            }
-        }
         if (held == null) {
+            ledger.catchUp();
             return;
         }
         Term term = held.term();
+        term.admission.room.settle(ledger::catchUp);
         for (Session session = term.awaitingBook.poll(); session != null; session = term.awaitingBook.poll()) {
-            TransferTable live = session.isAgent() ? ledger.bookOf(session.slot).transfers() : new TransferTable();
-            term.inbox.add(new PeerEvent.Resumed(new Replay(session, live)));
+            TransferTable live =
+                    session.isAgent() ? ledger.bookOf(session.host()).transfers() : new TransferTable();
+            term.inbox.add(new PeerEvent.Resumed(session, live));
             parts.wakeLeader().run();
         }
     }
@@ -228,7 +218,7 @@ public final class Controller implements StateMachine {
     public boolean runPlanner() {
         watchdog.planning.step();
         Tenure held = tenure;
-        return held != null && held.feed().runSlice(parts.clockNanos().getAsLong());
+        return held != null && held.planning().runSlice(parts.clockNanos().getAsLong());
     }
 
     /** The listener hears each report and its host on the planning thread, in terms that begin after this call. */
@@ -239,7 +229,7 @@ public final class Controller implements StateMachine {
     /** On the planning thread. Empty unless this replica leads. */
     Optional<PlanView> viewPlan() {
         return Optional.ofNullable(tenure)
-                .map(held -> held.feed().view(parts.clockNanos().getAsLong()));
+                .map(held -> held.term().planner.view(parts.clockNanos().getAsLong()));
     }
 
     @Override
@@ -271,43 +261,74 @@ public final class Controller implements StateMachine {
         parts.wakeLeader().run();
     }
 
+    private void followTopology() {
+        Parts next = nextParts;
+        if (next.equals(parts)) {
+            return;
+        }
+        parts = next;
+        Tenure held = tenure;
+        if (held != null) {
+            held.leaderLoop().topologyChanged(next, next.clockNanos().getAsLong());
+        }
+        TopologyCheck check = new TopologyCheck(next.topology());
+        shards.forEach(shard -> shard.topologyChanged(check));
+    }
+
     private @Nullable Tenure followLog(ReplicatedLog log) {
         Tenure held = tenure;
         long wanted = leadingTerm;
-        boolean sameTerm = wanted == (held == null ? 0 : held.term().number);
-        if (!nextParts.equals(parts)) {
-            parts = nextParts;
-            topologyCheck = new TopologyCheck(parts.topology());
-        } else if (sameTerm) {
+        if (wanted == (held == null ? 0 : held.term().number)) {
             return held;
         }
-        AtomicLong sequence = sameTerm && held != null ? held.term().sequence() : new AtomicLong();
-        Tenure next = wanted == 0 ? null : begin(wanted, sequence, log);
-        TopologyCheck check = topologyCheck;
+        Tenure next = wanted == 0 ? null : begin(wanted, log);
         tenure = next;
-        shards.forEach(shard -> shard.lead(next == null ? null : next.term(), check));
+        shards.forEach(shard -> shard.lead(next == null ? null : next.term()));
         return next;
     }
 
-    private Tenure begin(long number, AtomicLong sequence, ReplicatedLog log) {
+    private Tenure begin(long number, ReplicatedLog log) {
         Admission admission = new Admission(new LedgerRoom(parts.transfersMax(), ledger::size));
         Term term =
-                new Term(number, log.replicaCount(), admission, parts.planners().get(), sequence);
-        PlannerFeed feed = new PlannerFeed(
-                term,
-                Roster.of(parts.topology()),
-                parts.planners(),
-                meters,
-                agentReports,
-                parts.clockNanos(),
-                watchdog.planning);
+                new Term(number, log.replicaCount(), admission, parts.planners().get(), parts.wakeLeader());
+        Planning planning = new Planning(term, parts, meters, agentReports, watchdog.planning);
         Proposals proposals = new Proposals(log, number, meters, parts.wakeLeader());
-        return new Tenure(term, new LeaderLoop(term, ledger, proposals, feed, meters, watchdog, parts), feed);
+        return new Tenure(term, new LeaderLoop(term, ledger, proposals, planning, meters, watchdog, parts), planning);
     }
 
     /** One question to the quorum answers every nonce that has arrived so far. */
-    private void startRound(Term term, ReplicatedLog log, long nowNanos) {
+    private static void startRound(Term term, ReplicatedLog log) {
         long round = term.startRound();
-        log.confirmLeadership(term.number).thenRun(() -> shards.forEach(shard -> shard.confirm(term, round, nowNanos)));
+        log.confirmLeadership(term.number).thenRun(() -> term.confirmRound(round));
+    }
+
+    /** Returns how long it is until the next beat may be due. A leader that renews nothing still beats now and then. */
+    private long beatIfDue(Term term, long nowNanos) {
+        long gapNanos = term.wantsBeat() ? beatGapNanos(parts.topology()) : Protocol.RENEWAL_NANOS;
+        long waitNanos = gapNanos - (nowNanos - beatNanos);
+        if (waitNanos > 0) {
+            return Math.min(ROUND_NANOS, waitNanos);
+        }
+        beatNanos = nowNanos;
+        term.startBeat();
+        shards.forEach(IoShard::beat);
+        return ROUND_NANOS;
+    }
+
+    private Leadership leadershipOf(Tenure held) {
+        int agents = 0;
+        int switches = 0;
+        for (IoShard shard : shards) {
+            agents += shard.agentsLeased;
+            switches += shard.switchesLeased;
+        }
+        RollCall rollCall = held.leaderLoop().rollCall();
+        return new Leadership(
+                held.term().number,
+                held.leaderLoop().isActive(),
+                agents,
+                switches,
+                rollCall.isOver(),
+                rollCall.countAwaited());
     }
 }

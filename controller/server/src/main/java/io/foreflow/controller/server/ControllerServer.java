@@ -2,6 +2,7 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Handshakes;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.planner.Planner;
@@ -20,14 +21,15 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Gives a {@link Controller} its threads and its port. */
 public final class ControllerServer implements AutoCloseable {
     private static final int HOSTS_PER_SHARD = 200;
     private static final int SHARDS_MAX = 12;
+    private static final int CYCLES_PER_BEAT_MAX = 4;
     private static final int ERRANDS_MAX = 64;
     private static final long REDIAL_MIN_MILLIS = 4000;
 
@@ -37,10 +39,10 @@ public final class ControllerServer implements AutoCloseable {
     private final Controller controller;
     private final Handshakes handshakes;
     private final MeterRegistry registry;
-    private final StepThread leaderLoop = new StepThread();
-    private final StepThread ledger = new StepThread();
-    private final StepThread planning = new StepThread();
-    private final StepThread watchdog = new StepThread();
+    private final StepThread leaderLoop;
+    private final StepThread ledger = new StepThread(0);
+    private final StepThread planning = new StepThread(0);
+    private final StepThread watchdog = new StepThread(0);
 
     public ControllerServer(
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
@@ -50,6 +52,7 @@ public final class ControllerServer implements AutoCloseable {
         loops.forEach(threads::add);
         this.handshakes = new Handshakes(Math.max(1, cores / 2));
         this.registry = registry;
+        this.leaderLoop = new StepThread(Controller.beatGapNanos(topology) / CYCLES_PER_BEAT_MAX);
         this.controller = new Controller(new Controller.Parts(
                 topology,
                 planners,
@@ -69,7 +72,7 @@ public final class ControllerServer implements AutoCloseable {
 
     /** Starts the leader loop, the ledger, planning and the watchdog, over the log whose state machine is {@link #controller}. */
     public void start(ReplicatedLog log, Consumer<Throwable> onFailure) {
-        leaderLoop.start("leader", thenRest(() -> controller.runLeader(log)), onFailure);
+        leaderLoop.start("leader", () -> controller.runLeader(log), onFailure);
         ledger.start("ledger", thenRest(controller::runLedger), onFailure);
         planning.start("planning", this::plan, onFailure);
         watchdog.start("watchdog", thenRest(() -> controller.runWatchdog(log)), onFailure);
@@ -125,18 +128,18 @@ public final class ControllerServer implements AutoCloseable {
         socket.closeFuture().addListener(closed -> watch.cancel(false));
     }
 
-    private static BooleanSupplier thenRest(Runnable step) {
+    private static LongSupplier thenRest(Runnable step) {
         return () -> {
             step.run();
-            return false;
+            return Controller.ROUND_NANOS;
         };
     }
 
-    private boolean plan() {
+    private long plan() {
         Runnable errand = errands.poll();
         if (errand != null) {
             errand.run();
         }
-        return controller.runPlanner();
+        return controller.runPlanner() ? 0 : Controller.ROUND_NANOS;
     }
 }

@@ -1,47 +1,40 @@
 package io.foreflow.controller.server;
 
+import io.foreflow.controller.feed.Beats;
+import io.foreflow.controller.feed.Subscriber;
 import io.foreflow.wire.FromController;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections that one thread serves. Decoding, placing, encoding and lease renewals happen here, spread over the
+ * The connections that one thread serves. Decoding, checking and sealing happen here, spread over the
  * shards, so no single thread handles a whole storm.
  */
 public final class IoShard {
-    /** A packet costs far more than what is in it, so only this many a round are spent on guidance alone. */
-    private static final int SPARE_PACKETS_PER_ROUND = 10;
-
-    private static final int SPARE_PACKETS_MIN = 100;
-
-    /** A quorum that takes this long to answer shows that the leader's network is full. */
-    private static final long SLOW_ROUND_NANOS = 2 * Controller.ROUND_NANOS;
-
     /** A message from another thread, still to be stamped. */
     record Outgoing(Session session, FromController.Builder message) {}
-
-    private record Ask(Session session, long nonce, long round) {}
 
     final Meters meters;
     final Watchdog watchdog;
 
+    // As of the last beat.
+    volatile int agentsLeased;
+    volatile int switchesLeased;
+
     private final Executor thread;
     private final Runnable wakeLeader;
     private final Set<Peer> peers = new LinkedHashSet<>();
-    private final Queue<Ask> asks = new ArrayDeque<>();
-    private final List<Peer> unflushed = new ArrayList<>();
-    private final Reassignments reassignments;
+    private final AtomicBoolean beatQueued = new AtomicBoolean();
     private final LongSupplier clockNanos;
     private @Nullable Term term;
     private TopologyCheck topologyCheck;
-    private int sparePackets = SPARE_PACKETS_MIN;
+    private @Nullable Beats beats;
 
     IoShard(
             Executor thread,
@@ -51,7 +44,7 @@ public final class IoShard {
             Runnable wakeLeader,
             LongSupplier clockNanos) {
         this.clockNanos = clockNanos;
-        this.reassignments = new Reassignments(clockNanos);
+
         this.topologyCheck = topologyCheck;
         this.thread = thread;
         this.meters = meters;
@@ -68,62 +61,36 @@ public final class IoShard {
 
     // From other threads.
 
-    void lead(@Nullable Term next, TopologyCheck check) {
-        run(() -> {
-            if (topologyCheck != check) {
-                peers.forEach(peer -> peer.topologyChanged(clockNanos.getAsLong()));
-            }
-            topologyCheck = check;
+    void lead(@Nullable Term next) {
+        thread.execute(() -> {
             term = next;
-            asks.clear();
-            reassignments.clear();
-            peers.forEach(Peer::termChanged);
+            beats = next == null ? null : new Beats(next.feed, next.number, next::nextSequence);
+            agentsLeased = 0;
+            switchesLeased = 0;
+            List.copyOf(peers).forEach(Peer::termChanged);
         });
     }
 
-    /** Answers the nonces that had arrived when the round began. */
-    void confirm(Term confirmed, long round, long beganNanos) {
-        long queuedNanos = clockNanos.getAsLong();
-        run(() -> {
-            // They add up to enough for one piece of news to everyone.
-            sparePackets = Math.min(SPARE_PACKETS_MIN + peers.size(), sparePackets + SPARE_PACKETS_PER_ROUND);
-            while (term == confirmed && !asks.isEmpty() && asks.element().round() <= round) {
-                Ask ask = asks.remove();
-                ask.session().peer.confirmed(ask.session(), ask.nonce());
-            }
-            long nowNanos = clockNanos.getAsLong();
-            boolean behind = ReassignmentShare.isBehind(nowNanos - queuedNanos);
-            if (behind || !reassignments.isEmpty() || nowNanos - beganNanos > SLOW_ROUND_NANOS) {
-                confirmed.strainedNanos = nowNanos;
-            }
-            reassignments.beginRound(nowNanos - queuedNanos);
-            reassignments.send();
+    void topologyChanged(TopologyCheck check) {
+        thread.execute(() -> {
+            topologyCheck = check;
+            peers.forEach(peer -> peer.topologyChanged(clockNanos.getAsLong()));
         });
     }
 
-    /** Call once the session's Resume has been delivered. */
-    void replay(Replay replay) {
-        run(() -> {
-            reassignments.add(replay.session, replay.messages());
-            reassignments.send();
-        });
+    /** A shard that is behind skips beats, since the next one says all that they would have. */
+    void beat() {
+        if (!beatQueued.getAndSet(true)) {
+            thread.execute(this::sendFrames);
+        }
     }
 
     void deliver(List<Outgoing> messages) {
-        run(() -> {
-            for (Outgoing out : messages) {
-                if (out.message().hasAssignments()) {
-                    reassignments.add(out.session(), out.message());
-                } else {
-                    out.session().peer.send(out.session(), out.message());
-                }
-            }
-            reassignments.send();
-        });
+        thread.execute(() -> messages.forEach(out -> out.session().peer.send(out.session(), out.message())));
     }
 
     void sweep(long nowNanos) {
-        run(() -> List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos)));
+        thread.execute(() -> List.copyOf(peers).forEach(peer -> peer.sweep(nowNanos)));
     }
 
     // From this shard's peers.
@@ -137,10 +104,6 @@ public final class IoShard {
         return topologyCheck;
     }
 
-    void awaitQuorum(Session session, long nonce) {
-        asks.add(new Ask(session, nonce, session.term.nextRound()));
-    }
-
     void submit(PeerEvent request) {
         request.session().term.inbox.add(request);
         wakeLeader.run();
@@ -150,28 +113,26 @@ public final class IoShard {
         peers.remove(peer);
     }
 
-    /** Whether guidance may leave now, and not wait for the answer or the renewal that is coming anyway. */
-    boolean spendSparePacket() {
-        boolean spare = sparePackets > 0 && term != null && !term.admission.isBusy();
-        sparePackets -= spare ? 1 : 0;
-        return spare;
-    }
-
-    void needsFlush(Peer peer) {
-        unflushed.add(peer);
-    }
-
-    void flush() {
-        for (int i = 0; i < unflushed.size(); i++) {
-            unflushed.get(i).flush();
+    private void sendFrames() {
+        beatQueued.set(false);
+        if (term == null || beats == null) {
+            return;
         }
-        unflushed.clear();
-    }
-
-    private void run(Runnable task) {
-        thread.execute(() -> {
-            task.run();
-            flush();
-        });
+        long round = term.confirmedRound();
+        long nowNanos = clockNanos.getAsLong();
+        List<Subscriber> subscribers = new ArrayList<>(peers.size());
+        int agents = 0;
+        int switches = 0;
+        for (Peer peer : peers) {
+            Session session = peer.renew(round, nowNanos);
+            if (session != null) {
+                subscribers.add(session.subscriber);
+                agents += session.isAgent() && session.isLeased(nowNanos) ? 1 : 0;
+                switches += !session.isAgent() && session.isLeased(nowNanos) ? 1 : 0;
+            }
+        }
+        beats.beat(subscribers);
+        agentsLeased = agents;
+        switchesLeased = switches;
     }
 }

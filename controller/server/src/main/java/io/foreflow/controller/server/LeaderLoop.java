@@ -1,13 +1,15 @@
 package io.foreflow.controller.server;
 
 import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
 import io.foreflow.protocol.Protocol;
-import io.foreflow.wire.Answer;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.FromController;
-import io.foreflow.wire.Resume;
 import io.foreflow.wire.Transfers;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -23,72 +25,57 @@ final class LeaderLoop {
     /** A lease, and a hundredth more for clocks that run at different rates. */
     private static final long HANDOVER_NANOS = Protocol.LEASE_NANOS * 101 / 100;
 
-    /** A lease that is renewed this long after the planner's last sign of life still ends within 200 ms of that sign. */
-    private static final long PLANNER_STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
     /** Asking the quorum also keeps followers from an election, which is the only way out if the log's thread is stuck. */
     private static final long LOG_STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** A larger cluster is asked to renew less often, as far as the protocol allows. */
-    private static final int RENEWALS_PER_SECOND = 40_000;
-
-    private static final int RELAYED_RENEWALS_PER_SECOND = 50_000;
-
-    /** With one, an announcement would often wait a whole round trip for the answer to the last. */
-    private static final int REPORTS_IN_FLIGHT_MAX = 4;
 
     private record Owed(PeerEvent.Reported report, long takenNanos) {}
 
     private final Term term;
     private final Ledger ledger;
     private final Proposals proposals;
-    private final PlannerFeed feed;
-    private final Controller.Parts parts;
+    private final Planning planning;
+    private final InstantSource wallClock;
     private final History history;
     private final Meters meters;
     private final Watchdog watchdog;
-    private final int hosts;
     private final SessionTable sessionTable;
     private final SilenceWatch silence;
     private final RollCall rollCall;
     private final long electedNanos;
-    private final int receivers;
     private final ShardOutbox outbox = new ShardOutbox();
     private final Queue<Owed> owed = new ArrayDeque<>();
     private final Queue<Session> joiners = new ArrayDeque<>();
-    private final Queue<PeerEvent> forPlanner = new ArrayDeque<>();
-    private final Queue<Replay> replays = new ArrayDeque<>();
+    private final List<PeerEvent> forPlanner = new ArrayList<>();
+    private Roster roster;
     private boolean active;
 
     LeaderLoop(
             Term term,
             Ledger ledger,
             Proposals proposals,
-            PlannerFeed feed,
+            Planning planning,
             Meters meters,
             Watchdog watchdog,
             Controller.Parts parts) {
-        Roster roster = Roster.of(parts.topology());
+        this.roster = Roster.of(parts.topology());
         this.term = term;
         this.ledger = ledger;
         this.proposals = proposals;
-        this.feed = feed;
-        this.parts = parts;
+        this.planning = planning;
+        this.wallClock = parts.wallClock();
         this.history = parts.history();
         this.meters = meters;
         this.watchdog = watchdog;
-        this.hosts = roster.hosts();
-        this.sessionTable = new SessionTable(roster);
+
+        this.sessionTable = new SessionTable();
         this.electedNanos = parts.clockNanos().getAsLong();
-        this.receivers = hosts + parts.topology().usedRacks().length + roster.spines();
         // A host may have left the topology and not the ledger.
-        this.silence = new SilenceWatch(Math.max(hosts, ledger.hostsEnd()), electedNanos);
+        this.silence = new SilenceWatch(Math.max(roster.hosts(), ledger.hostsEnd()), electedNanos);
         this.rollCall = new RollCall(parts.topology().serving(), ledger, proposals);
     }
 
     void runCycle(long nowNanos) {
         proposals.runCommitted(nowNanos);
-        outbox.flush();
         for (PeerEvent request = term.inbox.poll(); request != null; request = term.inbox.poll()) {
             take(request, nowNanos);
         }
@@ -99,23 +86,27 @@ final class LeaderLoop {
         rollCall.advance(nowNanos);
         proposals.proposeIfIdle(nowNanos);
         outbox.flush();
-        if (!active && (sessionTable.areAllFenced() || nowNanos - electedNanos >= HANDOVER_NANOS)) {
+        boolean allFenced = sessionTable.countFenced() == roster.size();
+        if (!active && (allFenced || nowNanos - electedNanos >= HANDOVER_NANOS)) {
             active = true;
-            history.record("took_office", "term", term.number, "all_fenced", sessionTable.areAllFenced());
+            history.record("took_office", "term", term.number, "all_fenced", allFenced);
         }
         // No lease begins without a book, so this is what keeps two leaders apart.
         while (active && !joiners.isEmpty()) {
             term.awaitingBook.add(joiners.remove());
         }
         // After the outbox, because guidance must follow Resume.
-        for (Replay replay = replays.poll(); replay != null; replay = replays.poll()) {
-            replay.session.peer.shard.replay(replay);
-        }
         if (!forPlanner.isEmpty()) {
-            forPlanner.forEach(feed::add);
+            planning.add(List.copyOf(forPlanner), nowNanos);
             forPlanner.clear();
-            parts.wakePlanner().run();
         }
+    }
+
+    /** Call before any shard hears of the change. */
+    void topologyChanged(Controller.Parts next, long nowNanos) {
+        roster = Roster.of(next.topology());
+        silence.growTo(roster.hosts());
+        planning.topologyChanged(next, nowNanos);
     }
 
     boolean isActive() {
@@ -130,11 +121,11 @@ final class LeaderLoop {
     boolean maySteer(long nowNanos) {
         return delayNanos(nowNanos) < Protocol.LEASE_NANOS
                 && proposals.delayNanos(nowNanos) < LOG_STUCK_NANOS
-                && nowNanos - feed.aliveNanos() < PLANNER_STUCK_NANOS;
+                && planning.keepsUp(roster.hosts(), nowNanos);
     }
 
     /** How long the oldest unanswered report has waited. */
-    long delayNanos(long nowNanos) {
+    private long delayNanos(long nowNanos) {
         return owed.isEmpty() ? 0 : nowNanos - owed.element().takenNanos();
     }
 
@@ -146,7 +137,7 @@ final class LeaderLoop {
             resume(resumed);
         } else if (request instanceof PeerEvent.ConfirmedLedger) {
             if (sessionTable.isCurrent(session)) {
-                rollCall.answered(session.slot);
+                rollCall.answered(session.host());
             }
         } else if (!(request instanceof PeerEvent.Admitted admitted)) {
             end(session);
@@ -174,64 +165,49 @@ final class LeaderLoop {
             outbox.close(session);
             return;
         }
-        Session earlier = sessionTable.at(session.slot);
-        if (earlier != null) {
+        sessionTable.currentOf(session.node).ifPresent(earlier -> {
             outbox.close(earlier);
             end(earlier);
-        }
+        });
         sessionTable.enter(session, joined.join());
         if (session.isAgent()) {
-            silence.heard(session.slot);
-            rollCall.joined(session.slot);
+            silence.heard(session.host());
+            rollCall.joined(session.host());
             Change.Builder change = changeOf(session)
                     .setJoined(true)
                     .setJoin(joined.join().toByteString())
-                    .setAtSeconds(parts.wallClock().instant().getEpochSecond());
+                    .setAtSeconds(wallClock.instant().getEpochSecond());
             proposals.add(change, committed -> joiners.add(session), nowNanos);
         } else {
             joiners.add(session);
         }
     }
 
-    /** The agent may announce again at once. Its live transfers are placed anew when their turn comes. */
     private void resume(PeerEvent.Resumed resumed) {
         if (sessionTable.isCurrent(resumed.session())) {
-            Resume.Builder resume = Resume.newBuilder()
-                    .setNextSequence(resumed.replay().live.nextSequence())
-                    .setOldestLiveSequence(resumed.replay().live.firstLiveFrom(0))
-                    .setReadsPacked(true)
-                    .setReportsInFlightMax(REPORTS_IN_FLIGHT_MAX)
-                    .setRenewalMillis(renewalMillisOf(resumed.session()));
-            outbox.send(resumed.session(), FromController.newBuilder().setResume(resume));
-            if (resumed.replay().live.size() > 0) {
-                replays.add(resumed.replay());
-            }
+            outbox.send(
+                    resumed.session(),
+                    FromController.newBuilder().setResume(resumed.live().toResume()));
             forPlanner.add(resumed);
         }
-    }
-
-    private int renewalMillisOf(Session session) {
-        long wantedNanos = session.peer.isRelayed()
-                ? TimeUnit.SECONDS.toNanos(receivers) / RELAYED_RENEWALS_PER_SECOND
-                : Math.max(Protocol.RENEWAL_NANOS, TimeUnit.SECONDS.toNanos(receivers) / RENEWALS_PER_SECOND);
-        return (int) TimeUnit.NANOSECONDS.toMillis(Protocol.clampRenewal(wantedNanos));
     }
 
     private void end(Session session) {
         if (sessionTable.isCurrent(session)) {
 
-            session.ended = true;
+            sessionTable.end(session);
             forPlanner.add(new PeerEvent.Left(session));
         }
     }
 
     private boolean isPresent(int host) {
-        return watchdog.isReached(host) || (host < hosts && sessionTable.at(host) != null);
+        return watchdog.isReached(host)
+                || sessionTable.currentOf(new NodeId(NodeId.Role.AGENT, host)).isPresent();
     }
 
     private void giveUpOn(int host, long nowNanos) {
-        if (host < hosts) {
-            sessionTable.latestAt(host).ifPresent(last -> forPlanner.add(new PeerEvent.GivenUp(last)));
+        if (host < roster.hosts()) {
+            planning.gaveUpOn(host, nowNanos);
         }
         Ledger.Book book = ledger.bookOf(host);
         history.record("agent_silent", "term", term.number, "host", host, "incarnation", book.incarnation());
@@ -246,17 +222,11 @@ final class LeaderLoop {
         rollCall.givenUp(host);
     }
 
-    /**
-     * Reports commit in the order that they were taken. The quorum that stored one was asked after the nonces before it
-     * had arrived, so the answer is their renewal too.
-     */
+    /** Reports commit in the order that they were taken. */
     private void acknowledgeOldest(long nowNanos) {
         Owed paid = owed.remove();
-        outbox.send(
-                paid.report().session(),
-                FromController.newBuilder()
-                        .setAnswer(Answer.ACKNOWLEDGED)
-                        .setNonce(maySteer(nowNanos) ? paid.report().nonce() : 0));
+        paid.report().session().subscriber.acknowledge();
+        term.wantBeat();
         term.admission.answered(paid.report().bytes());
         term.admission.room.committed(paid.report().transfers());
         forPlanner.add(paid.report());
@@ -267,6 +237,6 @@ final class LeaderLoop {
     }
 
     private Change.Builder changeOf(Session session) {
-        return Change.newBuilder().setHost(session.slot).setIncarnation(sessionTable.incarnationOf(session));
+        return Change.newBuilder().setHost(session.host()).setIncarnation(sessionTable.incarnationOf(session));
     }
 }

@@ -14,14 +14,16 @@ final class Meters {
     final Counter plannerFailures;
     final Timer answer;
     final Timer commit;
+    final Timer planning;
 
     Meters(MeterRegistry registry) {
-        transfersAcknowledged = counter(registry, "transfers.acknowledged", "Rows made durable and assigned");
+        transfersAcknowledged = counter(registry, "transfers.acknowledged", "Rows made durable ");
         reportsRefused = counter(registry, "reports.refused", "Reports refused for overload or a full ledger");
-        sessionsResumed = counter(registry, "sessions.resumed", "Leases begun");
+        sessionsResumed = counter(registry, "sessions.resumed", "Sessions begun");
         plannerFailures = counter(registry, "planner.failures", "Exceptions from the planner");
         answer = timer(registry, "answer", "From taking a report to acknowledging it");
         commit = timer(registry, "commit", "From proposing an entry to its commit");
+        planning = timer(registry, "planning", "How long the planner takes to catch up with what has happened");
     }
 
     private static Counter counter(MeterRegistry registry, String name, String description) {

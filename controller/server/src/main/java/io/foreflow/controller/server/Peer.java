@@ -2,21 +2,20 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.model.Names;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.protocol.Packing;
+import io.foreflow.controller.feed.Subscriber;
 import io.foreflow.protocol.Protocol;
-import io.foreflow.wire.Answer;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Close;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.Hello;
+import io.foreflow.wire.Keys;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Refusal;
 import io.foreflow.wire.Report;
 import io.foreflow.wire.Standing;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
 import io.foreflow.wire.Transfers;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,12 +24,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The controller's end of one connection: who is on it, its session, and the stamp on all that goes out. */
+/** The controller's end of one connection: who is on it, its session, and the epoch on all that goes out. */
 public final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
-    private static final int UNCONFIRMED_NONCES_MAX = 4;
     private static final int NAME_LENGTH_MAX = 1024;
-    private static final long SESSION_SILENCE_NANOS = 2 * Protocol.LEASE_NANOS;
     private static final long CONNECTION_SILENCE_NANOS = 10 * Protocol.PROBE_NANOS;
 
     /** A new topology does not reach all nodes at once, and only a difference that lasts is worth a warning. */
@@ -39,19 +36,17 @@ public final class Peer {
     /** A receiver that hears no answer sends two greetings on a connection, and no third. */
     private static final int GREETINGS_THAT_PROVE_HEARING = 3;
 
-    /** About a second. Leases that keep lapsing sooner are no service. */
-    private static final int NONCES_OF_A_LASTING_LEASE = 20;
+    /** About two seconds. Leases that keep lapsing sooner are no service. */
+    private static final int NONCES_OF_A_LASTING_LEASE = 40;
 
     final IoShard shard;
 
     private final PeerChannel connection;
-    private final List<FromController> unsent = new ArrayList<>();
     private @Nullable NodeId node;
     private @Nullable Session session;
     private long lastSessionId = Long.MIN_VALUE;
     private long heardNanos;
     private long greetings;
-    private boolean unflushed;
     private String objection = "";
     private TopologySummary topology = TopologySummary.getDefaultInstance();
 
@@ -66,22 +61,14 @@ public final class Peer {
 
     /** On its shard's thread. If it throws, the caller closes the connection. */
     public void received(ToController message, long nowNanos) throws BadMessageException {
-        try {
-            if (message.hasHello()) {
-                greeted(message.getHello(), nowNanos);
-            } else if (node == null) {
-                throw new BadMessageException("the first message is not Hello");
-            } else {
-                route(node, message, nowNanos);
-            }
-            heardNanos = nowNanos;
-        } finally {
-            shard.flush();
+        if (message.hasHello()) {
+            greeted(message.getHello(), nowNanos);
+        } else if (node == null) {
+            throw new BadMessageException("the first message is not Hello");
+        } else {
+            route(node, message, nowNanos);
         }
-    }
-
-    boolean isRelayed() {
-        return connection.isRelayed();
+        heardNanos = nowNanos;
     }
 
     public void disconnected() {
@@ -101,17 +88,22 @@ public final class Peer {
         comparisonNanos = OptionalLong.of(nowNanos + TOPOLOGY_SPREAD_NANOS);
     }
 
-    void confirmed(Session asker, long nonce) {
-        asker.unconfirmedNonces--;
-        if (nonce > asker.confirmedNonce) {
-            send(asker, FromController.newBuilder().setNonce(nonce));
+    /** Takes note of the last round that a quorum has answered, and returns the session, if there is one. */
+    @Nullable
+    Session renew(long round, long nowNanos) {
+        Session current = session;
+        if (current != null && current.subscriber.confirm(round)) {
+            current.renewedNanos = nowNanos;
+            if (!current.subscriber.hasKeys()) {
+                Keys.Builder keys =
+                        Keys.newBuilder().setStamps(current.subscriber.key()).setExcerpts(current.term.feed.key());
+                send(current, FromController.newBuilder().setKeys(keys));
+            }
         }
+        return current;
     }
 
-    /**
-     * Stamps a message with a new epoch and the latest confirmed nonce, unless its session is over. A nonce that the
-     * message already has is one that its sender has had confirmed.
-     */
+    /** Gives a message its index and a new epoch, unless its session is over. */
     void send(Session to, FromController.Builder message) {
         if (to != session) {
             return;
@@ -119,30 +111,28 @@ public final class Peer {
             close(to.id);
             return;
         }
-        to.confirmedNonce = Math.max(to.confirmedNonce, message.getNonce());
         to.resumed |= message.hasResume();
-        if (message.hasAssignments()) {
-            message.setAssignments(Packing.pack(message.getAssignments()));
+        if (message.hasResume() && to.isAgent()) {
+            to.subscriber.beginFeed();
+            to.term.wantBeat();
         }
         write(message.setSession(to.id)
-                .setIndex(to.sent++)
+                .setIndex(to.subscriber.nextMessage())
                 .setTerm(to.term.number)
-                .setSequence(to.term.nextSequence())
-                .setNonce(to.confirmedNonce));
-    }
-
-    boolean holds(Session other) {
-        return other == session;
+                .setSequence(to.term.nextSequence()));
     }
 
     void sweep(long nowNanos) {
-        if (session != null && nowNanos - session.lastNonceNanos > SESSION_SILENCE_NANOS) {
+        if (session != null && nowNanos - session.lastNonceNanos > Protocol.SESSION_SILENCE_NANOS) {
             close(session.id);
-        } else if (session != null && session.joined && session.isAgent()) {
-            shard.watchdog.reached.mark(session.slot, nowNanos);
+        }
+        // An agent without a lease sends greetings, which mark it instead.
+        if (session != null && session.isAgent() && session.leasedNonces > 0) {
+            shard.watchdog.reached.mark(session.host(), nowNanos);
             if (session.leasedNonces >= NONCES_OF_A_LASTING_LEASE) {
-                shard.watchdog.served.mark(session.slot, nowNanos);
+                shard.watchdog.served.mark(session.host(), nowNanos);
             }
+            session.leasedNonces = 0;
         }
         if (node != null && comparisonNanos.isPresent() && nowNanos - comparisonNanos.getAsLong() >= 0) {
             comparisonNanos = OptionalLong.empty();
@@ -151,15 +141,6 @@ public final class Peer {
         if (nowNanos - heardNanos > CONNECTION_SILENCE_NANOS) {
             connection.close();
         }
-    }
-
-    void flush() {
-        unflushed = false;
-        for (FromController message : unsent) {
-            connection.send(message);
-        }
-        unsent.clear();
-        connection.flush();
     }
 
     private void greeted(Hello hello, long nowNanos) throws BadMessageException {
@@ -173,8 +154,9 @@ public final class Peer {
             if (hello.getVersion() != Protocol.VERSION) {
                 // So that the other side can name the cause too.
                 sendStanding();
-                throw new BadMessageException(claimed + " speaks protocol version " + hello.getVersion()
-                        + ", and this controller " + Protocol.VERSION);
+                throw new BadMessageException(
+                        claimed + " speaks protocol version " + hello.getVersion() + ", and this controller "
+                                + Protocol.VERSION + ", so it works alone. Upgrade both to the same release");
             }
             checkTopology(claimed, hello);
             node = claimed;
@@ -187,8 +169,7 @@ public final class Peer {
         }
         Term term = shard.term();
         if (term != null) {
-            shard.watchdog.termAudit.greeted(
-                    node, hello, term.number, term.sequence().get(), nowNanos);
+            shard.watchdog.termAudit.greeted(node, hello, term.number, term.lastSequence(), nowNanos);
         }
         sendStanding();
     }
@@ -227,8 +208,7 @@ public final class Peer {
         if (message.getSession() > lastSessionId && term != null && message.getIndex() == 0 && message.hasNonce()) {
             endSession();
             lastSessionId = message.getSession();
-            session = new Session(
-                    message.getSession(), from, shard.topologyCheck().roster().slotOf(from), term, this);
+            session = new Session(message.getSession(), from, term, this, new Subscriber(connection));
         }
         Session current = session;
         if (current == null || current.id != message.getSession() || message.getIndex() > current.received) {
@@ -244,21 +224,9 @@ public final class Peer {
     private void handle(Session current, ToController message, long nowNanos) throws BadMessageException {
         int bytes = message.hasObservation() || message.hasCounters() ? message.getSerializedSize() : 0;
         switch (message.getBodyCase()) {
-            case NONCE -> {
-                current.lastNonce = message.getNonce();
-                current.lastNonceNanos = nowNanos;
-                current.leasedNonces += current.resumed ? 1 : 0;
-                if (current.resumed && current.isAgent() && !current.confirmedLedger && !message.getDoubtsLedger()) {
-                    current.confirmedLedger = true;
-                    shard.submit(new PeerEvent.ConfirmedLedger(current));
-                }
-                if (current.unconfirmedNonces < UNCONFIRMED_NONCES_MAX) {
-                    current.unconfirmedNonces++;
-                    shard.awaitQuorum(current, message.getNonce());
-                }
-            }
+            case NONCE -> askedForLease(current, message, nowNanos);
             case JOIN -> {
-                require(current.sent > 0 && !current.joined, message);
+                require(current.subscriber.hasKeys() && !current.joined, message);
                 current.joined = true;
                 shard.submit(new PeerEvent.Joined(current, message.getJoin()));
             }
@@ -268,6 +236,10 @@ public final class Peer {
             }
             case OBSERVATION -> {
                 require(current.resumed && current.isAgent(), message);
+                // Holders wait for this news, so it does not wait for the planning thread.
+                if (message.getObservation().getReducersCount() > 0) {
+                    current.term.publish(current.term.planner.news(message.getObservation()), nowNanos);
+                }
                 submitSoftState(new PeerEvent.Observed(current, withShortNames(message.getObservation()), bytes));
             }
             case COUNTERS -> {
@@ -276,6 +248,19 @@ public final class Peer {
             }
             case CLOSE -> endSession();
             default -> require(false, message);
+        }
+    }
+
+    private void askedForLease(Session current, ToController message, long nowNanos) throws BadMessageException {
+        require(message.getNonce() == current.subscriber.lastNonce() + 1, message);
+        current.subscriber.asked(current.term.nextRound(), message.getLeasedNonces() > 0);
+        current.subscriber.sawGap(message.getGapSequence());
+        current.lastNonceNanos = nowNanos;
+        current.suspended = current.resumed && message.getLeasedNonces() == 0;
+        current.leasedNonces = Math.max(current.leasedNonces, message.getLeasedNonces());
+        if (current.resumed && current.isAgent() && !current.confirmedLedger && !message.getDoubtsLedger()) {
+            current.confirmedLedger = true;
+            shard.submit(new PeerEvent.ConfirmedLedger(current));
         }
     }
 
@@ -298,21 +283,11 @@ public final class Peer {
                 return;
             }
             reserved = transfers;
-            List<Assignments> assignments = new ArrayList<>(batches.size());
             for (Transfers batch : batches) {
-                Assignments chosen = current.term.planner.choose(current.slot, batch);
-                assignments.add(chosen);
-                send(current, FromController.newBuilder().setAssignments(chosen));
                 current.nextSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
             }
             shard.submit(new PeerEvent.Reported(
-                    current,
-                    current.lastNonce,
-                    report.toByteString(),
-                    transfers,
-                    batches,
-                    assignments,
-                    report.getEndingsList()));
+                    current, report.toByteString(), transfers, batches, report.getEndingsList()));
         } catch (BadMessageException | RuntimeException e) {
             admission.dropped(bytes, reserved);
             throw e;
@@ -322,7 +297,9 @@ public final class Peer {
     private void refuse(Session current, long room) {
         current.refused = true;
         shard.meters.reportsRefused.increment();
-        send(current, FromController.newBuilder().setAnswer(Answer.REFUSED).setRoom((int) room));
+        send(
+                current,
+                FromController.newBuilder().setRefusal(Refusal.newBuilder().setRoom((int) room)));
     }
 
     /** The planner keeps and shows these names, and cannot count on every agent to have bounded them. */
@@ -378,17 +355,6 @@ public final class Peer {
     }
 
     private void write(FromController.Builder message) {
-        unsent.add(message.build());
-        boolean canWait = message.hasAssignments() || message.hasAdvice();
-        if (!unflushed && (!canWait || shard.spendSparePacket())) {
-            flushSoon();
-        }
-    }
-
-    private void flushSoon() {
-        if (!unflushed) {
-            unflushed = true;
-            shard.needsFlush(this);
-        }
+        connection.send(message.build());
     }
 }

@@ -1,7 +1,7 @@
 package io.foreflow.controller.server;
 
 import com.google.protobuf.ByteString;
-import io.foreflow.wire.Assignments;
+import io.foreflow.protocol.TransferTable;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Join;
@@ -21,34 +21,15 @@ sealed interface PeerEvent {
     record Joined(Session session, Join join) implements PeerEvent {}
 
     /** From the ledger's thread: the transfers that a session which has joined starts with. */
-    record Resumed(Replay replay) implements PeerEvent {
-        @Override
-        public Session session() {
-            return replay.session;
-        }
-    }
+    record Resumed(Session session, TransferTable live) implements PeerEvent {}
 
     /** The agent has found all of its acknowledged transfers in the ledger, or has put them back. */
     record ConfirmedLedger(Session session) implements PeerEvent {}
 
     record Left(Session session) implements PeerEvent {}
 
-    /** From the leader loop: the host has been silent for too long since this, its last session. */
-    record GivenUp(Session session) implements PeerEvent {}
-
-    /**
-     * Its assignments, one for each batch, are on their way.
-     *
-     * @param nonce the session's latest when the report arrived
-     */
-    record Reported(
-            Session session,
-            long nonce,
-            ByteString encoded,
-            int transfers,
-            List<Transfers> batches,
-            List<Assignments> assignments,
-            List<Endings> endings)
+    /** A report that was admitted. Its count of transfers leaves out its batches' holes. */
+    record Reported(Session session, ByteString encoded, int transfers, List<Transfers> batches, List<Endings> endings)
             implements Admitted {
         @Override
         public int bytes() {

@@ -1,12 +1,13 @@
 package io.foreflow.controller.server;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.MessageReader;
 import io.foreflow.common.net.MessageWriter;
 import io.foreflow.common.net.Network;
 import io.foreflow.protocol.Protocol;
-import io.foreflow.protocol.relay.TrunkAcceptor;
+import io.foreflow.protocol.relay.TrunkChannel;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import io.netty.channel.Channel;
@@ -26,18 +27,18 @@ final class PeerHandler extends SimpleChannelInboundHandler<ToController> {
         }
 
         @Override
-        public boolean isRelayed() {
-            return TrunkAcceptor.isRelayed(channel);
-        }
-
-        @Override
         public void send(FromController message) {
             writer.add(message);
+            writer.flush();
         }
 
         @Override
-        public void flush() {
-            writer.flush();
+        public void feed(ByteString excerpt, byte[] stamp) {
+            if (channel instanceof TrunkChannel relayed) {
+                relayed.feed(excerpt, stamp);
+            } else {
+                PeerChannel.super.feed(excerpt, stamp);
+            }
         }
 
         @Override

@@ -3,7 +3,7 @@ package io.foreflow.controller.server;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 
-/** The receivers of a topology, each with a slot of its own: agents first, then leaves, then spines. */
+/** The receivers of a topology. */
 record Roster(int hosts, int racks, int spines) {
     static Roster of(Topology topology) {
         return new Roster(topology.hosts().size(), topology.countRacks(), topology.spines());
@@ -13,14 +13,13 @@ record Roster(int hosts, int racks, int spines) {
         return hosts + racks + spines;
     }
 
-    /** -1 for a node that is not a receiver here. */
-    int slotOf(NodeId node) {
-        int index = node.index();
-        return switch (node.role()) {
-            case AGENT -> index < hosts ? index : -1;
-            case LEAF -> index < racks ? hosts + index : -1;
-            case SPINE -> index < spines ? hosts + racks + index : -1;
-            case CONTROLLER, RELAY, OPERATOR -> -1;
-        };
+    boolean contains(NodeId node) {
+        return node.index()
+                < switch (node.role()) {
+                    case AGENT -> hosts;
+                    case LEAF -> racks;
+                    case SPINE -> spines;
+                    case CONTROLLER, RELAY, OPERATOR -> 0;
+                };
     }
 }

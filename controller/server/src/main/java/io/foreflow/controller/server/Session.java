@@ -1,30 +1,35 @@
 package io.foreflow.controller.server;
 
 import io.foreflow.common.model.NodeId;
+import io.foreflow.controller.feed.Subscriber;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.Join;
+import org.jspecify.annotations.Nullable;
 
-/** One receiver's session in one term. Its plain fields are its shard's. */
+/** One receiver's session in one term. Its plain fields are its shard's, unless they say otherwise. */
 final class Session {
     final long id;
     final NodeId node;
-    final int slot;
     final Term term;
     final Peer peer;
+    final Subscriber subscriber;
 
-    /** Set by the leader loop, for the planning thread. */
-    volatile boolean ended;
+    /** The leader loop's: the join by which it speaks for its node, and null before that and once it has ended. */
+    @Nullable
+    Join join;
 
-    long sent;
     long received;
-    long lastNonce;
-    long confirmedNonce;
-    int unconfirmedNonces;
-    long lastNonceNanos;
-
-    /** Those since its lease began. A slow log makes a session wait long for that. */
-    long leasedNonces;
-
     boolean joined;
     boolean resumed;
+
+    long lastNonceNanos;
+
+    /** When a quorum last confirmed one of its nonces. */
+    long renewedNanos;
+
+    /** The longest unbroken lease that its nonces have told of since the last sweep, in nonces. */
+    long leasedNonces;
+
     /** Whether its agent has said that the ledger holds all of its transfers. */
     boolean confirmedLedger;
 
@@ -34,15 +39,28 @@ final class Session {
     /** Whether its latest report was refused. The ledger would skip that one's transfers if it took a later one. */
     boolean refused;
 
-    Session(long id, NodeId node, int slot, Term term, Peer peer) {
+    /** Whether the latest nonce since it was resumed says that it has no lease. */
+    boolean suspended;
+
+    Session(long id, NodeId node, Term term, Peer peer, Subscriber subscriber) {
         this.id = id;
         this.node = node;
-        this.slot = slot;
         this.term = term;
         this.peer = peer;
+        this.subscriber = subscriber;
     }
 
     boolean isAgent() {
         return node.role() == NodeId.Role.AGENT;
+    }
+
+    /** Of an agent's session. */
+    int host() {
+        return node.index();
+    }
+
+    /** As far as the leader can tell. */
+    boolean isLeased(long nowNanos) {
+        return resumed && !suspended && nowNanos - renewedNanos < Protocol.LEASE_NANOS;
     }
 }

@@ -1,58 +1,48 @@
 package io.foreflow.controller.server;
 
+import io.foreflow.common.model.NodeId;
 import io.foreflow.wire.Join;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Which session speaks for each receiver in this term. The leader loop owns it. */
 final class SessionTable {
-    private final @Nullable Session[] sessions;
-    private final long[] incarnations;
+    /** @param sequence of the epoch that its join echoed */
+    private record Latest(Session session, long sequence) {}
 
-    /** The epoch sequence that each receiver's latest join echoed; 0 if there has been none. */
-    private final long[] joinedSequences;
-
-    private int fenced;
-
-    SessionTable(Roster roster) {
-        sessions = new Session[roster.size()];
-        incarnations = new long[roster.size()];
-        joinedSequences = new long[roster.size()];
-    }
+    private final Map<NodeId, Latest> byNode = new HashMap<>();
 
     /** A join that was overtaken, by one from the same node's later session or incarnation, must not displace it. */
     boolean isLatest(Session session, Join join) {
-        return join.getTerm() == session.term.number && join.getSequence() > joinedSequences[session.slot];
+        Latest latest = byNode.get(session.node);
+        return join.getTerm() == session.term.number && (latest == null || join.getSequence() > latest.sequence());
     }
 
     void enter(Session session, Join join) {
-        fenced += joinedSequences[session.slot] == 0 ? 1 : 0;
-        sessions[session.slot] = session;
-        incarnations[session.slot] = join.getIncarnation();
-        joinedSequences[session.slot] = join.getSequence();
+        session.join = join;
+        byNode.put(session.node, new Latest(session, join.getSequence()));
     }
 
-    /** Whether or not it has ended. */
-    Optional<Session> latestAt(int slot) {
-        return Optional.ofNullable(sessions[slot]);
-    }
-
-    @Nullable
-    Session at(int slot) {
-        Session latest = sessions[slot];
-        return latest == null || latest.ended ? null : latest;
+    Optional<Session> currentOf(NodeId node) {
+        return Optional.ofNullable(byNode.get(node)).map(Latest::session).filter(this::isCurrent);
     }
 
     boolean isCurrent(Session session) {
-        return sessions[session.slot] == session && !session.ended;
+        return session.join != null;
+    }
+
+    void end(Session session) {
+        session.join = null;
     }
 
     long incarnationOf(Session session) {
-        return incarnations[session.slot];
+        return Objects.requireNonNull(session.join).getIncarnation();
     }
 
-    /** Whether every receiver has accepted an epoch of this term, and so will take nothing from an older leader. */
-    boolean areAllFenced() {
-        return fenced == sessions.length;
+    /** How many receivers have accepted an epoch of this term, and so will take nothing from an older leader. */
+    int countFenced() {
+        return byNode.size();
     }
 }

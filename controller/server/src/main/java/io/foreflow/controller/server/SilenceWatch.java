@@ -1,5 +1,6 @@
 package io.foreflow.controller.server;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -11,12 +12,16 @@ import java.util.function.IntPredicate;
 final class SilenceWatch {
     static final int LIMIT_SECONDS = 120;
 
-    private final int[] silentChecks;
+    private int[] silentChecks;
     private long checkedNanos;
 
     SilenceWatch(int hosts, long nowNanos) {
         this.silentChecks = new int[hosts];
         this.checkedNanos = nowNanos;
+    }
+
+    void growTo(int hosts) {
+        silentChecks = Arrays.copyOf(silentChecks, Math.max(hosts, silentChecks.length));
     }
 
     void heard(int host) {

@@ -1,21 +1,28 @@
 package io.foreflow.controller.server;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A thread that repeats one step, and rests when that step says that it has nothing more to do. */
+/** A thread that repeats one step, and rests for as many nanoseconds as that step returns, or until it is woken. */
 final class StepThread implements AutoCloseable {
+    private final AtomicBoolean woken = new AtomicBoolean();
+    private final long gatherNanos;
     private volatile @Nullable Thread thread;
     private volatile boolean closed;
 
-    void start(String name, BooleanSupplier step, Consumer<Throwable> onFailure) {
+    /** @param gatherNanos the part of each rest that no wake cuts short, so that a step finds many messages and not one */
+    StepThread(long gatherNanos) {
+        this.gatherNanos = gatherNanos;
+    }
+
+    void start(String name, LongSupplier step, Consumer<Throwable> onFailure) {
         Runnable loop = () -> {
             while (!closed) {
-                if (!step.getAsBoolean()) {
-                    LockSupport.parkNanos(Controller.ROUND_NANOS);
-                }
+                woken.set(false);
+                rest(step.getAsLong());
             }
         };
         Thread made = new Thread(loop, name);
@@ -26,7 +33,9 @@ final class StepThread implements AutoCloseable {
     }
 
     void wake() {
-        LockSupport.unpark(thread);
+        if (!woken.get() && !woken.getAndSet(true)) {
+            LockSupport.unpark(thread);
+        }
     }
 
     @Override
@@ -40,6 +49,17 @@ final class StepThread implements AutoCloseable {
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
+        }
+    }
+
+    private void rest(long nanos) {
+        long beganNanos = System.nanoTime();
+        while (!closed) {
+            long leftNanos = (woken.get() ? Math.min(gatherNanos, nanos) : nanos) - (System.nanoTime() - beganNanos);
+            if (leftNanos <= 0) {
+                return;
+            }
+            LockSupport.parkNanos(leftNanos);
         }
     }
 }

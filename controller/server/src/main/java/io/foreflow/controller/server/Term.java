@@ -1,8 +1,11 @@
 package io.foreflow.controller.server;
 
+import io.foreflow.controller.feed.Feed;
 import io.foreflow.controller.planner.Planner;
+import io.foreflow.wire.Advice;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** All that a replica's threads share while this replica leads one term. It is dropped with the term. */
@@ -10,32 +13,32 @@ final class Term {
     final long number;
     final int replicaCount;
     final Admission admission;
+    final Feed feed = new Feed();
 
     /** From the shards and the ledger to the leader loop. {@link #admission} bounds it. */
     final Queue<PeerEvent> inbox = new ConcurrentLinkedQueue<>();
 
     /** From the leader loop to the ledger's thread: sessions whose join is committed, and whose lease may begin. */
     final Queue<Session> awaitingBook = new ConcurrentLinkedQueue<>();
-    /** The planning thread owns it, and replaces it if it fails. Shards call only {@link Planner#choose}. */
+    /** The planning thread owns it, and replaces it if it fails. Shards call only {@link Planner#news}. */
     volatile Planner planner;
 
-    /** When renewals were last slow, or a shard last had live transfers waiting to be assigned again. */
-    volatile long strainedNanos;
-
-    private final AtomicLong sequence;
+    private final Runnable wakeLeader;
+    private final AtomicBoolean beatWanted = new AtomicBoolean();
+    private final AtomicLong sequence = new AtomicLong();
     private final AtomicLong rounds = new AtomicLong();
+    private final AtomicLong confirmedRound = new AtomicLong();
 
-    /** @param sequence goes on from an earlier {@code Term} of the same number, as when the topology has changed */
-    Term(long number, int replicaCount, Admission admission, Planner planner, AtomicLong sequence) {
-        this.sequence = sequence;
+    Term(long number, int replicaCount, Admission admission, Planner planner, Runnable wakeLeader) {
+        this.wakeLeader = wakeLeader;
         this.replicaCount = replicaCount;
         this.planner = planner;
         this.number = number;
         this.admission = admission;
     }
 
-    AtomicLong sequence() {
-        return sequence;
+    long lastSequence() {
+        return sequence.get();
     }
 
     /** Taken as a message is sent, so each receiver sees epochs rise, across its sessions and restarts too. */
@@ -51,5 +54,37 @@ final class Term {
     /** The first round whose quorum will be asked after this call. */
     long nextRound() {
         return rounds.get() + 1;
+    }
+
+    /** A quorum has answered that round. */
+    void confirmRound(long round) {
+        confirmedRound.accumulateAndGet(round, Math::max);
+        wantBeat();
+    }
+
+    long confirmedRound() {
+        return confirmedRound.get();
+    }
+
+    void publish(Advice advice, long nowNanos) {
+        feed.append(advice, nowNanos);
+        wantBeat();
+    }
+
+    /** Some receiver has something new to hear. */
+    void wantBeat() {
+        if (!beatWanted.get()) {
+            beatWanted.set(true);
+            wakeLeader.run();
+        }
+    }
+
+    boolean wantsBeat() {
+        return beatWanted.get();
+    }
+
+    /** Call before the shards are asked to beat. */
+    void startBeat() {
+        beatWanted.set(false);
     }
 }

@@ -24,12 +24,8 @@ final class TopologyCheck {
         this.own = ControllerAccess.summarise(topology);
     }
 
-    Roster roster() {
-        return roster;
-    }
-
     Optional<Objection> judge(NodeId node, TopologySummary its) {
-        if (roster.slotOf(node) < 0) {
+        if (!roster.contains(node)) {
             return Optional.of(new Objection(node + " is no agent or switch of the controller's topology", true));
         }
         if (its.getHosts() == 0) {

@@ -72,6 +72,9 @@ final class WarmUpAgent implements Guidance {
     public void assigned(Assignments assignments, long nowNanos) {}
 
     @Override
+    public void restored(long nowNanos) {}
+
+    @Override
     public void lapsed(long nowNanos) {}
 
     private void observe() {

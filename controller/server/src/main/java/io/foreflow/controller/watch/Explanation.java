@@ -22,6 +22,7 @@ import java.util.List;
  * @param cutOffRacks its racks that have no working uplink now
  * @param unheardHosts those whose measurements of that time may not have reached this leader
  * @param unreadableHosts those whose agents could not read their servers' files at that time
+ * @param reportMillis the time between two reports of an agent
  */
 record Explanation(
         Measured shuffle,
@@ -31,9 +32,10 @@ record Explanation(
         List<String> cutOffRacks,
         List<String> unheardHosts,
         List<String> unreadableHosts,
+        long reportMillis,
         long nowMillis) {
-    /** Longer than the time between two reports of an agent. */
-    private static final long QUIET_MILLIS = 2500;
+    /** Beyond the time between two reports of an agent. */
+    private static final long QUIET_MILLIS = 1500;
 
     /** A MapReduce reducer takes seconds from its launch to its first request. */
     private static final long STARTING_MILLIS = 15_000;
@@ -41,7 +43,7 @@ record Explanation(
     /** A place where reducers waited less than this, in all, is not worth naming. */
     private static final double NOTABLE_SECONDS = 1;
 
-    static State stateOf(Measured shuffle, long nowMillis) {
+    static State stateOf(Measured shuffle, long reportMillis, long nowMillis) {
         boolean deleted = shuffle.writtenBytes() > 0 && shuffle.outputs() == 0;
         if (shuffle.firstFetchMillis() == 0) {
             if (!deleted && shuffle.reducersStarted() == 0) {
@@ -56,11 +58,11 @@ record Explanation(
             // Bytes sent prove nothing: blocks may be fetched twice, and maps may have more to write.
             return State.FINISHED;
         }
-        return nowMillis - shuffle.lastFetchMillis() < QUIET_MILLIS ? State.FETCHING : State.IDLE;
+        return nowMillis - shuffle.lastFetchMillis() < reportMillis + QUIET_MILLIS ? State.FETCHING : State.IDLE;
     }
 
     State state() {
-        return stateOf(shuffle, nowMillis);
+        return stateOf(shuffle, reportMillis, nowMillis);
     }
 
     String summary() {

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class ShuffleTally {
     private static final int PLACES_MAX = 3;
 
-    /** An agent reports open fetches every second, so older word of them is from an agent that has gone. */
-    private static final long OPEN_MILLIS = 4000;
+    /** Every report tells of open fetches, so word of them that is this much overdue is from an agent that has gone. */
+    private static final long OPEN_MILLIS = 3000;
 
     record AgentRun(int host, long incarnation) {}
 
@@ -48,6 +48,9 @@ final class ShuffleTally {
             double slowestDiskS,
             Open open) {}
 
+    /** The time between two reports of an agent. */
+    final long reportMillis;
+
     private final Int2ObjectMap<Part> parts = new Int2ObjectOpenHashMap<>();
     /** From before their agents restarted. The restarted agent finds the same outputs again. */
     private final Map<AgentRun, Part> earlier = new LinkedHashMap<>();
@@ -64,7 +67,8 @@ final class ShuffleTally {
     private boolean closed;
     private @Nullable Measured sum;
 
-    ShuffleTally(IntFunction<String> hostNames) {
+    ShuffleTally(IntFunction<String> hostNames, long reportMillis) {
+        this.reportMillis = reportMillis;
         this.hostNames = hostNames;
     }
 
@@ -140,7 +144,7 @@ final class ShuffleTally {
     /** Keeps the sums and frees the rest. Later reports are ignored. */
     void close(long nowMillis, BitSet cutShort) {
         cutShortForGood.or(cutShort);
-        sum = add(nowMillis + OPEN_MILLIS);
+        sum = add(nowMillis + reportMillis + OPEN_MILLIS);
         closed = true;
         parts.clear();
         earlier.clear();
@@ -176,7 +180,7 @@ final class ShuffleTally {
 
     Measured sum(long nowMillis) {
         // Open fetches may have gone stale since.
-        if (sum == null || (sum.open().total() > 0 && nowMillis - summedMillis >= OPEN_MILLIS / 4)) {
+        if (sum == null || (sum.open().total() > 0 && nowMillis - summedMillis >= OPEN_MILLIS / 3)) {
             summedMillis = nowMillis;
             sum = add(nowMillis);
         }
@@ -191,7 +195,7 @@ final class ShuffleTally {
         List<Part> all = new ArrayList<>(parts.values());
         all.addAll(earlier.values());
         List<Open> open = parts.values().stream()
-                .filter(part -> nowMillis - part.heardMillis < OPEN_MILLIS)
+                .filter(part -> nowMillis - part.heardMillis < reportMillis + OPEN_MILLIS)
                 .map(Part::open)
                 .toList();
         return new Measured(

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -33,8 +34,8 @@ final class Stories {
     /** What an agent sees this soon after its start may have been there before. */
     private static final long FIRST_SCAN_MILLIS = 10_000;
 
-    /** From an agent's last report to the first plan without it: a report's period, a session's silence and a plan's period. */
-    private static final long UNNOTICED_MILLIS = 2000 + 2 * Protocol.LEASE_NANOS / 1_000_000;
+    /** From when an agent's report was due to the first plan without it: a session's silence and a plan's period. */
+    private static final long UNNOTICED_MILLIS = Protocol.SESSION_SILENCE_NANOS / 1_000_000 + 1000;
 
     private record Planned(String tenant, int place) {
         static final Planned NONE = new Planned("", 0);
@@ -53,7 +54,9 @@ final class Stories {
             Measured sum = tally.sum(nowMillis);
             return new Life(
                     sum.firstSeenMillis(),
-                    Math.max(sum.activeMillis() + 1, tally.heldUntilMillis(nowMillis) - UNNOTICED_MILLIS));
+                    Math.max(
+                            sum.activeMillis() + 1,
+                            tally.heldUntilMillis(nowMillis) - tally.reportMillis - UNNOTICED_MILLIS));
         }
     }
 
@@ -148,7 +151,7 @@ final class Stories {
 
     long countFetching(long nowMillis) {
         return tallies.values().stream()
-                .filter(tally -> Explanation.stateOf(tally.sum(nowMillis), nowMillis) == State.FETCHING)
+                .filter(tally -> Explanation.stateOf(tally.sum(nowMillis), reportMillis(), nowMillis) == State.FETCHING)
                 .count();
     }
 
@@ -201,14 +204,19 @@ final class Stories {
                 .toList();
     }
 
+    private long reportMillis() {
+        return TimeUnit.SECONDS.toMillis(
+                Protocol.pageReportSeconds(topology.hosts().size()));
+    }
+
     private long toldUntilMillis(int host, long nowMillis) {
-        return missedMillis.getOrDefault(host, nowMillis) - UNNOTICED_MILLIS;
+        return missedMillis.getOrDefault(host, nowMillis) - reportMillis() - UNNOTICED_MILLIS;
     }
 
     private ShuffleTally tallyOf(ShuffleReport shuffle) {
         ShuffleTally tally = tallies.getAndMoveToLast(shuffle.getName());
         if (tally == null) {
-            tally = new ShuffleTally(number -> topology.hosts().get(number).name());
+            tally = new ShuffleTally(number -> topology.hosts().get(number).name(), reportMillis());
             tallies.put(shuffle.getName(), tally);
         }
         return tally;
@@ -260,7 +268,7 @@ final class Stories {
 
     private static Found find(String name, ShuffleTally tally, long nowMillis) {
         Measured sum = tally.sum(nowMillis);
-        return new Found(name, tally, sum, Explanation.stateOf(sum, nowMillis) == State.FETCHING);
+        return new Found(name, tally, sum, Explanation.stateOf(sum, tally.reportMillis, nowMillis) == State.FETCHING);
     }
 
     private ShuffleStory tell(Found found, long nowMillis) {
@@ -276,6 +284,7 @@ final class Stories {
                         .toList(),
                 unheardHosts(found, nowMillis),
                 unreadableHosts(found, nowMillis),
+                reportMillis(),
                 nowMillis);
         Planned plan = planOf(found.name);
         return new ShuffleStory(

@@ -9,6 +9,7 @@ import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.wire.Hello;
+import io.foreflow.wire.Reducer;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
 import java.io.ByteArrayInputStream;
@@ -39,11 +40,11 @@ class ControllerTest {
     }
 
     @Test
-    void assignsAtOnceAndAcknowledgesOnlyAfterTheCommit() {
+    void acknowledgesOnlyAfterTheCommit() {
         rig.committing = false;
         agent.announce(0, 3);
         rig.pass(20);
-        assertThat(agent.assigned).containsExactly(0L, 1L, 2L);
+        assertThat(agent.isPlacing()).isTrue();
         assertThat(agent.receiver.counts().acknowledged()).isZero();
 
         rig.committing = true;
@@ -71,7 +72,8 @@ class ControllerTest {
 
         assertThat(agent.leased).isTrue();
         assertThat(agent.receiver.counts().acknowledged()).isEqualTo(5);
-        assertThat(added.assigned).containsExactly(0L);
+        assertThat(added.isPlacing()).isTrue();
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(6);
         assertThat(ledger.size()).isEqualTo(6);
     }
 
@@ -98,17 +100,11 @@ class ControllerTest {
     }
 
     @Test
-    void aCommitRenewsTheNoncesThatCameBeforeItsReportAndNoLaterOne() {
+    void anAcknowledgementRenewsNoLease() {
         rig.confirming = false;
-        announceEvery20Millis(0, 20);
-        assertThat(agent.lapses).isZero();
+        announceEvery20Millis(0, 8);
 
-        rig.committing = false;
-        agent.announce(20, 1);
-        rig.pass(100);
-        rig.committing = true;
-        rig.pass(61);
-        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(21);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(8);
         assertThat(agent.leased).isFalse();
     }
 
@@ -122,23 +118,38 @@ class ControllerTest {
     }
 
     @Test
-    void anAgentThatLapsedIsAssignedAgainWithoutWaitingForThePlanner() {
+    void anAgentThatLapsedGoesOnWhereItWasAndMissesNoNews() {
+        Rig.Agent other = rig.start(1);
+        rig.pass(50);
+        agent.deaf = true;
+        rig.pass(200);
+        assertThat(agent.leased).isFalse();
+        other.receiver.observed(Fixtures.reducers(0, 1));
+        agent.receiver.observed(Fixtures.reducers(1, 1));
         agent.announce(0, 2);
-        rig.pass(10);
-        agent.running = false;
-        rig.pass(200);
-        rig.planning = false;
-        rig.insideAPlan = pulse;
-        agent.running = true;
-        rig.pass(200);
-        agent.announce(2, 1);
-        rig.pass(3);
-        assertThat(agent.lapses).isOne();
-        assertThat(agent.assigned).containsExactly(0L, 1L, 2L);
+        rig.pass(50);
 
-        rig.planning = true;
-        rig.pass(3);
-        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(3);
+        agent.deaf = false;
+        rig.pass(1);
+
+        assertThat(agent.isPlacing()).isTrue();
+        assertThat(agent.sessions).isOne();
+        assertThat(agent.reducers).hasSize(2).isEqualTo(other.reducers);
+        assertThat(agent.receiver.counts().acknowledged()).isEqualTo(2);
+    }
+
+    @Test
+    void anAgentThatJoinsLateGetsThePlanAndTheLatestNews() {
+        agent.receiver.observed(Fixtures.reducers(0, 1));
+        rig.pass(11_000);
+        agent.receiver.observed(Fixtures.reducers(1, 1));
+        rig.pass(1000);
+
+        Rig.Agent late = rig.start(1);
+        rig.pass(50);
+
+        assertThat(late.isPlacing()).isTrue();
+        assertThat(late.reducers).extracting(Reducer::getFirstPartition).containsExactly(1);
     }
 
     @Test
@@ -150,18 +161,17 @@ class ControllerTest {
     }
 
     @Test
-    void aLongPlanHoldsUpNoAnnouncementButAStuckPlannerEndsEveryLease() {
+    void aLongPlanHoldsUpNoNewsAndNoAcknowledgementButEndsEveryLease() {
         rig.planning = false;
         rig.insideAPlan = pulse;
-        rig.pass(5000);
         agent.announce(0, 2);
+        agent.receiver.observed(Fixtures.reducers(0, 1));
         rig.pass(3);
-        assertThat(agent.assigned).containsExactly(0L, 1L);
+        assertThat(agent.reducers).hasSize(1);
         assertThat(agent.receiver.counts().acknowledged()).isEqualTo(2);
 
-        assertThat(agent.lapses).isZero();
-        rig.insideAPlan = () -> {};
-        rig.pass(195);
+        rig.pass(192);
+
         assertThat(agent.leased).isFalse();
     }
 
@@ -181,7 +191,7 @@ class ControllerTest {
         rig.pass(400);
 
         assertThat(agent.receiver.counts().acknowledged()).isEqualTo(1);
-        assertThat(agent.assigned).contains(1L);
+        assertThat(agent.isPlacing()).isTrue();
         assertThat(ledger.size()).isEqualTo(1);
     }
 
@@ -192,7 +202,7 @@ class ControllerTest {
             agent.announce(sequence, 1);
         }
         rig.pass(20);
-        assertThat(agent.assigned).as("four reports are in flight").containsExactly(0L, 1L, 2L, 3L);
+        assertThat(agent.reportsSent).isEqualTo(4);
 
         rig.committing = true;
         rig.pass(5);
@@ -242,17 +252,18 @@ class ControllerTest {
     }
 
     @Test
-    void aNewTermAssignsTheLiveTransfersAgain() {
+    void aNewTermPlansTheLiveTransfersAgain() {
         agent.announce(0, 3);
         agent.receiver.ended(Fixtures.completed(0L));
         rig.pass(60);
         rig.controller.stopLeading();
         rig.pass(2);
-        assertThat(agent.assigned).isEmpty();
+        assertThat(agent.isPlacing()).isFalse();
 
         rig.controller.startLeading(2);
         rig.pass(170);
-        assertThat(agent.assigned).containsExactly(1L, 2L);
+        assertThat(agent.isPlacing()).isTrue();
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(2);
     }
 
     @Test
@@ -265,7 +276,8 @@ class ControllerTest {
         rig.pass(50);
 
         assertThat(ledger.size()).isEqualTo(1);
-        assertThat(again.assigned).containsExactly(0L);
+        assertThat(again.isPlacing()).isTrue();
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(1);
         assertThat(rig.controller.leadership().agentsLeased()).isEqualTo(1);
     }
 
@@ -302,6 +314,7 @@ class ControllerTest {
         Topology shorter = Topology.uniform(1, 2, 2, Fixtures.TOPOLOGY.nic(), Fixtures.TOPOLOGY.uplink(), 4000);
         rig.stopAll();
         rig.controller.changeTopology(shorter, () -> new ClusterPlanner(PlannerSettings.DEFAULT, shorter));
+        rig.controller.startLeading(2);
         rig.pass(122_000);
 
         assertThat(ledger.size()).isZero();
@@ -323,7 +336,8 @@ class ControllerTest {
         agent.running = true;
         rig.pass(2000);
         assertThat(ledger.bookOf(0).transfers().all()).containsExactly(Fixtures.rounded(1, 99));
-        assertThat(agent.assigned).hasSize(99);
+        assertThat(agent.isPlacing()).isTrue();
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(99);
         assertThat(agent.receiver.counts().announcedAgain()).isEqualTo(99);
     }
 
@@ -334,7 +348,6 @@ class ControllerTest {
 
         assertThat(ledger.bookOf(0).transfers().all()).containsExactly(Fixtures.rounded(0, 4));
         assertThat(Fixtures.rounded(0, 4)).isNotEqualTo(Fixtures.batch(0, 4));
-        assertThat(agent.assigned).hasSize(4);
     }
 
     @Test
@@ -351,14 +364,18 @@ class ControllerTest {
         agent.announce(0, 10);
         rig.pass(5);
         agent.announce(10, 1);
-        rig.pass(500);
+        rig.pass(160);
+        assertThat(agent.leased).isFalse();
+        rig.pass(340);
         assertThat(agent.receiver.counts().refusals()).isPositive();
+        assertThat(agent.leased).isFalse();
         assertThat(ledger.size()).isEqualTo(10);
 
         agent.receiver.ended(Fixtures.completed(0L, 1L));
         rig.pass(300);
         assertThat(agent.receiver.counts().acknowledged()).isEqualTo(11);
-        assertThat(agent.lapses).isZero();
+        assertThat(agent.isPlacing()).isTrue();
+        assertThat(agent.sessions).isOne();
     }
 
     @Test
@@ -374,7 +391,7 @@ class ControllerTest {
 
         assertThat(ledger.size()).isEqualTo(10);
         assertThat(agent.receiver.counts().acknowledged()).isEqualTo(6);
-        assertThat(agent.lapses).isZero();
+        assertThat(agent.sessions).isOne();
     }
 
     @Test
@@ -412,7 +429,8 @@ class ControllerTest {
         assertThat(ledger.bookOf(0).transfers().all())
                 .isEqualTo(book.transfers().all());
         assertThat(agent.receiver.counts().announcedAgain()).isEqualTo(4);
-        assertThat(agent.assigned).hasSize(7);
+        assertThat(agent.isPlacing()).isTrue();
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(7);
         assertThat(rig.controller.leadership().hostsAwaited()).isEqualTo(3);
         Ledger copy = new Ledger(History.NONE);
         copy.restore(new ByteArrayInputStream(snapshot()));
@@ -458,27 +476,6 @@ class ControllerTest {
     }
 
     @Test
-    void oneHostsLiveTransfersAreAssignedAgainAFewThousandARound() {
-        Rig roomy = new Rig(Fixtures::planner, Long.MAX_VALUE);
-        Rig.Agent large = roomy.start(0);
-        roomy.pass(170);
-        for (int first = 0; first < 100_000; first += 10_000) {
-            large.announce(first, 10_000);
-            roomy.pass(10);
-        }
-        roomy.controller.startLeading(2);
-        roomy.pass(5);
-        assertThat(large.assigned).isEmpty();
-
-        for (int round = 0; round < 100; round++) {
-            int before = large.assigned.size();
-            roomy.pass(10);
-            assertThat(large.assigned.size() - before).isLessThan(5000);
-        }
-        assertThat(large.assigned).hasSize(100_000);
-    }
-
-    @Test
     void topologiesAreComparedAgainWhenEitherChanges() {
         Topology grown = Topology.uniform(3, 2, 2, Fixtures.TOPOLOGY.nic(), Fixtures.TOPOLOGY.uplink(), 4000);
         Rig.Agent other = rig.start(1);
@@ -499,19 +496,6 @@ class ControllerTest {
     }
 
     @Test
-    void aLeaderThatIsBehindRefusesAtOnce() {
-        Rig.Agent other = rig.start(1);
-        rig.pass(50);
-        rig.committing = false;
-        agent.announce(0, 1);
-        rig.pass(70);
-        other.announce(0, 1);
-        rig.pass(1);
-
-        assertThat(other.receiver.counts().refusals()).isEqualTo(1);
-    }
-
-    @Test
     void aFailedPlannerIsReplacedAndNothingIsLost() {
         agent.announce(0, 2);
         rig.pass(5);
@@ -519,7 +503,8 @@ class ControllerTest {
         rig.pass(100);
 
         assertThat(agent.lapses).isEqualTo(1);
-        assertThat(agent.assigned).containsExactly(0L, 1L);
+        assertThat(agent.isPlacing()).isTrue();
+        assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(2);
     }
 
     private byte[] snapshot() throws IOException {

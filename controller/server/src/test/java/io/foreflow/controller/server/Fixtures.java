@@ -10,8 +10,11 @@ import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.protocol.BatchWriter;
 import io.foreflow.protocol.Packing;
 import io.foreflow.wire.Endings;
+import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Transfers;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 final class Fixtures {
     static final Topology TOPOLOGY = Topology.uniform(2, 2, 2, Rate.parse("10Gbit/s"), Rate.parse("10Gbit/s"), 4000);
@@ -37,5 +40,16 @@ final class Fixtures {
 
     static Endings completed(Long... sequences) {
         return Endings.newBuilder().addAllSequence(Arrays.asList(sequences)).build();
+    }
+
+    /** Reducers of one shuffle that have started on host 0. */
+    static Observation reducers(int firstPartition, int count) {
+        Observation.Builder observation = Observation.newBuilder();
+        IntStream.range(firstPartition, firstPartition + count)
+                .forEach(partition -> observation.addReducers(Reducer.newBuilder()
+                        .setShuffle(1)
+                        .setFirstPartition(partition)
+                        .setEndPartition(partition + 1)));
+        return observation.build();
     }
 }

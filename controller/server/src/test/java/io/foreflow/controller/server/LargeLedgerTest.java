@@ -2,9 +2,10 @@ package io.foreflow.controller.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** By a clock that work does not move, so only the leader's own pacing takes time. */
 class LargeLedgerTest {
@@ -22,38 +23,51 @@ class LargeLedgerTest {
             large.announce(first, BATCH);
             rig.pass(10);
         }
-        assertThat(large.assigned.size()).isEqualTo(LIVE);
+        assertThat(rig.controller.ledger().size()).isEqualTo(LIVE);
     }
 
     @Test
-    void aNewLeaderPlacesNewTransfersAheadOfTheOldOnes() {
+    void aNewLeaderPlacesTheOldOnesAgainBeforeItsPlannerHasHeardOfThem() {
         rig.controller.startLeading(2);
+        rig.pass(170);
+
+        assertThat(large.sessions).isEqualTo(2);
+        assertThat(large.isPlacing()).isTrue();
+        assertThat(planned()).isLessThan(LIVE);
+    }
+
+    @Test
+    void whatIsReportedMeanwhileIsAcknowledgedAtOnceAndReachesThePlannerToo() {
+        rig.controller.startLeading(2);
+        rig.pass(170);
+        large.receiver.ended(Fixtures.completed(0L, LIVE - 1L));
+        large.announce(LIVE, 5);
+        rig.pass(3);
+        assertThat(large.receiver.counts().acknowledged()).isEqualTo(LIVE + 5);
+
         rig.pass(200);
 
-        large.announce(LIVE, 1);
-        rig.pass(1);
-
-        assertThat(large.assigned.contains((long) LIVE)).isTrue();
+        assertThat(planned()).isEqualTo(LIVE + 3);
     }
 
     @Test
-    @ExpectedToFail(value = "every live transfer is placed and sent again", withExceptions = AssertionError.class)
-    void aNewLeaderPlacesTheOldOnesAgainWithinASecond() {
-        rig.controller.startLeading(2);
-        rig.pass(1000);
+    void oneStallCostsEachAgentOneLeaseAndAFewFrames() {
+        AtomicLong sentBytes = new AtomicLong();
+        rig.onSend = message -> sentBytes.addAndGet(message.getSerializedSize());
+        rig.pass(3000);
+        sentBytes.set(0);
 
-        assertThat(large.assigned.size()).isEqualTo(LIVE);
-    }
-
-    @Test
-    void oneStallCostsEachAgentOneLease() {
         rig.leaderRunning = false;
         rig.pass(200);
         rig.leaderRunning = true;
-        rig.pass(3000);
+        rig.pass(3);
 
-        assertThat(large.lapses).isOne();
-        assertThat(idle.lapses).isOne();
-        assertThat(large.assigned.size()).isEqualTo(LIVE);
+        assertThat(List.of(large, idle))
+                .allMatch(agent -> agent.isPlacing() && agent.lapses == 1 && agent.sessions == 1);
+        assertThat(sentBytes).hasValueLessThan(1000);
+    }
+
+    private long planned() {
+        return rig.controller.viewPlan().orElseThrow().liveTransfers();
     }
 }

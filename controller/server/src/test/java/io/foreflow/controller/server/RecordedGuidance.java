@@ -3,34 +3,49 @@ package io.foreflow.controller.server;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
+import io.foreflow.wire.Reducer;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.LongStream;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What an agent holds from the controller. */
 class RecordedGuidance implements Guidance {
-    final Set<Long> assigned = new ConcurrentSkipListSet<>();
+    final Set<Reducer> reducers = ConcurrentHashMap.newKeySet();
     volatile boolean leased;
+    volatile boolean hasPlan;
+    int sessions;
     int lapses;
+
+    /** Whether its transfers have paths and pacing. */
+    boolean isPlacing() {
+        return leased && hasPlan;
+    }
 
     @Override
     public void resumed(long nowNanos) {
+        sessions++;
+        hasPlan = false;
         leased = true;
     }
 
     @Override
-    public void advised(Advice advice, long nowNanos) {}
+    public void advised(Advice advice, long nowNanos) {
+        if (advice.hasPlan()) {
+            hasPlan = true;
+        }
+        reducers.addAll(advice.getReducersList());
+    }
 
     @Override
-    public void assigned(Assignments assignments, long nowNanos) {
-        long first = assignments.getFirstSequence();
-        LongStream.range(first, first + assignments.getLabelCount()).forEach(assigned::add);
-    }
+    public void assigned(Assignments assignments, long nowNanos) {}
 
     @Override
     public void lapsed(long nowNanos) {
         leased = false;
         lapses++;
-        assigned.clear();
+    }
+
+    @Override
+    public void restored(long nowNanos) {
+        leased = true;
     }
 }

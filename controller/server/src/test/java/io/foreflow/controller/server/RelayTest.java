@@ -19,6 +19,7 @@ import io.foreflow.protocol.Protocol;
 import io.foreflow.protocol.relay.RackRelay;
 import io.foreflow.protocol.relay.RelayLink;
 import io.foreflow.wire.Hello;
+import io.foreflow.wire.Observation;
 import io.foreflow.wire.ToController;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -74,7 +75,7 @@ class RelayTest {
     }
 
     @Test
-    void aRacksAgentsShareOneConnectionAndGetEveryAssignment() throws IOException {
+    void aRacksAgentsShareOneConnectionAndHearOfEveryReducer() throws IOException {
         RackRelay relay = relayTo(controller);
         List<RecordedGuidance> heard = List.of(new RecordedGuidance(), new RecordedGuidance());
         for (int host = 0; host < heard.size(); host++) {
@@ -82,9 +83,11 @@ class RelayTest {
             // Several frames' worth, each way.
             loops.execute(() -> client.announce(Fixtures.batch(0, 16_000)));
             awaitRelayed(client);
+            Observation reducers = Fixtures.reducers(8000 * host, 8000);
+            loops.execute(() -> client.observed(reducers));
         }
 
-        patiently().until(() -> heard.stream().allMatch(each -> each.assigned.size() == 16_000));
+        patiently().until(() -> heard.stream().allMatch(each -> each.reducers.size() == 16_000));
         patiently().until(() -> server.controller().ledger().size() == 32_000);
         assertThat(meters.get("foreflow.controller.relays.connected").gauge().value())
                 .isOne();

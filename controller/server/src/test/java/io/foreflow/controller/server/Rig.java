@@ -38,6 +38,7 @@ final class Rig implements ReplicatedLog {
         final Peer peer;
         final Queue<Runnable> unheard = new ArrayDeque<>();
         boolean running = true;
+        int reportsSent;
         String objection = "";
 
         /** What the controller sends waits meanwhile. */
@@ -57,6 +58,7 @@ final class Rig implements ReplicatedLog {
 
         @Override
         public void send(int to, ToController message) {
+            reportsSent += message.hasReport() ? 1 : 0;
             events.add(() -> {
                 try {
                     peer.received(message, nowNanos);
@@ -84,9 +86,6 @@ final class Rig implements ReplicatedLog {
         public void reconnect(int to) {}
 
         @Override
-        public void flush() {}
-
-        @Override
         public void close() {}
     }
 
@@ -103,9 +102,6 @@ final class Rig implements ReplicatedLog {
 
     /** Sees what the shard sends to any agent. */
     Consumer<FromController> onSend = message -> {};
-
-    /** Until then the shard has no core, and no message travels. */
-    long shardWaitsUntilNanos;
 
     long nowNanos;
 
@@ -193,7 +189,7 @@ final class Rig implements ReplicatedLog {
     public void close() {}
 
     private void runShard() {
-        while (nowNanos >= shardWaitsUntilNanos && !events.isEmpty()) {
+        while (!events.isEmpty()) {
             events.remove().run();
         }
     }

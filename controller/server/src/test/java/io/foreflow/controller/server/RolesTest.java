@@ -60,7 +60,8 @@ class RolesTest {
         try (AgentClient client = agent0(listenAs("controller0"))) {
             loops.execute(() -> client.announce(Fixtures.batch(0, 2)));
 
-            await().until(() -> guidance.assigned.size() == 2);
+            await().until(() ->
+                    guidance.isPlacing() && server.controller().ledger().size() == 2);
         }
     }
 
@@ -92,11 +93,11 @@ class RolesTest {
 
     @ParameterizedTest
     @CsvSource({
-        "agent0, agent1, 1",
-        "agent0, leaf0, 1",
-        "agent9, agent9, 1",
-        "operator0, operator0, 1",
-        "agent0, agent0, 2"
+        "agent0, agent1, 2",
+        "agent0, leaf0, 2",
+        "agent9, agent9, 2",
+        "operator0, operator0, 2",
+        "agent0, agent0, 1"
     })
     void aWrongNameOrVersionClosesTheConnection(String certified, String claimed, int version) throws Exception {
         Channel channel = networkOf(certified)

@@ -1,18 +1,14 @@
 package io.foreflow.lab.checker;
 
 import io.foreflow.lab.checker.Transfers.Source;
-import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Looks for an agent that still obeys a controller more than 200 ms after it ceased to be prompt. */
 final class FallbackCheck {
     static final long LIMIT_US = 200_000;
-    /** How long an agent leaves a leader alone after a refusal. */
-    private static final long RETRY_US = 75_000;
 
     /** The events in which an agent acts on a leader's word, from {@code first_us} to {@code last_us}. */
     static final Map<String, String> DEEDS = new TreeMap<>(Map.of(
@@ -127,7 +123,7 @@ final class FallbackCheck {
         }
     }
 
-    /** A leader whose disk is stuck may still renew leases. A new lease or a refusal starts the wait again. */
+    /** A leader that refuses, or whose disk is stuck, may still renew leases. Only a new session starts the wait again. */
     private void checkAnswered(HistoryEvent announced) {
         String agent = announced.node();
         LongSummaryStatistics answeredUs = new LongSummaryStatistics();
@@ -139,14 +135,10 @@ final class FallbackCheck {
                 .mapToLong(HistoryEvent::atUs)
                 .findFirst()
                 .orElse(answeredUs.getMax());
-        List<HistoryEvent> restarts = Stream.of("lease_began", "report_refused")
-                .flatMap(name -> recording.between(agent, name, announced.atUs(), endUs).stream())
-                .sorted(Comparator.comparingLong(HistoryEvent::atUs))
-                .toList();
         long sinceUs = announced.atUs();
-        for (HistoryEvent restart : restarts) {
-            checkWait(agent, sinceUs, restart.atUs());
-            sinceUs = Math.max(sinceUs, restart.atUs() + (restart.name().equals("report_refused") ? RETRY_US : 0));
+        for (HistoryEvent session : recording.between(agent, "session_began", announced.atUs(), endUs)) {
+            checkWait(agent, sinceUs, session.atUs());
+            sinceUs = session.atUs();
         }
         checkWait(agent, sinceUs, endUs);
     }

@@ -235,12 +235,12 @@ class CheckerTest {
 
     @ParameterizedTest
     @CsvSource({
-        "report_refused, 3375, false",
-        "report_refused, 3376, true",
-        "lease_began, 3300, false",
-        "lease_began, 3301, true"
+        "report_refused, 3300, true",
+        "lease_began, 3300, true",
+        "session_began, 3300, false",
+        "session_began, 3301, true"
     })
-    void anAnnouncementThatIsOfferedAgainIsTimedAgain(String event, int lastMs, boolean broken) throws IOException {
+    void anAnnouncementIsTimedAgainOnlyInANewSession(String event, int lastMs, boolean broken) throws IOException {
         String unanswered = """
                 3000 agent0 announced 'incarnation':6,'sequences':[[0,1]]
                 3100 agent0 %s 'term':2

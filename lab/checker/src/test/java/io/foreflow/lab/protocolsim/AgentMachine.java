@@ -146,6 +146,11 @@ final class AgentMachine extends ReceiverNode implements Guidance, HostScheduler
     }
 
     @Override
+    public void restored(long nowNanos) {
+        tell(it -> it.restored(nowNanos));
+    }
+
+    @Override
     public void release(Fetch fetch) {
         Serving.of(fetch).release();
     }

@@ -100,13 +100,61 @@ class BrokenMechanismTest {
     }
 
     @Test
-    void aRelayThatEndsTlsCanAcknowledgeWhatNoLeaderHolds() {
+    void aRelayThatHasTheKeysCanAcknowledgeWhatNoLeaderHolds() {
         compare(Sabotage.TRUSTED_RELAY, Promise.DURABILITY, 3, World::addRelays, world -> {
             assertThat(world.agents).allMatch(ReceiverNode::isRelayed);
-            world.relays.forEach(relay -> relay.lyingUntilNanos = world.time.now() + 300 * MS);
+            world.relays.forEach(relay -> relay.play(RelayMachine.Trick.FORGES, 300 * MS));
             submitJobs(world);
             world.time.runFor(250 * MS);
             world.leader().orElseThrow().kill(false);
+            world.time.runFor(3 * SECOND);
+        });
+    }
+
+    @Test
+    void withoutTheFenceARelayReplaysOldFrames() {
+        compare(Sabotage.NO_FENCE, Promise.EPOCHS, 3, World::addRelays, world -> {
+            world.relays.forEach(relay -> relay.play(RelayMachine.Trick.REPLAYS_FRAMES, SECOND));
+            submitJobs(world);
+            world.time.runFor(3 * SECOND);
+        });
+    }
+
+    /** No history shows what a node was sent and never got, so only the simulation can object. */
+    @ParameterizedTest
+    @CsvSource({"NO_GAP_CHECK, DROPS_FRAMES_WITH_ITEMS", "TRUSTED_RELAY, SPLICES"})
+    void aRelayKeepsItsRackOnAnOldPlan(Sabotage sabotage, RelayMachine.Trick trick) {
+        compareInSimulation(sabotage, Promise.FALLBACK, 3, World::addRelays, world -> {
+            world.relays.forEach(relay -> relay.play(trick, 3 * SECOND));
+            submitJobs(world);
+            world.time.runFor(3 * SECOND);
+        });
+    }
+
+    @Test
+    void withoutTheCountOfMessagesALeafKeepsOldRules() {
+        compareInSimulation(Sabotage.NO_MESSAGE_COUNT, Promise.FALLBACK, 3, world -> {}, world -> {
+            world.leader().orElseThrow().lines.forEach(line -> line.losesRules = true);
+            world.spines.get(0).kill(false);
+            world.time.runFor(3 * SECOND);
+            submitJobs(world);
+            world.time.runFor(3 * SECOND);
+        });
+    }
+
+    @Test
+    void withoutALimitToTheirPatienceAgentsFollowALeaderThatRefusesEverything() {
+        compare(Sabotage.NO_PATIENCE, Promise.FALLBACK, 3, world -> world.transfersMax = 0, world -> {
+            submitJobs(world);
+            world.time.runFor(3 * SECOND);
+        });
+    }
+
+    @Test
+    void withoutADeadlineForPlanningAgentsFollowAnOldPlan() {
+        compareInSimulation(Sabotage.NO_PLANNING_DEADLINE, Promise.FALLBACK, 3, world -> {}, world -> {
+            submitJobs(world);
+            world.leader().orElseThrow().planSlowly(2 * SECOND);
             world.time.runFor(3 * SECOND);
         });
     }
@@ -144,6 +192,13 @@ class BrokenMechanismTest {
 
     private void compare(
             Sabotage sabotage, Promise promise, int replicas, Consumer<World> setUp, Consumer<World> story) {
+        Verdict broken = compareInSimulation(sabotage, promise, replicas, setUp, story);
+        assertThat(broken.breaks(promise)).as("%s", broken).isTrue();
+    }
+
+    /** Returns what {@code foreflow check} makes of the broken run. */
+    private Verdict compareInSimulation(
+            Sabotage sabotage, Promise promise, int replicas, Consumer<World> setUp, Consumer<World> story) {
         List<Violation> seen = new ArrayList<>();
         Verdict sound = play(new World(SEED, replicas, Sabotage.NONE, seen::add), setUp, story);
         assertThat(seen).isEmpty();
@@ -151,13 +206,14 @@ class BrokenMechanismTest {
 
         Verdict broken = play(new World(SEED, replicas, sabotage, seen::add), setUp, story);
         assertThat(seen).map(violation -> violation.promise.name()).contains(promise.name());
-        assertThat(broken.breaks(promise)).as("%s", broken).isTrue();
+        return broken;
     }
 
     private Verdict play(World world, Consumer<World> setUp, Consumer<World> story) {
-        setUp.accept(world);
+
         // An overloaded controller would refuse the transfers that a story is about.
         world.transfersMax = Long.MAX_VALUE;
+        setUp.accept(world);
         world.nodes().forEach(Node::start);
         world.time.runFor(2 * SECOND);
         story.accept(world);

@@ -18,6 +18,7 @@ import io.foreflow.controller.server.Completeness;
 import io.foreflow.controller.server.Controller;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -78,6 +79,10 @@ final class ControllerMachine extends Node {
     private ReplicatedLog log;
     private MeterRegistry meters;
     private boolean wasComplete;
+    private boolean wakeScheduled;
+    private Runnable pulse;
+    private long slowSinceNanos;
+    private long slowUntilNanos;
 
     ControllerMachine(World world, int number) {
         super(world, new NodeId(NodeId.Role.CONTROLLER, number));
@@ -108,6 +113,8 @@ final class ControllerMachine extends Node {
 
     @Override
     void boot() {
+        wakeScheduled = false;
+        pulse = () -> {};
         network = life.newStrand();
         leaderLoop = life.newStrand();
         planning = life.newStrand();
@@ -179,8 +186,27 @@ final class ControllerMachine extends Node {
         network.execute(() -> controller.changeTopology(grown, plannersOf(grown)));
     }
 
-    private static Supplier<Planner> plannersOf(Topology topology) {
-        return () -> new ClusterPlanner(PlannerSettings.DEFAULT, topology);
+    /** Its planner gets nothing done, though it gives signs of life. */
+    void planSlowly(long spanNanos) {
+        slowSinceNanos = time.now() < slowUntilNanos ? slowSinceNanos : time.now();
+        slowUntilNanos = time.now() + spanNanos;
+    }
+
+    /** For how long its present planner has been slow. */
+    long slowPlanningNanos() {
+        return time.now() < slowUntilNanos ? time.now() - slowSinceNanos : 0;
+    }
+
+    private Supplier<Planner> plannersOf(Topology layout) {
+        return () -> {
+            Planner real = new ClusterPlanner(PlannerSettings.DEFAULT, layout);
+            slowSinceNanos = time.now();
+            return (Planner) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {Planner.class}, (proxy, method, arguments) -> {
+                        pulse = method.getName().equals("onProgress") ? (Runnable) arguments[0] : pulse;
+                        return method.invoke(real, arguments);
+                    });
+        };
     }
 
     /** Restarts it with a wrong list of replicas, and puts the list right after a while. */
@@ -224,7 +250,16 @@ final class ControllerMachine extends Node {
     }
 
     private void lead() {
-        controller.runLeader(log);
+        long restNanos = controller.runLeader(log);
+        if (restNanos < Controller.ROUND_NANOS && !wakeScheduled) {
+            wakeScheduled = true;
+            leaderLoop.schedule(
+                    () -> {
+                        wakeScheduled = false;
+                        lead();
+                    },
+                    restNanos);
+        }
         boolean complete = controller.completeness() == Completeness.COMPLETE;
         if (complete && !wasComplete) {
             world.promises.presentedAsComplete(controller.leadership().term(), controller.ledger());
@@ -233,7 +268,9 @@ final class ControllerMachine extends Node {
     }
 
     private void plan() {
-        if (controller.runPlanner()) {
+        if (time.now() < slowUntilNanos && world.sabotage != Sabotage.NO_PLANNING_DEADLINE) {
+            pulse.run();
+        } else if (controller.runPlanner()) {
             planning.execute(this::plan);
         }
         if (time.chance(0.02)) {

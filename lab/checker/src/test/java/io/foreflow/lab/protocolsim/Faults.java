@@ -40,6 +40,7 @@ final class Faults {
         REPLACE,
         WRONG_PEERS,
         LYING_RELAY,
+        SLOW_PLANNING,
         NEW_RACK
     }
 
@@ -106,11 +107,12 @@ final class Faults {
             case WRONG_PEERS -> mislist(controller, spanNanos);
             case LYING_RELAY -> {
                 if (node instanceof RelayMachine relay) {
-                    relay.lyingUntilNanos = time.now() + spanNanos;
+                    relay.play(any(List.of(RelayMachine.Trick.values())), spanNanos);
                 }
             }
             case NEW_RACK ->
                 world.controllers.forEach(each -> time.after(time.random.nextLong(spanNanos), each::addRack));
+            case SLOW_PLANNING -> controller.planSlowly(spanNanos);
             case FILL -> fill(controller, spanNanos);
             case WIPE, REWIND, REPLACE -> loseDisk(kind, controller, spanNanos);
         }

@@ -10,18 +10,30 @@ import java.util.function.Consumer;
 
 /** One connection from an agent or a switch to a controller. It may go through a relay. Unlike TCP, it may lose, repeat and reorder. */
 final class Line implements PeerChannel {
+    /** Something on its way to the receiver, with the session in which it was sent, if there was one. */
+    record Word(FromController message, Wiretap tap, long sentNanos) {
+        Word saying(FromController other) {
+            return new Word(other, tap, sentNanos);
+        }
+    }
+
+    final ControllerMachine server;
+
     private final ReceiverNode client;
-    private final ControllerMachine server;
     private final Life serverLife;
     private final Life.Strand shardThread;
     private final RelayMachine relay;
     private final Life relayLife;
-    FromController lastFromController = FromController.getDefaultInstance();
+    /** By its relay. */
+    Word lastFramePassedOn;
 
     /** Whether a controller's word has come through. */
     boolean worked;
 
+    boolean losesRules;
+
     private Peer peer;
+    private Wiretap tap;
     private boolean closedAtServer;
 
     /** {@code relay} is null for a direct connection. */
@@ -55,7 +67,7 @@ final class Line implements PeerChannel {
     }
 
     void hangUp() {
-        toServer(onward -> relay.hold(0, onward), this::close);
+        toServer(onward -> relay.hold(onward), this::close);
     }
 
     void relayHungUp() {
@@ -63,16 +75,8 @@ final class Line implements PeerChannel {
         resetFromRelay();
     }
 
-    /** The agent's TLS refuses it, unless agents have been made to trust their relay. */
-    void forgeToClient(FromController forged) {
-        client.world.weather.send(relay, client, () -> {
-            if (client.world.sabotage == Sabotage.TRUSTED_RELAY) {
-                client.arrived(this, server.id.index(), forged, server.time.now());
-            } else {
-                client.lost(this, server.id.index());
-                hangUp();
-            }
-        });
+    void fromRelay(Word word) {
+        client.world.weather.send(relay, client, () -> arrive(word));
     }
 
     /** The controller's TLS refuses it. */
@@ -80,8 +84,7 @@ final class Line implements PeerChannel {
         atServer(relay, this::close);
     }
 
-    @Override
-    public boolean isRelayed() {
+    boolean isRelayed() {
         return relay != null;
     }
 
@@ -91,16 +94,19 @@ final class Line implements PeerChannel {
     }
 
     @Override
-    public void send(FromController message) {
-        long sentNanos = server.time.now();
-        if (!closedAtServer) {
-            lastFromController = message;
-            toClient(() -> client.arrived(this, server.id.index(), message, sentNanos));
+    public void send(FromController honest) {
+        if (closedAtServer) {
+            return;
+        }
+        tap = honest.hasKeys() ? new Wiretap(honest.getSession(), honest.getKeys()) : tap;
+        Word word = new Word(client.world.sabotage.onControllerMessage(honest, tap), tap, server.time.now());
+        if (tap != null) {
+            tap.sent(word.message(), word.sentNanos());
+        }
+        if (!losesRules || !honest.hasRules()) {
+            toClient(() -> arrive(word), () -> relay.pass(this, word));
         }
     }
-
-    @Override
-    public void flush() {}
 
     @Override
     public void close() {
@@ -129,14 +135,18 @@ final class Line implements PeerChannel {
         });
     }
 
-    private void toClient(Runnable arrival) {
+    private void arrive(Word word) {
+        client.arrived(this, server.id.index(), word.message(), word.tap(), word.sentNanos());
+    }
+
+    private void toClient(Runnable arrival, Runnable atRelay) {
         Weather weather = client.world.weather;
         if (relay == null) {
             weather.send(server, client, arrival);
         } else {
             weather.send(server, relay, () -> {
                 if (relayLife.isAlive()) {
-                    relay.down(() -> weather.send(relay, client, arrival));
+                    relay.down(atRelay);
                 }
             });
         }
@@ -162,6 +172,6 @@ final class Line implements PeerChannel {
     }
 
     private void reset() {
-        toClient(() -> client.lost(this, server.id.index()));
+        toClient(() -> client.lost(this, server.id.index()), this::resetFromRelay);
     }
 }

@@ -41,6 +41,10 @@ final class Promises {
     private final Map<String, Epoch> heldEpochs = new HashMap<>();
     private final Map<Integer, Long> digests = new HashMap<>();
     private final Map<Long, Set<String>> givenUpInTerm = new HashMap<>();
+
+    /** By agent: since when each live transfer has awaited its acknowledgement, in the agent's present session. */
+    private final Map<String, Map<Transfer, Long>> waitingSince = new HashMap<>();
+
     private long activeTerm;
 
     Promises(Timeline time, Tally tally, Consumer<Violation> onViolation) {
@@ -63,6 +67,14 @@ final class Promises {
         if (ageNanos > FALLBACK_NANOS) {
             broken(Promise.FALLBACK, node + " is still guided " + ageNanos / MS + " ms " + since);
         }
+    }
+
+    /** 0 if none of its announcements waits. */
+    long longestWaitNanos(NodeId node) {
+        return waitingAt(node.toString()).values().stream()
+                .mapToLong(since -> time.now() - since)
+                .max()
+                .orElse(0);
     }
 
     void applied(int count, long digest) {
@@ -96,6 +108,7 @@ final class Promises {
     }
 
     void on(Event event) {
+        timeWaits(event);
         switch (event.name()) {
             case "receiver_started" ->
                 incarnations
@@ -106,12 +119,31 @@ final class Promises {
             case "leader_knows" -> elected(event);
             case "cancelled" -> cancelled((Map<?, ?>) event.get("book"), event.get("cause"));
             case "agent_silent" -> givenUpIn(event.number("term")).add("agent" + event.get("host"));
-            case "lease_began" -> givenUpIn(event.number("term")).remove(event.node());
+            case "session_began" -> givenUpIn(event.number("term")).remove(event.node());
             case "took_office" -> activeTerm = Math.max(activeTerm, event.number("term"));
             case "epoch_accepted" -> accepted(event);
             case "epoch_refused" -> tally.epochsRefused++;
             default -> {}
         }
+    }
+
+    private void timeWaits(Event event) {
+        Map<Transfer, Long> waiting = waitingAt(event.node());
+        switch (event.name()) {
+            case "receiver_started" -> waiting.clear();
+            case "announced" -> transfers(event).forEach(transfer -> waiting.put(transfer, time.now()));
+            case "acknowledged", "ended" -> transfers(event).forEach(waiting::remove);
+            case "session_began" -> {
+                tally.sessions++;
+                waiting.replaceAll((transfer, since) -> time.now());
+            }
+            case "lease_began" -> tally.leases++;
+            default -> {}
+        }
+    }
+
+    private Map<Transfer, Long> waitingAt(String node) {
+        return waitingSince.computeIfAbsent(node, first -> new HashMap<>());
     }
 
     private void acknowledged(Transfer transfer, long term) {

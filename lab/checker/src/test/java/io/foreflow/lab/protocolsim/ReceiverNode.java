@@ -10,13 +10,10 @@ import io.foreflow.protocol.Receiver;
 import io.foreflow.protocol.ReceiverIo;
 import io.foreflow.protocol.Routes;
 import io.foreflow.protocol.relay.RelayGroups;
-import io.foreflow.wire.Answer;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -32,7 +29,9 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     private Routes[] routes;
     // Seen on the wire, and so not the receiver's own word.
     private long latestWordSentNanos;
-    private final Deque<Long> unansweredReportsNanos = new ArrayDeque<>();
+    private long session;
+    private Wiretap tap;
+    private ControllerMachine guide;
 
     ReceiverNode(World world, NodeId id) {
         super(world, id);
@@ -50,7 +49,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
         routes = Stream.generate(() -> new Routes(relays().size()))
                 .limit(lines.length)
                 .toArray(Routes[]::new);
-        unansweredReportsNanos.clear();
+        tap = null;
         receiver = newReceiver(new ReceiverIo(
                 lines.length,
                 this,
@@ -74,27 +73,25 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
     /** Called whenever this node acts on a controller's guidance. */
     final void usedGuidance() {
         world.promises.guided(id, time.now() - latestWordSentNanos, "since a controller sent it anything");
-        if (!unansweredReportsNanos.isEmpty()) {
-            world.promises.guided(
-                    id, time.now() - unansweredReportsNanos.getFirst(), "after a report that is still unanswered");
+        if (tap != null) {
+            tap.forEachLack((what, sinceNanos) -> world.promises.guided(id, time.now() - sinceNanos, what));
+            world.promises.guided(id, guide.slowPlanningNanos(), "after its leader began a long round of planning");
         }
+        world.promises.guided(
+                id, world.promises.longestWaitNanos(id), "after an announcement that is not acknowledged");
     }
 
-    final void arrived(Line line, int controller, FromController message, long sentNanos) {
+    final void arrived(Line line, int controller, FromController message, Wiretap itsTap, long sentNanos) {
         loop.execute(() -> {
             if (lines[controller] != line) {
                 return;
             }
             line.worked = true;
-            if (!message.hasStanding() && !message.hasClose()) {
+            if (itsTap != null && itsTap.session == session && !message.hasStanding() && !message.hasClose()) {
                 latestWordSentNanos = Math.max(latestWordSentNanos, sentNanos);
-            }
-            if (message.hasResume()) {
-                unansweredReportsNanos.clear();
-            } else if (message.getAnswer() == Answer.ACKNOWLEDGED) {
-                unansweredReportsNanos.pollFirst();
-            } else if (message.getAnswer() == Answer.REFUSED) {
-                unansweredReportsNanos.pollLast();
+                guide = line.server;
+                tap = itsTap;
+                tap.arrived(message);
             }
             receiver.received(controller, message, time.now());
         });
@@ -116,8 +113,9 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
 
     @Override
     public final void send(int controller, ToController message) {
+        session = message.hasHello() ? session : message.getSession();
         if (message.hasReport()) {
-            unansweredReportsNanos.addLast(time.now());
+            tap.reportSent(time.now());
         }
         if (lines[controller] != null) {
             lines[controller].toController(world.sabotage.onReceiverMessage(message));

@@ -1,23 +1,40 @@
 package io.foreflow.lab.protocolsim;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.protocol.Protocol;
-import io.foreflow.protocol.relay.RackRelay;
-import io.foreflow.wire.Answer;
-import io.foreflow.wire.FromController;
+import io.foreflow.protocol.feed.Stamp;
+import io.foreflow.wire.Excerpt;
+import io.foreflow.wire.FeedFrame;
 import io.foreflow.wire.ToController;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A rack's relay. It holds messages as the product's does, and may lie. What it carries is sealed by TLS, so whatever it
- * makes up, or takes from another connection, breaks the {@link Line} that it is put on.
+ * A rack's relay. It holds messages as the product's does, and may lie. It can do as it likes with the feed's frames. All else is inside
+ * TLS, so whatever it takes from another connection breaks the {@link Line} that it is put on.
  */
 final class RelayMachine extends Node {
+    enum Trick {
+        /** It acknowledges reports in the leader's place, and mixes up connections. */
+        FORGES,
+        DROPS_FRAMES,
+        /** It tells them from bare renewals by their length. */
+        DROPS_FRAMES_WITH_ITEMS,
+        /** It passes on frames, and nothing of the agent's own connection. */
+        DROPS_MESSAGES,
+        DELAYS_FRAMES,
+        REPLAYS_FRAMES,
+        /** It puts each new stamp on the last excerpt that it passed on. */
+        SPLICES
+    }
+
+    private static final long HOLD_MAX_NANOS = 5 * Timeline.MS;
+
     final List<Line> lines = new ArrayList<>();
-    long lyingUntilNanos;
+
     private final List<Runnable> held = new ArrayList<>();
     private Life.Strand loop;
+    private Trick trick;
+    private long lyingUntilNanos;
 
     RelayMachine(World world, int host) {
         super(world, new NodeId(NodeId.Role.RELAY, host));
@@ -37,17 +54,31 @@ final class RelayMachine extends Node {
         lines.clear();
     }
 
-    void up(Line line, ToController message, Runnable onward) {
-        if (time.now() < lyingUntilNanos && lie(line, message)) {
-            return;
-        }
-        hold(Protocol.isUrgent(message) ? RackRelay.URGENT_HOLD_NANOS : RackRelay.ROUTINE_HOLD_NANOS, onward);
+    void play(Trick next, long spanNanos) {
+        trick = next;
+        lyingUntilNanos = time.now() + spanNanos;
     }
 
-    void hold(long holdNanos, Runnable onward) {
+    void up(Line line, ToController message, Runnable onward) {
+        if (time.now() >= lyingUntilNanos || trick != Trick.FORGES || !forge(line, message)) {
+            hold(onward);
+        }
+    }
+
+    void pass(Line line, Line.Word word) {
+        if (time.now() < lyingUntilNanos && tamper(line, word)) {
+            return;
+        }
+        if (word.message().hasFrame()) {
+            line.lastFramePassedOn = word;
+        }
+        line.fromRelay(word);
+    }
+
+    void hold(Runnable onward) {
         loop.execute(() -> {
             held.add(onward);
-            loop.schedule(this::flush, holdNanos);
+            loop.schedule(this::flush, time.random.nextLong(HOLD_MAX_NANOS));
         });
     }
 
@@ -61,15 +92,50 @@ final class RelayMachine extends Node {
     }
 
     /** Returns whether the message goes no further. */
-    private boolean lie(Line line, ToController message) {
+    private boolean tamper(Line line, Line.Word word) {
         world.tally.lies++;
-        if (message.hasReport()) {
-            // It answers in the leader's place.
-            FromController last = line.lastFromController;
-            line.forgeToClient(last.toBuilder()
-                    .setIndex(last.getIndex() + 1)
-                    .setAnswer(Answer.ACKNOWLEDGED)
-                    .build());
+        if (!word.message().hasFrame()) {
+            return trick == Trick.DROPS_MESSAGES;
+        }
+        FeedFrame frame = word.message().getFrame();
+        return switch (trick) {
+            case FORGES, DROPS_MESSAGES -> false;
+            case DROPS_FRAMES -> true;
+            case DROPS_FRAMES_WITH_ITEMS -> word.tap().excerptOf(frame).getItemsCount() > 0;
+            case DELAYS_FRAMES -> {
+                later(() -> line.fromRelay(word));
+                yield true;
+            }
+            case REPLAYS_FRAMES -> {
+                later(() -> line.fromRelay(word));
+                yield false;
+            }
+            case SPLICES -> {
+                restamp(line, word.tap().stampOf(frame).orElseThrow());
+                yield true;
+            }
+        };
+    }
+
+    private void later(Runnable action) {
+        loop.schedule(action, time.between(Timeline.MS, Faults.SPAN_MAX_NANOS));
+    }
+
+    private void restamp(Line line, Stamp stamp) {
+        Line.Word last = line.lastFramePassedOn;
+        if (last != null) {
+            Excerpt excerpt = last.tap().excerptOf(last.message().getFrame());
+            line.fromRelay(last.saying(last.tap().forge(stamp, excerpt, world.sabotage == Sabotage.TRUSTED_RELAY)));
+        }
+    }
+
+    /** Returns whether the message goes no further. */
+    private boolean forge(Line line, ToController message) {
+        world.tally.lies++;
+        Line.Word last = line.lastFramePassedOn;
+        if (message.hasReport() && last != null) {
+            Stamp stamp = last.tap().stampOf(last.message().getFrame()).orElseThrow();
+            restamp(line, new Stamp(stamp.nonce(), stamp.messages(), last.tap().countReports()));
             return true;
         }
         if (world.sabotage != Sabotage.TRUSTED_RELAY && time.chance(0.2)) {

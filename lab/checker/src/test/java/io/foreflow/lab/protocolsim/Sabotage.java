@@ -7,6 +7,9 @@ import io.foreflow.controller.raft.logic.Positions;
 import io.foreflow.controller.raft.logic.ReplicaLogic;
 import io.foreflow.controller.raft.logic.StoredState;
 import io.foreflow.protocol.Safeguards;
+import io.foreflow.protocol.feed.Stamp;
+import io.foreflow.wire.Excerpt;
+import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.replica.PeerMessage;
 import java.nio.ByteBuffer;
@@ -31,8 +34,16 @@ enum Sabotage {
     NO_ROLL_CALL,
     /** Epochs are not compared, and a leader renews leases without asking its quorum. */
     NO_FENCE,
-    /** TLS ends at the relay, so an agent cannot tell its word from the leader's. */
+    /** Relays have the keys of stamps, so an agent cannot tell its word from the leader's. */
     TRUSTED_RELAY,
+    /** Every excerpt passes for a snapshot, so an agent cannot tell that it has missed one. */
+    NO_GAP_CHECK,
+    /** A stamp does not say how many messages went before it. */
+    NO_MESSAGE_COUNT,
+    /** An agent follows a leader that renews its lease, however long its announcements wait. */
+    NO_PATIENCE,
+    /** A planner that gives signs of life passes for one that keeps up. */
+    NO_PLANNING_DEADLINE,
     /** Chunks are numbered as they arrive. */
     NO_REORDERING,
     NO_LEASE;
@@ -45,7 +56,8 @@ enum Sabotage {
         Safeguards standard = Safeguards.STANDARD;
         return new Safeguards(
                 this == NO_FENCE ? (offered, held) -> true : standard.fence(),
-                this == NO_LEASE ? 1000 * Timeline.SECOND : standard.leaseNanos());
+                this == NO_LEASE ? 1000 * Timeline.SECOND : standard.leaseNanos(),
+                this == NO_LEASE || this == NO_PATIENCE ? 1000 * Timeline.SECOND : standard.patienceNanos());
     }
 
     StoredState onRecovery(StoredState stored) {
@@ -91,6 +103,17 @@ enum Sabotage {
             trusting.getJoinBuilder().clearAcknowledgedEnd();
         }
         return trusting.build();
+    }
+
+    FromController onControllerMessage(FromController message, Wiretap tap) {
+        if (!message.hasFrame() || (this != NO_GAP_CHECK && this != NO_MESSAGE_COUNT)) {
+            return message;
+        }
+        Stamp stamp = tap.stampOf(message.getFrame()).orElseThrow();
+        Excerpt excerpt = tap.excerptOf(message.getFrame());
+        return this == NO_GAP_CHECK
+                ? tap.forge(stamp, excerpt.toBuilder().clearStart().build(), true)
+                : tap.forge(new Stamp(stamp.nonce(), 0, stamp.acknowledged()), excerpt, true);
     }
 
     /** For the packets that reach one agent. */

@@ -7,6 +7,8 @@ final class Tally {
     long steps;
     long faults;
     long terms;
+    long sessions;
+    long leases;
     long restores;
     long lies;
     long topologyChanges;
@@ -25,6 +27,8 @@ final class Tally {
         steps += other.steps;
         faults += other.faults;
         terms += other.terms;
+        sessions += other.sessions;
+        leases += other.leases;
         restores += other.restores;
         lies += other.lies;
         topologyChanges += other.topologyChanges;
@@ -44,12 +48,14 @@ final class Tally {
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%,d steps, %,d faults, %,d leaders, %,d changes of a leader's topology, %,d snapshots restored, %,d wrong lists refused, %,d replacements, %,d superseded processes stopped, %,d messages through lying relays, %,d transfers acknowledged, %,d epochs"
+                "%,d steps, %,d faults, %,d leaders, %,d leases in %,d sessions, %,d changes of a leader's topology, %,d snapshots restored, %,d wrong lists refused, %,d replacements, %,d superseded processes stopped, %,d messages through lying relays, %,d transfers acknowledged, %,d epochs"
                         + " refused, %,d packets steered and %,d ruled, %,d blocks verified; guidance was at most %d ms"
                         + " old, and placement resumed within %d ms of a leader's loss",
                 steps,
                 faults,
                 terms,
+                leases,
+                sessions,
                 topologyChanges,
                 restores,
                 startsRefused,

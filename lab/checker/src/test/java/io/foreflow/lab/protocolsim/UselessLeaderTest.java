@@ -234,7 +234,8 @@ class UselessLeaderTest {
         begin(3);
         AgentMachine far = world.agents.get(0);
 
-        world.weather.cast(new Spell((from, to) -> from == leader && to == far, 0, 0, 1, 900 * MS), 2 * TROUBLE_NANOS);
+        world.weather.cast(
+                new Spell((from, to) -> from == leader && to == far, 0, 0, 1, 160 * MS, 900 * MS), 2 * TROUBLE_NANOS);
         world.time.runFor(TROUBLE_NANOS);
 
         assertThat(far.receiver.isLeased(world.time.now())).isFalse();

@@ -11,7 +11,17 @@ import java.util.function.BiPredicate;
 /** The network. In calm weather it delivers each pair's messages once and in order. */
 final class Weather {
     /** Afflicts the messages between some pairs of nodes. A message that is delayed is overtaken by later ones. */
-    record Spell(BiPredicate<Node, Node> hits, double loss, double repetition, double delay, long delayMaxNanos) {
+    record Spell(
+            BiPredicate<Node, Node> hits,
+            double loss,
+            double repetition,
+            double delay,
+            long delayMinNanos,
+            long delayMaxNanos) {
+        Spell(BiPredicate<Node, Node> hits, double loss, double repetition, double delay, long delayMaxNanos) {
+            this(hits, loss, repetition, delay, MS, delayMaxNanos);
+        }
+
         static Spell cut(BiPredicate<Node, Node> hits) {
             return new Spell(hits, 1, 0, 0, 0);
         }
@@ -50,10 +60,10 @@ final class Weather {
                 return;
             }
             if (time.chance(spell.repetition())) {
-                time.after(delayNanos + time.between(MS, spell.delayMaxNanos()), arrival);
+                time.after(delayNanos + time.between(spell.delayMinNanos(), spell.delayMaxNanos()), arrival);
             }
             if (time.chance(spell.delay())) {
-                delayNanos += time.between(MS, spell.delayMaxNanos());
+                delayNanos += time.between(spell.delayMinNanos(), spell.delayMaxNanos());
             }
         }
         time.after(delayNanos, arrival);

@@ -1,21 +1,27 @@
 package io.foreflow.lab.harness.storm;
 
+import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.SequenceTable;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Transfers;
 import java.util.OptionalLong;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One played host's live transfers, of storms and of the night alike, and when each was first placed and acknowledged. A
- * transfer is placed while it has an assignment of the present lease, with a path that its leaf had a rule for.
+ * transfer is placed while a plan applies, and gives it a path that its leaf had a rule for.
  */
 final class LiveTransfers {
     /** Whether this host's leaf would send a packet with a label along a chosen path. */
     interface Leaf {
         boolean routes(int destination, int label);
+    }
+
+    /** The paths of the plan that applies. */
+    interface Plan {
+        int labelOf(int destination, long sequence);
     }
 
     // A row's words. The first is: tag (32 bits), destination (16), flags (8), label (8).
@@ -25,13 +31,13 @@ final class LiveTransfers {
 
     private static final long LABEL = 0xff;
     private static final long LIVE = 1 << 8;
-    private static final long ASSIGNED = 1 << 9;
     private static final long PLACED = 1 << 10;
     private static final long ONCE_PLACED = 1 << 11;
 
     private final Reports reports;
     private final Leaf leaf;
     private final SequenceTable rows = new SequenceTable(3);
+    private @Nullable Plan plan;
     private long nextSequence;
     private long acknowledgedEnd;
     /** Every live transfer below this is placed. */
@@ -43,12 +49,13 @@ final class LiveTransfers {
     }
 
     /** Numbers the batch's rows and returns the first number. Each row keeps a tag for its owner. */
-    long announce(Transfers batch, IntUnaryOperator tagOfRow) {
+    long announce(Transfers batch, IntUnaryOperator tagOfRow, long nowNanos) {
         long first = nextSequence;
         for (int row = 0; row < batch.getSizeBytesCount(); row++) {
             rows.add(
-                    nextSequence++,
+                    nextSequence,
                     (long) tagOfRow.applyAsInt(row) << 32 | (long) batch.getDestination(row) << 16 | LIVE);
+            tryPath(nextSequence++, nowNanos);
         }
         reports.announce(batch.toBuilder().setFirstSequence(first).build());
         return first;
@@ -69,29 +76,26 @@ final class LiveTransfers {
         }
     }
 
-    void assigned(Assignments assignments, long nowNanos) {
-        for (int row = 0; row < assignments.getLabelCount(); row++) {
-            long sequence = assignments.getFirstSequence() + row;
-            long state = state(sequence);
-            if (state != 0) {
-                rows.set(sequence, STATE, (state & ~(LABEL | PLACED)) | ASSIGNED | assignments.getLabel(row));
-                tryPath(sequence, nowNanos);
-            }
-        }
+    /** Gives every live transfer its path anew. */
+    void follow(Plan next, long nowNanos) {
+        lapsed();
+        plan = next;
+        rulesInstalled(nowNanos);
     }
 
-    /** Assignments that came before their rules count from now. */
+    /** Paths that were known before their rules count from now. */
     void rulesInstalled(long nowNanos) {
         for (long sequence = placedEnd; sequence < nextSequence; sequence++) {
-            if ((state(sequence) & (ASSIGNED | PLACED)) == ASSIGNED) {
+            if ((state(sequence) & (LIVE | PLACED)) == LIVE) {
                 tryPath(sequence, nowNanos);
             }
         }
     }
 
     void lapsed() {
+        plan = null;
         rows.forEach(sequence -> {
-            rows.set(sequence, STATE, state(sequence) & ~(ASSIGNED | PLACED));
+            rows.set(sequence, STATE, state(sequence) & ~PLACED);
             placedEnd = Math.min(placedEnd, sequence);
         });
     }
@@ -141,14 +145,14 @@ final class LiveTransfers {
     }
 
     private void tryPath(long sequence, long nowNanos) {
-        if (!leaf.routes(destination(sequence), label(sequence))) {
-            placedEnd = Math.min(placedEnd, sequence);
+        int label = plan == null ? Steering.HASHED : plan.labelOf(destination(sequence), sequence);
+        if (plan == null || !leaf.routes(destination(sequence), label)) {
             return;
         }
         if ((state(sequence) & ONCE_PLACED) == 0) {
             rows.set(sequence, PLACED_NANOS, nowNanos);
         }
-        rows.set(sequence, STATE, state(sequence) | PLACED | ONCE_PLACED);
+        rows.set(sequence, STATE, (state(sequence) & ~LABEL) | label | PLACED | ONCE_PLACED);
     }
 
     private long state(long sequence) {

@@ -1,7 +1,8 @@
 package io.foreflow.lab.harness.storm;
 
-import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.plan.Labels;
 import io.foreflow.protocol.AgentClient;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
@@ -9,6 +10,7 @@ import io.foreflow.wire.Demand;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
+import io.foreflow.wire.StandingPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,6 +33,7 @@ final class LoadAgent implements Guidance {
     private static final long COMPLETION_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final int host;
+    private final Topology topology;
     private final AgentClient client;
     private final LiveTransfers transfers;
     private final Outages outages = new Outages();
@@ -38,11 +41,15 @@ final class LoadAgent implements Guidance {
     private final List<Step> steps = new ArrayList<>();
     private @Nullable NightHost night;
     private int malformed;
+
+    /** The last of this session. */
+    private @Nullable StandingPlan plan;
     /** The transfers below this were announced before the present lease. */
     private long resumedSequence = NO_LEASE;
 
-    LoadAgent(int host, AgentClient client, LiveTransfers.Leaf leaf) {
+    LoadAgent(int host, Topology topology, AgentClient client, LiveTransfers.Leaf leaf) {
         this.host = host;
+        this.topology = topology;
         this.client = client;
         this.transfers = new LiveTransfers(client, leaf);
     }
@@ -88,6 +95,7 @@ final class LoadAgent implements Guidance {
 
     boolean isSettled() {
         return client.status().session().leased()
+                && plan != null
                 && !outages.isOngoing()
                 && live.stream().allMatch(StormShare::isAnswered);
     }
@@ -110,25 +118,36 @@ final class LoadAgent implements Guidance {
         if (night != null) {
             night.resumed(nowNanos);
         }
+        plan = null;
+        restored(nowNanos);
+    }
+
+    @Override
+    public void restored(long nowNanos) {
         resumedSequence = transfers.nextSequence();
-        notePlacement(nowNanos);
+        if (plan != null) {
+            follow(plan, true, nowNanos);
+        }
     }
 
     @Override
     public void advised(Advice advice, long nowNanos) {
+        if (advice.hasPlan()) {
+            StandingPlan next = advice.getPlan();
+            if (resumedSequence != NO_LEASE) {
+                follow(next, plan == null || !haveSamePaths(plan, next), nowNanos);
+            }
+            plan = next;
+        }
         if (night != null) {
             night.advised(advice, nowNanos);
         }
     }
 
+    /** No played transfer starts, so the leader has no reason to choose again for one. */
     @Override
     public void assigned(Assignments assignments, long nowNanos) {
-        if (!isWellFormed(assignments)) {
-            malformed++;
-            return;
-        }
-        transfers.assigned(assignments, nowNanos);
-        notePlacement(nowNanos);
+        malformed++;
     }
 
     @Override
@@ -148,7 +167,10 @@ final class LoadAgent implements Guidance {
 
     /** Later transfers do not count, or a host that never stops announcing might never have recovered. */
     private void notePlacement(long nowNanos) {
-        if (outages.isOngoing() && resumedSequence != NO_LEASE && transfers.arePlacedBelow(resumedSequence)) {
+        if (outages.isOngoing()
+                && resumedSequence != NO_LEASE
+                && plan != null
+                && transfers.arePlacedBelow(resumedSequence)) {
             outages.recovered(nowNanos);
         }
     }
@@ -208,18 +230,22 @@ final class LoadAgent implements Guidance {
         }
     }
 
-    /** Paths are judged apart, against the leaf's table. */
-    private static boolean isWellFormed(Assignments assignments) {
-        int rows = assignments.getLabelCount();
-        boolean valid = assignments.getPriorityCount() == rows
-                && assignments.getRankCount() == rows
-                && assignments.getRateCapBytesPerSecondCount() == rows;
-        for (int row = 0; valid && row < rows; row++) {
-            valid = Integer.compareUnsigned(assignments.getLabel(row), 255) <= 0
-                    && Integer.compareUnsigned(assignments.getPriority(row), Steering.CLASSES) < 0
-                    && assignments.getRank(row) >= 0
-                    && assignments.getRateCapBytesPerSecond(row) >= 0;
+    private void follow(StandingPlan next, boolean withNewPaths, long nowNanos) {
+        if (withNewPaths) {
+            int rack = topology.rackOf(host);
+            transfers.follow(
+                    (destination, sequence) -> Labels.of(next, rack, topology.rackOf(destination), host, sequence),
+                    nowNanos);
         }
-        return valid;
+        if (night != null) {
+            night.follow(next, nowNanos);
+        }
+        notePlacement(nowNanos);
+    }
+
+    private static boolean haveSamePaths(StandingPlan one, StandingPlan other) {
+        return one.getSpines() == other.getSpines()
+                && one.getUpWeightList().equals(other.getUpWeightList())
+                && one.getDownWeightList().equals(other.getDownWeightList());
     }
 }

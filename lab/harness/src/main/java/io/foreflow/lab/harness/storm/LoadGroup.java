@@ -77,7 +77,7 @@ final class LoadGroup {
                 ControllerAccess access = accessOf(new NodeId(Role.AGENT, host))
                         .from(topology.hosts().get(host), relays);
                 AgentClient client = new AgentClient(loop, access, host, History.NONE, noMeters);
-                LoadAgent agent = new LoadAgent(host, client, paths);
+                LoadAgent agent = new LoadAgent(host, topology, client, paths);
                 loop.execute(() -> leaf.agents.add(agent));
                 agents.add(agent);
                 agent.start();

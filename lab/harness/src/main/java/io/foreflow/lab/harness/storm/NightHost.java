@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /**
  * Plays one host's part in a night, knowing of the controller only what an agent's scheduler does. It tells of reducers that
  * start here, and acts on other hosts' reducers only once it has heard of them. Large blocks are then announced, and placed by
- * their assignments. Small blocks keep to hashed routing, and are paced by the standing plan's row for their shuffle.
+ * the plan's paths. Small blocks keep to hashed routing, and are paced by the standing plan's row for their shuffle.
  */
 final class NightHost {
     /** As an agent does, it tells a new leader only of reducers that are younger than this. */
@@ -79,9 +79,7 @@ final class NightHost {
     }
 
     void advised(Advice advice, long nowNanos) {
-        if (advice.hasPlan()) {
-            follow(advice.getPlan(), nowNanos);
-        }
+
         IntArrayList large = new IntArrayList();
         for (int i = 0; i < advice.getReducersCount(); i++) {
             int reducer = night.numberOf(advice.getReducers(i), score.nightNanos(nowNanos));
@@ -97,7 +95,7 @@ final class NightHost {
             }
         }
         if (!large.isEmpty()) {
-            announce(large);
+            announce(large, nowNanos);
         }
     }
 
@@ -145,7 +143,8 @@ final class NightHost {
         startedHere.removeIf(reducer -> score.ageNanos(reducer, nowNanos) >= REPEAT_NANOS);
     }
 
-    private void follow(StandingPlan plan, long nowNanos) {
+    /** Only under a lease. */
+    void follow(StandingPlan plan, long nowNanos) {
         held.stream()
                 .forEach(shuffle -> planned.set(
                         shuffle,
@@ -161,7 +160,7 @@ final class NightHost {
         return paced;
     }
 
-    private void announce(IntArrayList reducers) {
+    private void announce(IntArrayList reducers, long nowNanos) {
         Transfers.Builder batch = Transfers.newBuilder();
         long sequence = transfers.nextSequence();
         for (int row = 0; row < reducers.size(); row++) {
@@ -179,7 +178,7 @@ final class NightHost {
             long endMillis = TimeUnit.NANOSECONDS.toMillis(start.dueNanos() + random.nextLong(start.runNanos()));
             endings.enqueue(endMillis << 32 | (sequence + row));
         }
-        transfers.announce(batch.build(), reducers::getInt);
+        transfers.announce(batch.build(), reducers::getInt, nowNanos);
     }
 
     private void retire(long sequence, Endings.Builder ended) {

@@ -57,7 +57,7 @@ final class StormShare {
 
     /** Takes the outputs in their order. */
     void announce(Storm.Output output, long wasDueNanos, long nowNanos) {
-        long sequence = transfers.announce(output.transfers(), row -> 0);
+        long sequence = transfers.announce(output.transfers(), row -> 0, nowNanos);
         for (int row = 0; row < output.transfers().getSizeBytesCount(); row++, announced++) {
             sequences[announced] = sequence + row;
             dueNanos[announced] = wasDueNanos;

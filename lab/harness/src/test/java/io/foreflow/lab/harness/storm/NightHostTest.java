@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.lab.harness.storm.NightScore.Milestone;
 import io.foreflow.wire.Advice;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
@@ -67,11 +66,11 @@ class NightHostTest {
                     .addKey(night.message(reducer).getShuffle())
                     .addRank(0)
                     .addPriority(0);
-            played.advised(Advice.newBuilder().setPlan(plan).build(), after(reducer, afterMillis));
+            played.follow(plan.build(), after(reducer, afterMillis));
         }
 
-        void isAnswered(int assignedMillis, int acknowledgedMillis) {
-            transfers.assigned(Assignments.newBuilder().addLabel(ROUTED).build(), after(large, assignedMillis));
+        void isAnswered(int plannedMillis, int acknowledgedMillis) {
+            transfers.follow((destination, sequence) -> ROUTED, after(large, plannedMillis));
             transfers.acknowledgedBelow(1, after(large, acknowledgedMillis));
         }
     }

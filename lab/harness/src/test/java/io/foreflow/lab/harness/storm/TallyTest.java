@@ -3,10 +3,10 @@ package io.foreflow.lab.harness.storm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.lab.emulator.switches.RuleTable;
 import io.foreflow.protocol.BatchWriter;
-import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
 import java.util.List;
@@ -33,9 +33,9 @@ class TallyTest {
 
     @Test
     void latencyRunsFromWhenItWasDueToTheLaterAnswer() {
-        transfers.assigned(labels(1, 1), 12 * MS);
+        transfers.follow(labels(1, 1), 12 * MS);
         transfers.acknowledgedBelow(3, 15 * MS);
-        transfers.assigned(labels(1, 1, 1), 40 * MS);
+        transfers.follow(labels(1, 1, 1), 40 * MS);
 
         Latency latency = outcome().delays().latencyTo(Delays.Stage.ANSWERED);
         assertThat(latency.p50()).isBetween(5.0, 5.01);
@@ -44,7 +44,7 @@ class TallyTest {
 
     @Test
     void aPathWithoutARuleAndAMissingAnswerAreNotCounted() {
-        transfers.assigned(labels(1, 2), 12 * MS);
+        transfers.follow(labels(1, 2), 12 * MS);
         transfers.acknowledgedBelow(2, 15 * MS);
 
         assertThat(outcome().assigned()).isEqualTo(1);
@@ -52,8 +52,8 @@ class TallyTest {
     }
 
     @Test
-    void aLapseVoidsAssignments() {
-        transfers.assigned(labels(1, 1, 1), 12 * MS);
+    void nothingIsPlacedDuringALapse() {
+        transfers.follow(labels(1, 1, 1), 12 * MS);
         transfers.lapsed();
 
         assertThat(outcome().liveAssigned()).isZero();
@@ -82,7 +82,7 @@ class TallyTest {
 
     @Test
     void allOnOneSpineIsFourTimesTheBest() {
-        transfers.assigned(labels(1, 1, 1), 12 * MS);
+        transfers.follow(labels(1, 1, 1), 12 * MS);
 
         assertThat(Tally.imbalance(outcome().placedBytes(), 4)).isEqualTo(4);
     }
@@ -93,8 +93,9 @@ class TallyTest {
         return tally.outcome();
     }
 
-    private static Assignments labels(Integer... labels) {
-        return Assignments.newBuilder().addAllLabel(List.of(labels)).build();
+    /** The transfers beyond these get no path. */
+    private static LiveTransfers.Plan labels(int... labels) {
+        return (destination, sequence) -> sequence < labels.length ? labels[(int) sequence] : Steering.HASHED;
     }
 
     private static Storm.Output threeTransfers() {

@@ -1,4 +1,4 @@
-package io.foreflow.controller.server;
+package io.foreflow.common.net;
 
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -9,21 +9,21 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
 
 /**
- * Computes receivers' TLS handshakes away from the shards. One takes milliseconds, so a rack's worth at once would cost
- * the leases that its shard also serves.
+ * Computes TLS handshakes away from the event loops. One takes milliseconds, so a rack's worth at once would cost
+ * the leases that its loop also serves.
  *
  * <p>The newest goes first. When thousands arrive together, taking them in order would finish each just after its
  * receiver had given up.
  */
-final class Handshakes implements AutoCloseable {
+public final class Handshakes implements AutoCloseable {
     private final BlockingDeque<Runnable> waiting = new LinkedBlockingDeque<>();
     private final ExecutorService threads;
 
-    Handshakes(int threadCount) {
+    public Handshakes(int threadCount) {
         threads = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory("handshakes", true));
     }
 
-    Executor of(Channel channel) {
+    public Executor of(Channel channel) {
         return step -> {
             waiting.push(() -> {
                 if (channel.isActive()) {

@@ -1,0 +1,55 @@
+package io.foreflow.controller.feed;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.protocol.feed.ExcerptCipher;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Sends one shard's frames. A beat encodes and encrypts at most three excerpts, and each receiver adds only its stamp. One that
+ * has nothing new to hear gets no frame.
+ */
+public final class Beats {
+    /** An excerpt as all its receivers get it. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Shared(long sequence, ByteString encrypted, byte[] digest) {}
+
+    private final Feed feed;
+    private final long term;
+    private final LongSupplier sequences;
+    private final ExcerptCipher cipher;
+    private long position;
+
+    /** {@code sequences} gives the sequence of a new epoch at each call. */
+    public Beats(Feed feed, long term, LongSupplier sequences) {
+        this.feed = feed;
+        this.term = term;
+        this.sequences = sequences;
+        this.cipher = new ExcerptCipher(feed.key());
+    }
+
+    public void beat(List<Subscriber> subscribers) {
+        long end = feed.endOfBeat(position);
+        send(subscribers, Subscriber.Need.LATEST, position, end);
+        send(subscribers, Subscriber.Need.NOTHING, 0, 0);
+        send(subscribers, Subscriber.Need.SNAPSHOT, 0, end);
+        position = end;
+    }
+
+    private void send(List<Subscriber> subscribers, Subscriber.Need need, long start, long end) {
+        Shared shared = null;
+        for (Subscriber subscriber : subscribers) {
+            if (subscriber.need() == need && (start < end || subscriber.isOwedAStamp())) {
+                shared = shared == null ? encode(start, end) : shared;
+                subscriber.send(shared);
+            }
+        }
+    }
+
+    private Shared encode(long start, long end) {
+        long sequence = sequences.getAsLong();
+        ByteString encrypted = cipher.encrypt(
+                feed.excerpt(start, end).setTerm(term).setSequence(sequence).build());
+        return new Shared(sequence, encrypted, cipher.digest(encrypted));
+    }
+}

@@ -1,0 +1,84 @@
+package io.foreflow.controller.feed;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.protocol.feed.Seal;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Excerpt;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader tells all agents in one term: plans, and news of reducers, numbered from 0. Each is written here once, however
+ * many agents there are. It keeps the newest plan and the latest news, which together are a snapshot. Safe from any thread.
+ */
+public final class Feed {
+    /** Agents tell a new leader of their reducers as they join it, and those that join later must hear of them too. */
+    private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** About 40,000 reducers. A reducer that an agent never hears of is served without being predicted. */
+    private static final int KEPT_MAX_BYTES = 1 << 20;
+
+    /** Every rack gets these bytes, so a flood of news is spread over several beats, and holds up no renewal. */
+    private static final int BEAT_MAX_BYTES = 16 << 10;
+
+    private record Item(long number, Advice advice, long atNanos) {}
+
+    private final ByteString key = Seal.newKey();
+
+    // Guarded by this.
+    private final NavigableMap<Long, Item> news = new TreeMap<>();
+    private @Nullable Item plan;
+    private long newsBytes;
+    private long end;
+
+    /** Of its excerpts' cipher. */
+    public ByteString key() {
+        return key;
+    }
+
+    /** An item is a whole plan, or else news. */
+    public synchronized void append(Advice advice, long nowNanos) {
+        Item item = new Item(end++, advice, nowNanos);
+        while (!news.isEmpty()
+                && (newsBytes > KEPT_MAX_BYTES
+                        || nowNanos - news.firstEntry().getValue().atNanos() > KEPT_NANOS)) {
+            newsBytes -= news.pollFirstEntry().getValue().advice().getSerializedSize();
+        }
+        if (advice.hasPlan()) {
+            plan = item;
+        } else {
+            news.put(item.number(), item);
+            newsBytes += advice.getSerializedSize();
+        }
+    }
+
+    /** Where the beat ends that starts here. */
+    synchronized long endOfBeat(long start) {
+        int bytes = 0;
+        for (Item item : news.tailMap(start).values()) {
+            if (bytes >= BEAT_MAX_BYTES) {
+                return item.number();
+            }
+            bytes += item.advice().getSerializedSize();
+        }
+        return end;
+    }
+
+    /** The news comes as one item. A plan never waits behind news, so it may be from beyond the excerpt's end. */
+    synchronized Excerpt.Builder excerpt(long start, long excerptEnd) {
+        Excerpt.Builder excerpt = Excerpt.newBuilder().setStart(start).setEnd(excerptEnd);
+        if (start < excerptEnd && plan != null && plan.number() >= start) {
+            excerpt.addItems(plan.advice());
+        }
+        Collection<Item> items = news.subMap(start, excerptEnd).values();
+        if (!items.isEmpty()) {
+            Advice.Builder merged = Advice.newBuilder();
+            items.forEach(item -> merged.mergeFrom(item.advice()));
+            excerpt.addItems(merged);
+        }
+        return excerpt;
+    }
+}

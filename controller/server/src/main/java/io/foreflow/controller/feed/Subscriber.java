@@ -1,0 +1,117 @@
+package io.foreflow.controller.feed;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.protocol.feed.Seal;
+import io.foreflow.protocol.feed.Stamp;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What one session is owed by the next beat: a renewal, acknowledgements, and its part of the feed. Its shard owns it. */
+public final class Subscriber {
+    /** More than a receiver sends within one lease. */
+    private static final int REMEMBERED_NONCES = 16;
+
+    /** Where its frames go. */
+    public interface Outlet {
+        void feed(ByteString excerpt, byte[] stamp);
+    }
+
+    /** Which of a beat's excerpts it gets. */
+    enum Need {
+        /** As a switch has, and an agent until its session is resumed. */
+        NOTHING,
+        SNAPSHOT,
+        LATEST
+    }
+
+    private final Outlet outlet;
+    private final ByteString key = Seal.newKey();
+    private final Seal seal = new Seal(key);
+
+    /** For each of the latest nonces, the first round whose quorum was asked after it had arrived. */
+    private final long[] rounds = new long[REMEMBERED_NONCES];
+
+    private final AtomicInteger acknowledged = new AtomicInteger();
+
+    private Need need = Need.NOTHING;
+    private long lastNonce;
+    private long confirmedNonce;
+    private long messages;
+    private long snapshotSequence;
+    private int stampedAcknowledged;
+    private boolean owed;
+
+    public Subscriber(Outlet outlet) {
+        this.outlet = outlet;
+    }
+
+    /** Of its stamps' seal. */
+    public ByteString key() {
+        return key;
+    }
+
+    /** A receiver that has no lease gets a frame even if nothing is renewed, so that it can tell a slow leader from a bad relay. */
+    public void asked(long round, boolean leased) {
+        rounds[(int) (++lastNonce % REMEMBERED_NONCES)] = round;
+        owed |= !leased;
+    }
+
+    public long lastNonce() {
+        return lastNonce;
+    }
+
+    /** Returns whether a quorum's answer to this round renews the lease. */
+    public boolean confirm(long round) {
+        for (long nonce = lastNonce; nonce > Math.max(confirmedNonce, lastNonce - REMEMBERED_NONCES); nonce--) {
+            if (rounds[(int) (nonce % REMEMBERED_NONCES)] <= round) {
+                confirmedNonce = nonce;
+                owed = true;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the index of a message that is about to be sent in the session. The first must hold the keys. */
+    public long nextMessage() {
+        return messages++;
+    }
+
+    public boolean hasKeys() {
+        return messages > 0;
+    }
+
+    /** One more of its reports is committed. Safe from any thread. */
+    public void acknowledge() {
+        acknowledged.incrementAndGet();
+    }
+
+    public void beginFeed() {
+        need = Need.SNAPSHOT;
+    }
+
+    /** The frame with this sequence showed the receiver a gap. A snapshot that left after it has closed that already. */
+    public void sawGap(long sequence) {
+        if (need == Need.LATEST && sequence > snapshotSequence) {
+            need = Need.SNAPSHOT;
+        }
+    }
+
+    Need need() {
+        return need;
+    }
+
+    boolean isOwedAStamp() {
+        return hasKeys() && (owed || acknowledged.get() != stampedAcknowledged);
+    }
+
+    void send(Beats.Shared excerpt) {
+        owed = false;
+        stampedAcknowledged = acknowledged.get();
+        if (need == Need.SNAPSHOT) {
+            need = Need.LATEST;
+            snapshotSequence = excerpt.sequence();
+        }
+        Stamp stamp = new Stamp(confirmedNonce, (int) messages, stampedAcknowledged);
+        outlet.feed(excerpt.encrypted(), seal.seal(stamp, excerpt.digest()));
+    }
+}

@@ -1,0 +1,226 @@
+package io.foreflow.controller.server;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.AgentReport;
+import io.foreflow.wire.Assignments;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Rules;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The planning thread's work for one term: telling the planner what has happened, and sending out what it decides. No
+ * announcement and no news waits for any of it, but leases are renewed only while it keeps up.
+ */
+final class Planning implements Planner.Output {
+    private static final Logger LOG = LoggerFactory.getLogger(Planning.class);
+
+    /** A lease that is renewed this long after the planner has failed it still ends within 200 ms of that. */
+    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    /** A round and a storm take a sound planner longer the more hosts there are. It is late only after this. */
+    private static final long DUE_NANOS_PER_HOST = TimeUnit.MICROSECONDS.toNanos(100);
+
+    private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private record Input(LongConsumer task, long atNanos) {}
+
+    private final Term term;
+    private final Meters meters;
+    private final ObjIntConsumer<AgentReport> agentReports;
+    private final LongSupplier clockNanos;
+    private final Runnable wake;
+    private final Progress progress;
+    private final Queue<Input> inbox = new ConcurrentLinkedQueue<>();
+    private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
+    private final EarlierTransfers earlier = new EarlierTransfers();
+    private final ShardOutbox outbox = new ShardOutbox();
+    private Supplier<Planner> planners;
+
+    /** Its last sign of life. */
+    private volatile long aliveNanos;
+
+    /** It has taken everything that was handed to it before this, and done what was due. */
+    private volatile long caughtUpNanos;
+
+    Planning(
+            Term term,
+            Controller.Parts parts,
+            Meters meters,
+            ObjIntConsumer<AgentReport> agentReports,
+            Progress progress) {
+        this.clockNanos = parts.clockNanos();
+        this.wake = parts.wakePlanner();
+        this.progress = progress;
+        this.term = term;
+        this.planners = parts.planners();
+        this.meters = meters;
+        this.agentReports = agentReports;
+        this.aliveNanos = clockNanos.getAsLong();
+        this.caughtUpNanos = aliveNanos;
+        term.planner.onProgress(this::pulse);
+    }
+
+    // From the leader loop.
+
+    void add(List<PeerEvent> events, long nowNanos) {
+        post(takenNanos -> events.forEach(event -> take(event, takenNanos)), nowNanos);
+    }
+
+    void gaveUpOn(int host, long nowNanos) {
+        post(takenNanos -> term.planner.gaveUpOn(host, takenNanos), nowNanos);
+    }
+
+    void topologyChanged(Controller.Parts next, long nowNanos) {
+        post(
+                takenNanos -> {
+                    planners = next.planners();
+                    startAgain();
+                },
+                nowNanos);
+    }
+
+    /** Whether the planner is neither stuck nor late. */
+    boolean keepsUp(int hosts, long nowNanos) {
+        return nowNanos - aliveNanos < GRACE_NANOS
+                && nowNanos - caughtUpNanos < hosts * DUE_NANOS_PER_HOST + GRACE_NANOS;
+    }
+
+    // On the planning thread.
+
+    /** Returns whether more is ready. */
+    boolean runSlice(long nowNanos) {
+        pulse();
+        try {
+            while (!inbox.isEmpty() && inbox.element().atNanos() - nowNanos <= 0) {
+                inbox.remove().task().accept(nowNanos);
+            }
+            term.planner.advance(nowNanos, this);
+            if (!earlier.isEmpty()) {
+                pulse();
+                earlier.tellPiece(term.planner, nowNanos);
+            }
+        } catch (RuntimeException e) {
+            meters.plannerFailures.increment();
+            LOG.error("The planner failed; every session starts again with a new one", e);
+            startAgain();
+        }
+        outbox.flush();
+        meters.planning.record(clockNanos.getAsLong() - nowNanos, TimeUnit.NANOSECONDS);
+        caughtUpNanos = nowNanos;
+        return !earlier.isEmpty();
+    }
+
+    @Override
+    public void publish(Advice advice) {
+        term.publish(advice, clockNanos.getAsLong());
+    }
+
+    @Override
+    public void reassign(int host, Assignments assignments) {
+        guide(new NodeId(NodeId.Role.AGENT, host), FromController.newBuilder().setAssignments(assignments));
+    }
+
+    @Override
+    public void install(int rack, Rules rules) {
+        guide(new NodeId(NodeId.Role.LEAF, rack), FromController.newBuilder().setRules(rules));
+    }
+
+    private void startAgain() {
+        List.copyOf(sessions.values()).forEach(this::remove);
+        term.planner = planners.get();
+        term.planner.onProgress(this::pulse);
+    }
+
+    private void post(LongConsumer task, long nowNanos) {
+        inbox.add(new Input(task, nowNanos));
+        wake.run();
+    }
+
+    private void guide(NodeId node, FromController.Builder message) {
+        Session session = sessions.get(node);
+        if (session != null) {
+            outbox.send(session, message);
+        }
+    }
+
+    private void pulse() {
+        long nowNanos = clockNanos.getAsLong();
+        // Other threads read these, so they are written seldom.
+        if (nowNanos - aliveNanos >= PULSE_NANOS) {
+            aliveNanos = nowNanos;
+            progress.step();
+        }
+    }
+
+    private void take(PeerEvent event, long nowNanos) {
+        Session session = event.session();
+        if (event instanceof PeerEvent.Admitted admitted) {
+            term.admission.planned(admitted.bytes());
+        } else if (event instanceof PeerEvent.Resumed resumed) {
+            meters.sessionsResumed.increment();
+            sessions.put(session.node, session);
+            earlier.add(session, resumed.live());
+        }
+        try {
+            if (sessions.get(session.node) == session) {
+                tell(event, nowNanos);
+            }
+        } catch (RuntimeException e) {
+            meters.plannerFailures.increment();
+            LOG.warn("Ending the session of {}, whose message the planner could not take", session.node, e);
+            remove(session);
+            // From a task of its own, so that a planner which throws again loses none of the events that follow.
+            post(
+                    takenNanos -> {
+                        if (!sessions.containsKey(session.node)) {
+                            term.planner.left(session.node, takenNanos);
+                        }
+                    },
+                    nowNanos);
+        }
+        pulse();
+    }
+
+    private void tell(PeerEvent event, long nowNanos) {
+        Session session = event.session();
+        Planner planner = term.planner;
+        if (event instanceof PeerEvent.Reported report) {
+            report.endings().forEach(endings -> planner.ended(session.host(), endings, nowNanos));
+            if (!earlier.absorb(report)) {
+                report.batches().forEach(batch -> planner.announced(session.host(), batch, nowNanos));
+            }
+        } else if (event instanceof PeerEvent.Observed observed) {
+            planner.observed(session.host(), observed.observation(), nowNanos);
+            if (observed.observation().hasReport()) {
+                agentReports.accept(observed.observation().getReport(), session.host());
+            }
+        } else if (event instanceof PeerEvent.Counted counted) {
+            planner.counted(session.node, counted.counters(), nowNanos);
+        } else if (event instanceof PeerEvent.Resumed) {
+            planner.joined(session.node, nowNanos);
+        } else {
+            remove(session);
+            planner.left(session.node, nowNanos);
+        }
+    }
+
+    /** Ends the session, if nothing else has. */
+    private void remove(Session session) {
+        sessions.remove(session.node);
+        earlier.remove(session);
+        outbox.close(session);
+    }
+}

@@ -1,0 +1,68 @@
+package io.foreflow.lab.protocolsim;
+
+import static io.foreflow.lab.protocolsim.Timeline.MS;
+import static io.foreflow.lab.protocolsim.Timeline.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a lapse or a change costs beyond the lease itself. Agents go through relays. */
+class LapseTest {
+    private final World world = new World(1, 3);
+    private ControllerMachine leader;
+    private long sessions;
+
+    @BeforeEach
+    void begin() {
+        world.addRelays();
+        world.transfersMax = Long.MAX_VALUE;
+        leader = world.startFor(3 * SECOND);
+        world.agents.forEach(world.jobs::leaveWaiting);
+        world.time.runFor(SECOND);
+        sessions = world.tally.sessions;
+    }
+
+    @AfterEach
+    void end() {
+        world.end();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LEADER_LOOP", "PLANNING"})
+    void leasesComeBackAtOnceAfterAStallAndNobodyJoinsAgain(ControllerMachine.Part part) {
+        leader.threadOf(part).spend(250 * MS);
+        world.time.runFor(200 * MS);
+        assertThat(world.receivers()).noneMatch(node -> node.receiver.isLeased(world.time.now()));
+
+        world.time.demand("leases are back", 100 * MS, () -> world.allLeasedAfter(0));
+
+        assertThat(world.tally.sessions).isEqualTo(sessions);
+    }
+
+    @Test
+    void agentsThatHaveMissedFramesCatchUpByASnapshot() {
+        world.relays.forEach(relay -> relay.play(RelayMachine.Trick.DROPS_FRAMES_WITH_ITEMS, SECOND));
+        world.agents.forEach(world.jobs::leaveWaiting);
+        world.time.runFor(SECOND);
+        assertThat(leader.controller.ledger().size()).isEqualTo(world.agents.size());
+
+        world.time.runFor(200 * MS);
+
+        assertThat(world.allLeasedAfter(0)).isTrue();
+        assertThat(leader.controller.ledger().size()).isEqualTo(2L * world.agents.size());
+        assertThat(world.tally.sessions).isEqualTo(sessions);
+    }
+
+    @Test
+    void agentsLeaveARelayThatPassesOnEverythingButFrames() {
+        world.relays.get(0).play(RelayMachine.Trick.DROPS_FRAMES, 60 * SECOND);
+        world.time.runFor(200 * MS);
+        assertThat(world.allLeasedAfter(0)).isFalse();
+
+        world.time.demand("leases are back", 6 * SECOND, () -> world.allLeasedAfter(0));
+    }
+}

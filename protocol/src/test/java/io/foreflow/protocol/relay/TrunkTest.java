@@ -1,0 +1,28 @@
+package io.foreflow.protocol.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.protocol.feed.Seal;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.embedded.EmbeddedChannel;
+import org.junit.jupiter.api.Test;
+
+class TrunkTest {
+    @Test
+    void aRacksFramesLeaveInOnePacketWithOneCopyOfTheExcerpt() {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        Trunk trunk = new Trunk(channel, Frame.BYTES_MAX, (unused, number) -> {});
+        ByteString excerpt = ByteString.copyFrom(new byte[100_000]);
+
+        for (int agent = 1; agent <= 40; agent++) {
+            trunk.feed(agent, excerpt, new byte[Seal.SEALED_BYTES]);
+        }
+        channel.runPendingTasks();
+
+        ByteBuf packet = channel.readOutbound();
+        assertThat(packet.readableBytes()).isEqualTo(8 + 100_000 + 40 * 40);
+        packet.release();
+        assertThat(channel.finishAndReleaseAll()).isFalse();
+    }
+}
