@@ -152,7 +152,7 @@ final class Agent {
         this.archive = new AccountArchive(state.map(StateDirectory::accounts), session.meter(), incarnation, stateDisk);
         this.archived = stopped.thenCompose(onLoop ->
                 archive.save(timers.nanoTime()).completeOnTimeout(null, LAST_ARCHIVE_MILLIS, TimeUnit.MILLISECONDS));
-        this.leaderReports = new LeaderReports(session.meter(), archive, control);
+        this.leaderReports = new LeaderReports(session.meter(), archive, control, topology);
         this.observation = new Observation(session.meter(), framework.disks(), loop, timers::nanoTime);
     }
 
@@ -243,6 +243,7 @@ final class Agent {
             session.scheduler().topologyChanged(topology);
             paths.follow(topology);
             followMarks(topology);
+            leaderReports.follow(topology);
             control.topologyChanged(summary);
             control.relaysChanged(relays);
         });

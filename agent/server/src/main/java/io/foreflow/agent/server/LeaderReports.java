@@ -3,7 +3,9 @@ package io.foreflow.agent.server;
 import io.foreflow.agent.measure.AccountArchive;
 import io.foreflow.agent.measure.FetchMeter;
 import io.foreflow.agent.scheduler.DiskStatus;
+import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
+import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.DiskReport;
 import io.foreflow.wire.Observation;
@@ -12,21 +14,28 @@ import java.util.List;
 
 /** Tells the leader how this agent is and what it has measured. An agent to which nothing happens sends nothing. */
 final class LeaderReports {
-    /** In one report. After a change of leader, every agent has all its shuffles to tell again. */
+    /** For each second that a report covers. After a change of leader, every agent has all its shuffles to tell again. */
     private static final int SHUFFLES_MAX = 64;
 
     private final FetchMeter meter;
     private final AccountArchive archive;
     private final Reports reports;
+    private int periodSeconds;
+    private long seconds;
     private AgentReport told = AgentReport.getDefaultInstance();
 
-    LeaderReports(FetchMeter meter, AccountArchive archive, Reports reports) {
+    LeaderReports(FetchMeter meter, AccountArchive archive, Reports reports, Topology topology) {
         this.archive = archive;
         this.meter = meter;
         this.reports = reports;
+        follow(topology);
     }
 
-    /** A lease has begun, perhaps under a leader that has heard nothing. */
+    void follow(Topology topology) {
+        periodSeconds = Protocol.pageReportSeconds(topology.hosts().size());
+    }
+
+    /** A session has begun, perhaps under a leader that has heard nothing. */
     void resumed() {
         told = AgentReport.getDefaultInstance();
         meter.reportAllAgain();
@@ -35,6 +44,11 @@ final class LeaderReports {
 
     /** Call it about once a second while the agent has a lease, with the sample that the status was made from. */
     void send(AgentReport sample, AgentStatus status, boolean filesUnreadable, long nowNanos) {
+        // Each agent has a phase of its own, since all join a new leader in the same second.
+        if (Math.floorMod(++seconds + status.incarnation(), periodSeconds) != 0
+                && !told.equals(AgentReport.getDefaultInstance())) {
+            return;
+        }
         AgentReport.Builder builder = sample.toBuilder()
                 .setIncarnation(status.incarnation())
                 .setVersion(status.version())
@@ -58,8 +72,8 @@ final class LeaderReports {
                     .setIdleWithWorkMillis(disk.idleWithWorkNanos() / 1_000_000));
         }
         AgentReport report = builder.build();
-        List<ShuffleReport> shuffles = meter.takeUnreported(SHUFFLES_MAX, nowNanos);
-        List<ShuffleReport> inherited = archive.takeUnreported(SHUFFLES_MAX, nowNanos);
+        List<ShuffleReport> shuffles = meter.takeUnreported(SHUFFLES_MAX * periodSeconds, nowNanos);
+        List<ShuffleReport> inherited = archive.takeUnreported(SHUFFLES_MAX * periodSeconds, nowNanos);
         if (!report.equals(told) || !shuffles.isEmpty() || !inherited.isEmpty()) {
             told = report;
             reports.observed(Observation.newBuilder()

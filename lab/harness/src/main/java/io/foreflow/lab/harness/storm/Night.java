@@ -83,6 +83,10 @@ final class Night {
         return LARGE.contains(shuffle);
     }
 
+    int hosts() {
+        return hosts;
+    }
+
     Shuffle shuffle(int index) {
         return shuffles.get(index);
     }

@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.common.plan.Reports;
+import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.AgentReport;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.DiskState;
@@ -16,7 +17,7 @@ final class SoftState {
     /** A host that sends 250 MB/s reports its demand about four times a second. */
     static final int TURNS_PER_SECOND = 4;
 
-    /** The most that an agent puts in one report. */
+    /** The most that an agent reports for each second. */
     private static final int REPORTED_SHUFFLES_MAX = 64;
 
     private static final double HELD_MEDIAN_BYTES = 2e9;
@@ -28,6 +29,7 @@ final class SoftState {
     private final SplittableRandom random;
     private final int[] shuffles;
     private final long[] remainingBytes;
+    private final int turnsPerReport;
     private long turns;
 
     SoftState(Night night, int[] shuffles, Reports reports, SplittableRandom random) {
@@ -37,7 +39,8 @@ final class SoftState {
         this.random = random;
         this.remainingBytes = new long[shuffles.length];
         Arrays.setAll(remainingBytes, held -> (long) (HELD_MEDIAN_BYTES * Math.exp(random.nextGaussian())));
-        this.turns = random.nextInt(TURNS_PER_SECOND);
+        this.turnsPerReport = TURNS_PER_SECOND * Protocol.pageReportSeconds(night.hosts());
+        this.turns = random.nextInt(turnsPerReport);
     }
 
     Observation.Builder allDemand() {
@@ -62,6 +65,8 @@ final class SoftState {
         }
         if (++turns % TURNS_PER_SECOND == 0) {
             reports.observed(disks());
+        }
+        if (turns % turnsPerReport == 0) {
             reports.observed(Observation.newBuilder().setReport(report()).build());
         }
     }
@@ -105,7 +110,9 @@ final class SoftState {
                 .setMode("active")
                 .setTraffic(traffic)
                 .setWaits(waits);
-        for (int held = 0; held < Math.min(shuffles.length, REPORTED_SHUFFLES_MAX); held++) {
+        for (int held = 0;
+                held < Math.min(shuffles.length, REPORTED_SHUFFLES_MAX * turnsPerReport / TURNS_PER_SECOND);
+                held++) {
             report.addShuffles(ShuffleReport.newBuilder()
                     .setName(nameOf(held))
                     .setWrittenBytes(remainingBytes[held] + sentBytes)
