@@ -36,7 +36,7 @@ $a</configuration>' | tee conf/{core-site,yarn-site,mapred-site}.xml > conf/capa
 
 hadoop() { exec java $options -Xmx400m -cp "conf:jars/*" "$@"; }
 await() { for _ in {1..3000}; do "$@" > /dev/null 2>&1 && return; sleep 0.1; done; tail ./*.log; exit 1; }
-status() { curl -sm 2 127.0.0.1:7612/api/status | jq -ce "$1"; }
+status() { curl -sm 2 127.0.0.1:7612/api/status | jq -c "$1" | grep -vx false; }
 agent() {
     echo "{host: 0, topology: topology.yaml, framework_conf: conf, status: 7612, scheduler: {memory: ${MEMORY:-200MB}}, $1}" > agent.yaml
     shift

@@ -29,7 +29,7 @@ fi
 race() { exec java -Xmx1g -XX:+UseSerialGC -XX:-UsePerfData -XX:ActiveProcessorCount=16 --add-opens=java.base/java.io=ALL-UNNAMED -cp "$path" $shape -Dseed="$seed" $OPTIONS "$@"; }
 await() { for _ in {1..900}; do "$@" > /dev/null 2>&1 && return; sleep 0.1; done; tail ./*.log; exit 1; }
 counter() { awk -v name="$1" '$1 == name { print $2 }' disk/fuse/stats; }
-status() { curl -s 127.0.0.1:7612/api/status | jq -ce "$1"; }
+status() { curl -s 127.0.0.1:7612/api/status | jq -c "$1" | grep -vx false; }
 agent() {
     echo "{host: 0, topology: topology.yaml, framework: {name: hadoop, disks: [disk/mnt]}, status: 7612, scheduler: {memory: $MEMORY}, $1}" > agent.yaml
     shift
@@ -63,7 +63,7 @@ for seed in $SEEDS; do
         find disk/mnt -name file.out -exec dd if={} iflag=nocache count=0 status=none ';'
         sleep 2
         bytes=$(counter read_bytes) seeks=$(counter read_seeks)
-        race "${reducers[@]}" Race fetch $scheme://127.0.0.2:13562 > seconds &
+        race "${reducers[@]}" Race fetch $scheme://127.0.0.2:13562 > seconds 2>> fetch.log &
         fetching=$!
         if [[ $way == killed:* ]]; then
             sleep 5 && kill -9 $agent && wait $agent 2> /dev/null || true

@@ -61,6 +61,7 @@ class LoadingIT extends OnHost {
         assertThat(agent.awaitHeard("serving", 2))
                 .map(serving -> serving.fields().get(0))
                 .containsExactlyInAnyOrder("spark", "hadoop");
+        assertThat(agent.heardAlive()).succeedsWithin(60, SECONDS);
     }
 
     @ParameterizedTest

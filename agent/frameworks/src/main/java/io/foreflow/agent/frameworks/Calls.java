@@ -28,6 +28,11 @@ public interface Calls {
     /** The hook of one of the host's own servers has begun, or has ceased, to tell of that server's calls. */
     default void hooked(boolean begun) {}
 
+    /** Whether the framework's tasks never serve blocks themselves. */
+    default boolean reachOnlyServices() {
+        return false;
+    }
+
     /** A call that opens no stream, such as an executor's registration. Pass on only what a server's own user reports. */
     void accepted(byte[] call);
 

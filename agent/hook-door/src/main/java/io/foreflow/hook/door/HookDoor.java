@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -48,6 +49,7 @@ public final class HookDoor implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(task -> HookLink.thread("hook-door", task));
     private Claim claim;
     private String lastTrouble = "";
+    private volatile Optional<String> whyLost = Optional.empty();
 
     private HookDoor(Claim claim, Terms terms) {
         this.door = claim.door();
@@ -63,6 +65,11 @@ public final class HookDoor implements AutoCloseable {
         HookDoor opened = new HookDoor(Claim.on(directory), terms);
         opened.porter.scheduleWithFixedDelay(opened::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
         return opened;
+    }
+
+    /** Why no further hook can come in, while that is so. Safe from any thread. */
+    public Optional<String> problem() {
+        return whyLost;
     }
 
     private synchronized void look() {
@@ -88,8 +95,10 @@ public final class HookDoor implements AutoCloseable {
                 lastTrouble = "";
                 LOG.warn("{} was deleted or replaced, and has been made again", door);
             }
+            whyLost = Optional.empty();
             return true;
         } catch (IOException | RuntimeException e) {
+            whyLost = Optional.of("cannot make " + door + " again: " + e);
             complain(e);
             return false;
         }

@@ -22,6 +22,7 @@ public final class EventCodec implements Events {
     private static final byte ENDED = 14;
     private static final byte MARKED = 15;
     private static final byte DISCONNECTED = 16;
+    private static final byte ALIVE = 17;
 
     private final Outbox outbox;
 
@@ -79,6 +80,9 @@ public final class EventCodec implements Events {
                 break;
             case DISCONNECTED:
                 to.disconnected(in.getLong());
+                break;
+            case ALIVE:
+                to.alive();
                 break;
             default:
                 break;
@@ -174,6 +178,11 @@ public final class EventCodec implements Events {
     @Override
     public void disconnected(long connection) {
         outbox.add(new Fields(DISCONNECTED).put(connection));
+    }
+
+    @Override
+    public void alive() {
+        outbox.add(new Fields(ALIVE));
     }
 
     private static Reason reason(int position) {

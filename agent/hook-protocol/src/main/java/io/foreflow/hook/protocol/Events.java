@@ -95,4 +95,7 @@ public interface Events {
 
     /** The last word on a connection. Its streams have ended before this. */
     default void disconnected(long connection) {}
+
+    /** The server's process runs. It answers a renewal, about once a second. */
+    default void alive() {}
 }

@@ -37,6 +37,7 @@ class CodecsTest {
             00000009 0e 0000000000000008
             0000000d 0f 0000000000000005 0000002e
             00000009 10 0000000000000005
+            00000001 11
             """;
     private static final String ORDERS = """
             0000000d 01 00000001 00000002 00000003
@@ -68,6 +69,7 @@ class CodecsTest {
         events.ended(8);
         events.marked(5, 46);
         events.disconnected(5);
+        events.alive();
         assertThat(written()).isEqualTo(bytes(EVENTS));
 
         for (ByteBuffer frame : frames(EVENTS)) {

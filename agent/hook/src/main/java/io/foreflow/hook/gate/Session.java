@@ -14,6 +14,7 @@ final class Session implements Orders {
     /** An agent that is stopped for good must not keep the hook from one that has taken its place. */
     private static final long SILENCE_NANOS_MAX = SECONDS.toNanos(30);
 
+    private static final long ANSWER_NANOS = SECONDS.toNanos(1);
     private static final int DSCP_MAX = 63;
 
     /** It is as large as the book, which is bounded. */
@@ -23,11 +24,13 @@ final class Session implements Orders {
     private final Book book;
     private Lease lease = Lease.NONE;
     private boolean ended;
+    private long answeredNanos;
     private volatile long heardNanos;
 
     Session(Book book, long pid) {
         this.book = book;
         heardNanos = book.clockNanos.getAsLong();
+        answeredNanos = heardNanos;
         outbox = new Outbox(book.budgetBytes / 4);
         Events first = new EventCodec(replay);
         first.hello(Events.VERSION, pid);
@@ -56,6 +59,10 @@ final class Session implements Orders {
             heardNanos = book.clockNanos.getAsLong();
             lease.renew(heardNanos, hold, marksMillis);
             outbox.gatherFor(Math.min(gatherMillis, GATHER_MILLIS_MAX));
+            if (heardNanos - answeredNanos >= ANSWER_NANOS) {
+                answeredNanos = heardNanos;
+                new EventCodec(outbox).alive();
+            }
         }
     }
 

@@ -34,6 +34,7 @@ public final class MockAgent implements AutoCloseable {
 
     private final ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
     private final List<Event> events = new ArrayList<>();
+    private final CompletableFuture<Void> alive = new CompletableFuture<>();
     private final HookDoor door;
     private volatile Orders orders;
     private volatile boolean renewing = true;
@@ -67,7 +68,9 @@ public final class MockAgent implements AutoCloseable {
     }
 
     private synchronized void hear(Event event) {
-        if (!event.name.equals("batchEnded")) {
+        if (event.name.equals("alive")) {
+            alive.complete(null);
+        } else if (!event.name.equals("batchEnded")) {
             events.add(event);
         }
     }
@@ -95,6 +98,10 @@ public final class MockAgent implements AutoCloseable {
         CompletableFuture<Void> thaw = new CompletableFuture<>();
         loop.execute(thaw::join);
         return thaw;
+    }
+
+    public CompletableFuture<Void> heardAlive() {
+        return alive;
     }
 
     public MockAgent awaitHook() {

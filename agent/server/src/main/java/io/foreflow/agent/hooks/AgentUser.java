@@ -7,6 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Whose shuffle files the agent can read. Spark's directories are private and exist only during jobs, so on an idle host only the
@@ -14,7 +17,7 @@ import java.util.Optional;
  *
  * @param readsAll whether it has a capability that overrides permissions, as root does
  */
-public record AgentUser(int uid, boolean readsAll) {
+public record AgentUser(int uid, Set<Integer> groups, boolean readsAll) {
     private static final long CAP_DAC_OVERRIDE = 1 << 1;
     private static final long CAP_DAC_READ_SEARCH = 1 << 2;
 
@@ -31,16 +34,29 @@ public record AgentUser(int uid, boolean readsAll) {
         // The last of the four users is the one that files are opened as.
         return new AgentUser(
                 Integer.parseUnsignedInt(lastWord(status, "Uid:")),
+                Stream.of((lastWord(status, "Gid:") + " " + lastWord(status, "Groups:"))
+                                .strip()
+                                .split(" "))
+                        .map(Integer::parseUnsignedInt)
+                        .collect(Collectors.toSet()),
                 (capabilities & (CAP_DAC_OVERRIDE | CAP_DAC_READ_SEARCH)) != 0);
     }
 
-    /** Anybody may connect a job's hook, so only a trusted one says something of the host. */
-    Optional<String> problemWith(List<HookStatus.Server> servers) {
-        return servers.stream()
-                .filter(server -> server.trusted() && server.uid() != uid && !readsAll)
+    /** Names the first of these whose private files it cannot read. */
+    Optional<String> problemWith(Stream<HookStatus.Server> servers) {
+        return servers.filter(server -> server.uid() != uid && !readsAll && !server.isDataNode())
                 .findFirst()
                 .map(server -> "it runs as user %d, and the server (process %d) as user %d. Run the agent as user %3$d"
                         .formatted(Integer.toUnsignedLong(uid), server.pid(), Integer.toUnsignedLong(server.uid())));
+    }
+
+    /** The server's files may then be open to the agent, and only trying them can tell. */
+    boolean isInGroupOf(long pid) {
+        try {
+            return groups.contains((Integer) Files.getAttribute(Path.of("/proc/" + pid), "unix:gid"));
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static String lastWord(List<String> status, String key) {

@@ -55,7 +55,10 @@ final class Hook implements HookListener {
     private final List<HookedStream> decided = new ArrayList<>();
 
     private long recentAnswers;
-    private boolean replayed;
+    private volatile boolean replayed;
+    /** Whether it is known to be in the host's shuffle service, and not in an executor. */
+    private boolean isService;
+
     private boolean closed;
     private boolean inBatch;
 
@@ -100,6 +103,8 @@ final class Hook implements HookListener {
             state.serving(framework, version);
             if (guest.isEmpty() && served.add(calls.get())) {
                 calls.get().hooked(true);
+                isService |= calls.get().reachOnlyServices();
+                hooks.services.started();
             }
         } else if (framework.equals(BlockCall.FRAMEWORK)) {
             state.serving(framework, version);
@@ -120,6 +125,7 @@ final class Hook implements HookListener {
         } else if (guest.isEmpty()) {
             // Executors register with the shuffle service, and never with each other.
             session.adapter().callsOf(framework).ifPresent(calls -> calls.accepted(call));
+            isService = true;
         }
     }
 
@@ -246,6 +252,13 @@ final class Hook implements HookListener {
             List.copyOf(client.connection.streams).forEach(stream -> ended(stream.number));
             client.connection.close();
             memory.give(CONNECTION_BYTES);
+        }
+    }
+
+    @Override
+    public void alive() {
+        if (isService) {
+            hooks.services.alive(this);
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What one hook has said of itself, made safe to show. */
+/** What one hook has said of itself, made safe to show. Safe from any thread. */
 final class HookState {
     private static final Logger LOG = LoggerFactory.getLogger(HookState.class);
     private static final int SAYINGS_MAX = 8;
@@ -24,18 +24,18 @@ final class HookState {
         this.trusted = trusted;
     }
 
-    void hello(long pid) {
+    synchronized void hello(long pid) {
         this.pid = pid;
     }
 
-    void serving(String framework, String version) {
+    synchronized void serving(String framework, String version) {
         String server = Names.printable(framework + " " + version);
         if (serving.add(server) && trusted) {
             LOG.info("The hook of process {} serves {}", pid, server);
         }
     }
 
-    void stoodAside(String framework, boolean wholly, String why) {
+    synchronized void stoodAside(String framework, boolean wholly, String why) {
         HookStatus.Aside aside = new HookStatus.Aside(Names.printable(framework), wholly, Names.printable(why));
         if (asides.add(aside) && trusted) {
             LOG.warn("The hook of process {} {}", pid, aside.describe());
@@ -43,13 +43,13 @@ final class HookState {
     }
 
     /** A job's hook may come and go as often as the job likes, so only a server's is logged. */
-    void closed(String why) {
+    synchronized void closed(String why) {
         if (trusted) {
             LOG.info("The hook of process {} has left: {}", pid, Names.printable(why));
         }
     }
 
-    HookStatus.Server status() {
+    synchronized HookStatus.Server status() {
         return new HookStatus.Server(pid, uid, trusted, List.copyOf(serving), List.copyOf(asides));
     }
 }

@@ -1,6 +1,7 @@
 package io.foreflow.agent.hooks;
 
 import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
@@ -15,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,6 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Supplier;
 
 /** Makes the hooks on this host a source for the session, and keeps their leases. The event loop owns it. */
 public final class Hooks {
@@ -31,9 +33,6 @@ public final class Hooks {
 
     /** The scheduler's and the session's limits come first, as only they know which request should go. */
     private static final Duration HOLD_LIMIT = Duration.ofMillis(Orders.LIMIT_MILLIS_MAX);
-
-    /** A held connection hears something this often, since a server cannot see its job's timeout. */
-    private static final Duration QUIET = Duration.ofSeconds(4);
 
     /** An agent that holds nothing must still hear soon of the fetches that it is timing or steering. */
     private static final int EAGER_GATHER_MILLIS = 2;
@@ -46,9 +45,10 @@ public final class Hooks {
     final Session session;
     final Timers timers;
     final Paths paths;
+    final ServiceWatch services = new ServiceWatch();
     final Tables tables;
 
-    private final Set<Hook> connected = new LinkedHashSet<>();
+    private final Set<Hook> connected = new CopyOnWriteArraySet<>();
     private final Map<String, Long> letGo = new TreeMap<>();
     private final Allowance heap;
     /** Jobs together get half, and one user's a third of that, so that a shuffle service always has room. */
@@ -57,7 +57,7 @@ public final class Hooks {
     private final Map<Integer, Allowance> heapByGuest = new HashMap<>();
     private final long heapBytes;
     private volatile String directory = "";
-    private volatile List<HookStatus.Server> servers = List.of();
+    private volatile Supplier<Optional<String>> doorProblem = Optional::empty;
     private long refusedStreams;
 
     public Hooks(Session session, Timers timers, Paths paths, Tables tables, long heapBytes) {
@@ -85,15 +85,18 @@ public final class Hooks {
             HookDoor door = HookDoor.open(
                     at,
                     new HookDoor.Terms(
-                            QUIET,
+                            Duration.ofNanos(HoldLimit.QUIET_NANOS),
                             HOLD_LIMIT,
                             new Batches(timers),
                             link -> admit(link.orders(), link.uid(), trusted.contains(link.uid()))));
             stopped.thenRun(() -> close(door));
             directory = at.toString();
+            doorProblem = door::problem;
             return door;
         } catch (IOException e) {
-            throw BadInputException.ofFile("cannot meet hooks at " + at, e);
+            BadInputException refusal = BadInputException.ofFile("cannot meet hooks at " + at, e);
+            doorProblem = () -> Optional.ofNullable(refusal.getMessage());
+            throw refusal;
         }
     }
 
@@ -102,32 +105,42 @@ public final class Hooks {
      * request.
      */
     public void start() {
-        timers.every(
-                RENEWAL_NANOS,
-                () -> connected.stream().filter(Hook::hasReplayed).forEach(this::renew));
+        timers.every(RENEWAL_NANOS, () -> {
+            connected.stream().filter(Hook::hasReplayed).forEach(this::renew);
+            services.roundEnded();
+        });
     }
 
     public HookStatus status() {
-        servers = connected.stream()
+        return new HookStatus(directory, servers(), new TreeMap<>(letGo), refusedStreams);
+    }
+
+    /** Safe from any thread. */
+    public List<HookStatus.Server> servers() {
+        return connected.stream()
                 .filter(Hook::hasReplayed)
                 .map(hook -> hook.state.status())
                 .toList();
-        return new HookStatus(directory, servers, new TreeMap<>(letGo), refusedStreams);
     }
 
-    /** As of the last {@link #status}. Safe from any thread. */
+    /** Why no hook can connect. Safe from any thread. */
+    public Optional<String> doorProblem() {
+        return doorProblem.get();
+    }
+
+    /** Why the shuffle service seems to be down. */
+    public Optional<String> serviceProblem() {
+        return services.problem();
+    }
+
+    /** Why a trusted hook leaves a whole server alone. Safe from any thread. */
     public Optional<String> problem() {
-        return servers.stream()
+        return servers().stream()
                 .filter(HookStatus.Server::trusted)
                 .flatMap(server -> server.stoodAside().stream()
                         .filter(HookStatus.Aside::wholly)
                         .map(aside -> "that of process " + server.pid() + " " + aside.describe()))
                 .findFirst();
-    }
-
-    /** Why the agent cannot read a server's files, as of the last {@link #status}. Safe from any thread. */
-    public Optional<String> unreadableTo(AgentUser user) {
-        return user.problemWith(servers);
     }
 
     /** Whether any hook is a job's. */
@@ -150,6 +163,7 @@ public final class Hooks {
 
     void closed(Hook hook) {
         connected.remove(hook);
+        services.left(hook);
         heapByGuest.keySet().removeIf(uid -> connected.stream().noneMatch(other -> other.uid == uid));
     }
 

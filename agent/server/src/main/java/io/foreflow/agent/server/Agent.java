@@ -3,6 +3,7 @@ package io.foreflow.agent.server;
 import io.foreflow.agent.frameworks.Adapters;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.hooks.AgentUser;
+import io.foreflow.agent.hooks.FileAccess;
 import io.foreflow.agent.hooks.HookStatus;
 import io.foreflow.agent.hooks.Hooks;
 import io.foreflow.agent.hooks.Paths;
@@ -86,7 +87,7 @@ final class Agent {
     private final Paths paths;
     private final Hooks hooks;
     private final Optional<ServiceLog> serviceLog;
-    private final AgentUser user = AgentUser.ofThisProcess();
+    private final FileAccess fileAccess;
     private final ServiceHealth service = new ServiceHealth();
     private final AccountArchive archive;
     private final CompletableFuture<Void> archived;
@@ -147,6 +148,7 @@ final class Agent {
         this.hooks =
                 new Hooks(session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3);
         this.serviceLog = config.serviceLog().map(file -> new ServiceLog(file, hooks));
+        this.fileAccess = new FileAccess(AgentUser.ofThisProcess(), hooks::servers);
         paths.follow(topology);
         this.looks = new ConnectionHistory(history, session);
         this.archive = new AccountArchive(state.map(StateDirectory::accounts), session.meter(), incarnation, stateDisk);
@@ -164,7 +166,7 @@ final class Agent {
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
         problems.keepTrying("No hook can reach the agent", () -> hooks.open(config.hook(), framework.disks(), stopped));
         problems.watch("A hook has stood aside", hooks::problem);
-        problems.watch("The agent cannot read private shuffle files", () -> hooks.unreadableTo(user));
+        problems.watch("The agent cannot read private shuffle files", fileAccess::problem);
         serviceLog.ifPresent(ServiceLog::follow);
         problems.watch("The service's log cannot be read", () -> serviceLog.flatMap(ServiceLog::problem));
         relay.follow(config, firstTopology);
@@ -172,7 +174,7 @@ final class Agent {
         problems.watch("The topology file is ignored", topologyWatch::refusal);
         problems.watch(HostScheduler.FAILURE, session.scheduler()::problem);
         statusServer
-                .healthUnless(loop, service::problem)
+                .healthUnless(loop, this::problem)
                 .json("/api/status", loop, this::status)
                 .json("/api/disks", Runnable::run, () -> AgentConfig.describeDisks(framework))
                 .json("/api/verdict", loop, observation::summary)
@@ -288,14 +290,24 @@ final class Agent {
                 hooks.hasGuests() ? 0 : sample.getWaits().getReadingMicros(),
                 nowNanos);
         AgentStatus status = status(sample);
+        fileAccess.sampled(status.sight());
         metrics.update(status);
         if (control.isLeased(nowNanos)) {
-            leaderReports.send(sample, status, hooks.unreadableTo(user).isPresent(), nowNanos);
+            leaderReports.send(sample, status, fileAccess.problem().isPresent(), nowNanos);
         }
     }
 
     private AgentStatus status() {
         return status(session.meter().sample(timers.nanoTime()));
+    }
+
+    /** Empty if all is well. An agent that follows the service's log needs no hook. */
+    private String problem() {
+        return hooks.doorProblem()
+                .filter(cause -> config.serviceLog().isEmpty())
+                .map(cause -> "no hook can reach the agent: " + cause)
+                .or(hooks::serviceProblem)
+                .orElseGet(service::problem);
     }
 
     private AgentStatus status(AgentReport sample) {
@@ -305,7 +317,7 @@ final class Agent {
                 Scalars.format(session.mode()),
                 session.trial().applications(),
                 String.valueOf(Agent.class.getPackage().getImplementationVersion()),
-                service.problem(),
+                problem(),
                 network.certificateExpiry(),
                 config.host(),
                 incarnation,

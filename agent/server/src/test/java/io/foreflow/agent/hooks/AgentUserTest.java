@@ -2,16 +2,20 @@ package io.foreflow.agent.hooks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.hooks.HookedHost.Server;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AgentUserTest {
     private final HookedHost host = new HookedHost();
@@ -27,7 +31,8 @@ class AgentUserTest {
     })
     void anIdleServerOfAnotherUserIsAProblemWhileItIsConnected(
             int uid, String capabilities, boolean trusted, boolean named) {
-        AgentUser user = AgentUser.parse(List.of("Uid:\t1\t1\t1\t" + uid, "CapEff:\t" + capabilities));
+        AgentUser user = AgentUser.parse(
+                List.of("Uid:\t1\t1\t1\t" + uid, "Gid:\t1\t1\t1\t60997", "Groups:\t ", "CapEff:\t" + capabilities));
         Server server = host.new Server(998, trusted).replayed();
         assertThat(problem(user)
                         .filter(text -> text.endsWith("Run the agent as user 998"))
@@ -38,13 +43,34 @@ class AgentUserTest {
         assertThat(problem(user)).isEmpty();
     }
 
+    /** An executor of another user, and a service whose group the agent is in. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whereUsersCannotTellItIsJudgedByTheFilesThatItFinds(boolean trusted) {
+        AgentUser own = AgentUser.ofThisProcess();
+        var servers = new ArrayList<>(List.of(
+                new HookStatus.Server(ProcessHandle.current().pid(), own.uid(), trusted, List.of(), List.of())));
+        FileAccess access =
+                new FileAccess(new AgentUser(own.uid() + 1, trusted ? own.groups() : Set.of(), false), () -> servers);
+        access.sampled(new Adapter.Sight(0, 0, 0, List.of()));
+        assertThat(access.problem()).isEmpty();
+
+        access.sampled(new Adapter.Sight(0, 5, 0, List.of()));
+        servers.clear();
+        assertThat(access.problem().orElseThrow()).endsWith("Run the agent as user " + own.uid());
+
+        access.sampled(new Adapter.Sight(1, 5, 0, List.of()));
+        access.sampled(new Adapter.Sight(0, 5, 0, List.of()));
+        assertThat(access.problem()).isEmpty();
+    }
+
     @Test
     void isTheOwnerOfTheFilesThatItMakes(@TempDir Path directory) throws IOException {
         assertThat(AgentUser.ofThisProcess().uid()).isEqualTo(Files.getAttribute(directory, "unix:uid"));
     }
 
     private Optional<String> problem(AgentUser user) {
-        host.hooks.status();
-        return host.hooks.unreadableTo(user);
+
+        return new FileAccess(user, host.hooks::servers).problem();
     }
 }

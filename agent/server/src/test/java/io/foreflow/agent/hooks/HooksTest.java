@@ -229,10 +229,30 @@ class HooksTest {
     }
 
     @Test
+    void aServiceThatFreezesOrEndsIsAProblemButAnExecutorIsNot() {
+        server.agent.alive();
+        host.timers.passMillis(31_000);
+        assertThat(host.hooks.serviceProblem()).isEmpty();
+
+        server.agent.accepted("toy", 0, new byte[0]);
+        server.agent.alive();
+        host.timers.passMillis(29_000);
+        assertThat(host.hooks.serviceProblem()).isEmpty();
+        host.timers.passMillis(2000);
+        assertThat(host.hooks.serviceProblem().orElseThrow()).contains("stood still");
+
+        server.agent.closed("it was killed");
+        host.timers.passMillis(31_000);
+        assertThat(host.hooks.serviceProblem().orElseThrow()).contains("has ended");
+        host.service().agent.serving("toy", "1");
+        assertThat(host.hooks.serviceProblem()).isEmpty();
+    }
+
+    @Test
     void aServerOfAFrameworkWhoseFilesAreNotWatchedIsNamed() {
         server.agent.serving("tez", "1.0");
 
-        assertThat(host.hooks.status().working()).isZero();
         assertThat(host.hooks.problem().orElseThrow()).contains("not set to watch");
+        assertThat(host.hooks.status().working()).isZero();
     }
 }

@@ -28,6 +28,11 @@ final class HadoopCalls implements Calls {
         hooks += begun ? 1 : -1;
     }
 
+    @Override
+    public boolean reachOnlyServices() {
+        return true;
+    }
+
     /** Every one of Hadoop's calls opens a stream. */
     @Override
     public void accepted(byte[] call) {}
