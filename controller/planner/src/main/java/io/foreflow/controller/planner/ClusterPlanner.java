@@ -260,12 +260,12 @@ public final class ClusterPlanner implements Planner {
         if (settings.order()) {
             List<ShuffleState> active = pulsed(shuffles.active(nowNanos));
             Backlog backlog = new Backlog(layout, links, disks);
-            urgency.weigh(active, backlog);
+            Map<String, Double> spareSeconds = urgency.weigh(active, backlog);
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);
             Shuffles.stage(active, output);
             RunOrder.update(active, disks);
             backlogSeconds = backlog.longestSeconds();
-            PlanWriter.addOrder(plan, active);
+            PlanWriter.addOrder(plan, active, spareSeconds);
         }
         pulse.run();
         StandingPlan next = plan.build();

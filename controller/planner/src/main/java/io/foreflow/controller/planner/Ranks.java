@@ -68,7 +68,7 @@ record Ranks(int[] classLimits) {
                 StandingPlans.tieBreakOf(reducer.shuffle.key, reducer.partition));
     }
 
-    private static int stepOf(double slackSeconds) {
+    static int stepOf(double slackSeconds) {
         return (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds));
     }
 }

@@ -16,6 +16,8 @@ final class ShuffleState {
     String name = "";
     /** The name without the shuffle's number. */
     String job = "";
+    /** See {@link io.foreflow.common.model.Shuffle#keyOfApplication}. */
+    long jobKey;
     /** When its job's first output was seen. */
     long jobStartNanos;
     /** Bytes still to be fetched, by host and disk. */

@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner;
 
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.Reducer;
@@ -160,6 +161,7 @@ final class Shuffles {
                 .startNanos();
         shuffle.name = name;
         shuffle.job = job;
+        shuffle.jobKey = Shuffle.keyOfApplication(job);
     }
 
     private void unname(ShuffleState shuffle) {

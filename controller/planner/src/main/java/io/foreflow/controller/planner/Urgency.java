@@ -7,7 +7,9 @@ import io.foreflow.controller.planner.jobs.Pressure;
 import io.foreflow.controller.planner.jobs.ShuffleProgress;
 import io.foreflow.controller.planner.jobs.Work;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Weighs each shuffle by how near it is to ending the night. A shuffle's chain is its own time and all that waits for
@@ -25,6 +27,9 @@ final class Urgency {
     /** With less of the night after it, the lift for its long reducers is enough. */
     private static final double CRITICAL_TAIL = 0.1;
 
+    /** An application whose shuffles need less of the whole cluster is small, and gains others nothing by waiting. */
+    private static final double SMALL_SECONDS = 1;
+
     private final Foresight foresight;
 
     Urgency(Foresight foresight) {
@@ -32,8 +37,11 @@ final class Urgency {
         foresight.watchAfresh();
     }
 
-    /** Also gives each shuffle its rule and its due time. The backlog is empty, and stays so. */
-    void weigh(List<ShuffleState> shuffles, Backlog backlog) {
+    /**
+     * Also gives each shuffle its rule and its due time. The backlog is empty, and stays so. Returns the seconds that large
+     * applications have to spare, by their ids, but for those that are urgent.
+     */
+    Map<String, Double> weigh(List<ShuffleState> shuffles, Backlog backlog) {
         boolean timed = foresight.knowsJobs();
         List<ShuffleProgress> progress = shuffles.stream()
                 .map(shuffle -> progressOf(shuffle, backlog, timed))
@@ -51,8 +59,9 @@ final class Urgency {
             shuffle.nightSeconds = 0;
             shuffle.isUrgent = shuffle.isCritical = false;
         }
+        Map<String, Double> spareSeconds = new HashMap<>();
         if (!timed) {
-            return;
+            return spareSeconds;
         }
         double nightSeconds = nightSeconds(shuffles, outlook, backlog.atBestRates());
         if (outlook.isInformed() && nightSeconds > 0) {
@@ -62,7 +71,15 @@ final class Urgency {
                 shuffle.isUrgent = shuffle.chainSeconds > URGENT_CHAIN * nightSeconds;
                 shuffle.isCritical = shuffle.isUrgent && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
             }
+            double secondsPerByte = backlog.secondsIfSpread(1);
+            for (Outlook.Application application : outlook.applications()) {
+                if (application.chainSeconds() <= URGENT_CHAIN * nightSeconds
+                        && secondsPerByte * (double) application.usualBytes() >= SMALL_SECONDS) {
+                    spareSeconds.put(application.id(), nightSeconds - application.chainSeconds());
+                }
+            }
         }
+        return spareSeconds;
     }
 
     private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, boolean timed) {

@@ -1,7 +1,13 @@
 package io.foreflow.controller.jobs;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.TextFormat;
 import io.foreflow.common.Json;
 import io.foreflow.controller.jobs.SourceFailure.Cause;
@@ -39,6 +45,12 @@ final class JobSource {
 
     private static final Pattern ALSO_START =
             Pattern.compile("(?m)^  " + Forgetting.ALSO_START_MILLIS_FIELD_NUMBER + ":(?= \\d+$)");
+
+    /** YARN says about 2 kB of each application, which as a whole tree would take a gigabyte for a large night. */
+    private static final Set<String> USED_FIELDS =
+            Set.of(("status apps app activeapps completedapps id name user queue state"
+                            + " startedTime finishedTime finalStatus starttime duration")
+                    .split(" "));
 
     final String url;
     private Set<String> runningIds = Set.of();
@@ -137,8 +149,8 @@ final class JobSource {
 
     private List<JobRun> read(String from) throws IOException {
         byte[] body = SourceReader.read(from);
-        try {
-            JsonNode listing = Json.MAPPER.readTree(body);
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            JsonNode listing = parser.nextToken() == null ? MissingNode.getInstance() : readUsedFields(parser);
             isStandby = listing.path("status").asText().equals("STANDBY");
             return parse(listing);
         } catch (JsonProcessingException e) {
@@ -147,6 +159,28 @@ final class JobSource {
                     "it is not whole JSON, and begins " + SourceReader.quote(body)
                             + (url.startsWith("file:") ? "; the name of a saved /api/runs.txt must end in .txt" : ""));
         }
+    }
+
+    private static JsonNode readUsedFields(JsonParser parser) throws IOException {
+        if (parser.isExpectedStartArrayToken()) {
+            ArrayNode array = Json.MAPPER.createArrayNode();
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                array.add(readUsedFields(parser));
+            }
+            return array;
+        } else if (!parser.isExpectedStartObjectToken()) {
+            return TextNode.valueOf(parser.getText());
+        }
+        ObjectNode object = Json.MAPPER.createObjectNode();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            if (USED_FIELDS.contains(name)) {
+                object.set(name, readUsedFields(parser));
+            } else {
+                parser.skipChildren();
+            }
+        }
+        return object;
     }
 
     static List<JobRun> parse(JsonNode listing) throws IOException {

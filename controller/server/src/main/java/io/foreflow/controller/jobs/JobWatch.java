@@ -2,6 +2,7 @@ package io.foreflow.controller.jobs;
 
 import com.google.protobuf.TextFormat;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.Chores;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.jobs.Forecast;
@@ -11,16 +12,20 @@ import io.foreflow.wire.RunLogChange;
 import io.micrometer.core.instrument.Gauge;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +36,12 @@ import org.slf4j.LoggerFactory;
 public final class JobWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(JobWatch.class);
 
+    private static final Duration SURVEY_PERIOD = Duration.ofMillis(250);
+    /** Work that grows with the night's jobs rests for this many times its length, up to a limit. */
+    private static final int REST_FACTOR = 8;
+
+    private static final Duration REST_MAX = Duration.ofSeconds(20);
+
     /** The replicated log, as far as this needs it. */
     public interface Leader {
         boolean leads();
@@ -39,10 +50,17 @@ public final class JobWatch implements AutoCloseable {
         void commit(RunLogChange change);
     }
 
+    private record Made(Forecast forecast, List<String> warnings, long staleNanos) {}
+
+    private final AtomicReference<@Nullable Made> made = new AtomicReference<>();
     private final Foresight foresight;
     private final Leader leader;
     private final SourceHealth health;
     private final ScheduledExecutorService threads;
+    /** An answer may wait for a night to be learnt, and a job that no source lists meanwhile would count as failed. */
+    private final ExecutorService queries =
+            Executors.newFixedThreadPool(2, new DefaultThreadFactory("job-queries", true));
+
     private volatile Optional<Forecast> forecast = Optional.empty();
 
     public JobWatch(JobSettings settings, Foresight foresight, Leader leader, StatusServer status) {
@@ -50,22 +68,27 @@ public final class JobWatch implements AutoCloseable {
         this.leader = leader;
         health = new SourceHealth(settings.sources(), System::currentTimeMillis, status.metrics());
         threads =
-                Executors.newScheduledThreadPool(settings.sources().size() + 2, new DefaultThreadFactory("jobs", true));
-        settings.sources().forEach(url -> repeat(new Follower(new JobSource(url))::poll));
-        repeat(this::missUnlistedJobs);
-        repeat(this::updateForecast);
-        status.get("/api/forecast", threads, query -> asLeader(() -> Reply.json(foresight.forecast(warnings()))))
-                .get("/api/jobs", threads, query -> asLeader(() -> Reply.json(foresight.learnt())))
-                .get("/api/night", threads, query -> asLeader(() -> night(query.getOrDefault("back", "0"))))
+                Executors.newScheduledThreadPool(settings.sources().size() + 3, new DefaultThreadFactory("jobs", true));
+        for (String url : settings.sources()) {
+            JobSource source = new JobSource(url);
+            repeat(new Follower(source)::poll, Foresight.LISTING_PERIOD, source.isSaved() ? REST_FACTOR : 0);
+        }
+        repeat(this::missUnlistedJobs, Foresight.LISTING_PERIOD, 0);
+        // Followers do it too, so that one that is elected has learnt the earlier nights.
+        repeat(foresight::survey, SURVEY_PERIOD, REST_FACTOR);
+        repeat(this::updateForecast, Foresight.LISTING_PERIOD, 0);
+        status.get("/api/forecast", queries, query -> asLeader(() -> Reply.json(recentForecast())))
+                .slowGet("/api/jobs", queries, query -> asLeader(() -> Reply.json(foresight.learnt())))
+                .slowGet("/api/night", queries, query -> asLeader(() -> night(query.getOrDefault("back", "0"))))
                 .slowGet(
                         "/api/runs.txt",
-                        threads,
+                        queries,
                         query -> asLeader(
                                 () -> Reply.text(Reply.OK, TextFormat.printer().printToString(foresight.runs()))))
                 .slowAction(
                         "/api/jobs/forget",
                         query -> CompletableFuture.supplyAsync(
-                                () -> asLeader(() -> forget(query.getOrDefault("name", ""))), threads));
+                                () -> asLeader(() -> forget(query.getOrDefault("name", ""))), queries));
         gauge(
                 status,
                 "end.seconds",
@@ -93,24 +116,27 @@ public final class JobWatch implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownNow();
+        queries.shutdownNow();
     }
 
     private List<String> warnings() {
         return failures().stream().map(SourceFailure::sentence).toList();
     }
 
-    private void repeat(Runnable step) {
-        threads.scheduleWithFixedDelay(
+    private void repeat(Runnable step, Duration period, int restFactor) {
+        repeatAfter(0, Chores.guarded("Watching jobs", step), period, restFactor);
+    }
+
+    private void repeatAfter(long delayNanos, Runnable step, Duration period, int restFactor) {
+        threads.schedule(
                 () -> {
-                    try {
-                        step.run();
-                    } catch (RuntimeException e) {
-                        LOG.error("Watching jobs failed, and will be tried again", e);
-                    }
+                    long beganNanos = System.nanoTime();
+                    step.run();
+                    repeatAfter(
+                            Math.max(period.toNanos(), restNanos(restFactor, beganNanos)), step, period, restFactor);
                 },
-                0,
-                Foresight.LISTING_PERIOD.toMillis(),
-                TimeUnit.MILLISECONDS);
+                delayNanos,
+                TimeUnit.NANOSECONDS);
     }
 
     /** On a timer of its own, since every source may be down, or hang. */
@@ -124,10 +150,30 @@ public final class JobWatch implements AutoCloseable {
         return commitAll(() -> foresight.newsIn(listed));
     }
 
-    /** This also works out the routine for the planner. Followers do it too, so that one that is elected has it ready. */
+    /** Every open live page asks for one, and a large night's takes seconds. Meanwhile the last one serves. */
+    private Forecast recentForecast() {
+        List<String> warnings = warnings();
+        long beganNanos = System.nanoTime();
+        Made last = made.get();
+        if (last != null
+                && last.warnings.equals(warnings)
+                && (last.staleNanos - beganNanos > 0
+                        || !made.compareAndSet(
+                                last, new Made(last.forecast, warnings, beganNanos + REST_MAX.toNanos())))) {
+            return last.forecast;
+        }
+        Forecast next = foresight.forecast(warnings);
+        made.set(new Made(next, warnings, System.nanoTime() + restNanos(REST_FACTOR, beganNanos)));
+        return next;
+    }
+
+    private static long restNanos(int factor, long beganNanos) {
+        return Math.min(REST_MAX.toNanos(), factor * (System.nanoTime() - beganNanos));
+    }
+
     private void updateForecast() {
         Optional<Forecast> next =
-                Optional.of(foresight.forecast()).filter(now -> leader.leads() && now.nightsLearnt() > 0);
+                leader.leads() ? Optional.of(recentForecast()).filter(now -> now.nightsLearnt() > 0) : Optional.empty();
         List<String> known = forecast.map(Forecast::unmatchedRules).orElse(List.of());
         next.stream()
                 .flatMap(now -> now.unmatchedRules().stream())

@@ -35,7 +35,6 @@ public final class Watch implements AutoCloseable {
     private final LinkFaults links = new LinkFaults();
     private final Stories stories;
     private final Map<Integer, AgentReport> reports = new HashMap<>();
-    private final UnreportedAgents unreported = new UnreportedAgents();
     private Topology topology;
     private Optional<PlanView> latest = Optional.empty();
 
@@ -124,7 +123,7 @@ public final class Watch implements AutoCloseable {
                         host,
                         topology.hosts().get(host),
                         !absent.contains(host),
-                        reports.getOrDefault(host, unreported.standInFor(host))))
+                        reports.getOrDefault(host, AgentReport.getDefaultInstance())))
                 .toList();
     }
 
@@ -146,8 +145,6 @@ public final class Watch implements AutoCloseable {
         latest = view;
         view.ifPresent(plan -> {
             links.take(plan, nowMillis);
-            Set<Integer> absent = Set.copyOf(plan.absentHosts());
-            unreported.sample(topology.serving().filter(host -> !absent.contains(host) && !reports.containsKey(host)));
             stories.take(plan, nowMillis);
         });
     }

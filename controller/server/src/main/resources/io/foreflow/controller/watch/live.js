@@ -6,6 +6,7 @@ const PAGE_ROWS = { shuffles: 12, agents: 8 };
 // The last answer, and when it came. Only a leader has more than a status.
 let view = {};
 let answeredAt = performance.now();
+const JOBS_SHOWN = 50;
 const limits = { ...PAGE_ROWS };
 const opened = new Set();
 
@@ -166,8 +167,9 @@ function tonight(forecast) {
   return section(title, `Judging by ${count(forecast.nights_learnt)} earlier night(s).`,
     el('div', 'tiles', tile(clock(forecast.expected_end_millis), `between ${clock(forecast.earliest_end_millis)} and ${clock(forecast.latest_end_millis)}`)),
     listProblems([
-      ...forecast.at_risk.map(job => ({ serious: job.expected_end_millis > job.deadline_millis,
+      ...forecast.at_risk.slice(0, JOBS_SHOWN).map(job => ({ serious: job.expected_end_millis > job.deadline_millis,
         text: `${job.job} is due at ${clock(job.deadline_millis)}, and is expected at ${clock(job.expected_end_millis)}` })),
+      ...forecast.at_risk.length > JOBS_SHOWN ? [{ text: `${count(forecast.at_risk.length - JOBS_SHOWN)} more jobs are at risk. foreflow forecast lists them.` }] : [],
       ...forecast.resembles_earlier_nights ? [] : [{ text: 'Many of tonight’s jobs are new, or far from their usual order or size, so do not rely on this.' }],
       ...caveats,
       ...forecast.unmatched_rules.map(match => ({ text: `“${match}” in a rule matches no job.` })),

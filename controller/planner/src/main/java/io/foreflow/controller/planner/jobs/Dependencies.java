@@ -2,6 +2,7 @@ package io.foreflow.controller.planner.jobs;
 
 import io.foreflow.wire.JobRun;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -130,7 +131,8 @@ final class Dependencies {
 
     /** Whether its start stays where it is while the other's end moves, so that the other does not start it. */
     private boolean keepsToTheClock(RecurringJob job, RecurringJob before) {
-        return gapsSeconds(before, job).count() >= STEADY_NIGHTS_MIN
+        return job.runs.size() >= STEADY_NIGHTS_MIN
+                && gapsSeconds(before, job).count() >= STEADY_NIGHTS_MIN
                 && longestGapSeconds(before, job) > POLL_MAX_SECONDS
                 && spread(gapsSeconds(before, job)) > CLOCK_STEADIER * spread(startsSeconds(job)) + LAG_MIN_SECONDS;
     }
@@ -189,14 +191,24 @@ final class Dependencies {
     }
 
     private static DoubleStream gapsSeconds(RecurringJob before, RecurringJob job) {
-        return job.runs.keySet().stream().flatMapToDouble(night -> gapSeconds(before, job, night).stream());
+        double[] gaps = new double[job.runs.size()];
+        int count = 0;
+        for (Map.Entry<Long, JobRun> second : job.runs.entrySet()) {
+            JobRun first = before.runs.get(second.getKey());
+            if (first != null) {
+                gaps[count++] = gapSeconds(first, second.getValue());
+            }
+        }
+        return Arrays.stream(gaps, 0, count);
+    }
+
+    private static double gapSeconds(JobRun first, JobRun second) {
+        return (second.getStartMillis() - first.getEndMillis()) / 1e3;
     }
 
     private static OptionalDouble gapSeconds(RecurringJob before, RecurringJob job, long night) {
         JobRun first = before.runs.get(night);
         JobRun second = job.runs.get(night);
-        return first == null || second == null
-                ? OptionalDouble.empty()
-                : OptionalDouble.of((second.getStartMillis() - first.getEndMillis()) / 1e3);
+        return first == null || second == null ? OptionalDouble.empty() : OptionalDouble.of(gapSeconds(first, second));
     }
 }

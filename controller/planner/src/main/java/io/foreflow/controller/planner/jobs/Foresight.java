@@ -6,10 +6,7 @@ import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.time.Duration;
-import java.time.LocalTime;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,11 +22,11 @@ public final class Foresight {
     /** How often a leader asks the resource manager for its jobs. */
     public static final Duration LISTING_PERIOD = Duration.ofSeconds(2);
 
-    /** Which calls work out the routine afresh, when a night has ended or the rules have changed. That can take seconds. */
+    /** Who makes the {@linkplain #survey surveys} that the planner goes by. */
     public enum Learning {
-        /** Every call that uses it, so that the results depend on no thread's timing. */
+        /** The planner itself in each round, so that the results depend on no thread's timing. */
         AT_ONCE,
-        /** All but the planner's, which goes on with the last routine. Another thread must ask for forecasts. */
+        /** Another thread, so that a round's time does not grow with the night's jobs. */
         APART_FROM_PLANNING
     }
 
@@ -39,20 +36,13 @@ public final class Foresight {
     private final LongSupplier wallMillis;
 
     private final Learning learning;
-    private final Learner learner;
+    private final Survey survey;
     private final Listings listings;
-    private ShuffleTimes times;
-    private List<ShuffleProgress> shuffles = List.of();
-    private volatile Pressure pressure = Pressure.NONE;
+    /** The planner's. */
+    private final MatchedRules matched = new MatchedRules();
 
-    // Derived from the log, the rules and the night's number, and kept while those stay the same.
-    private List<JobRun> runs = List.of();
-    private List<JobRule> rulesInForce = List.of();
-    private long night;
-    private Routine routine;
-    private Map<Identity, JobRun> tonightsRuns = Map.of();
-    private final Map<String, JobRun> runsById = new HashMap<>();
-    private final IdentityHashMap<JobRun, JobRule> rulesByRun = new IdentityHashMap<>();
+    private volatile ShuffleTimes times;
+    private volatile Pressure pressure = Pressure.NONE;
 
     /** The rules are asked for before each plan. */
     public Foresight(
@@ -64,8 +54,7 @@ public final class Foresight {
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(wallMillis.getAsLong());
         listings = new Listings(log, nights, this::completed);
-        learner = new Learner(log, nights, rules);
-        routine = learner.routine();
+        survey = new Survey(log, nights, rules, wallMillis.getAsLong());
     }
 
     /** With no source of jobs' names and times, so that rules match only ids. */
@@ -74,9 +63,8 @@ public final class Foresight {
     }
 
     /** A new planner has missed part of every job that is running. */
-    public synchronized void watchAfresh() {
+    public void watchAfresh() {
         times = new ShuffleTimes(wallMillis.getAsLong());
-        shuffles = List.of();
         pressure = Pressure.NONE;
         listings.beginTerm();
     }
@@ -94,7 +82,7 @@ public final class Foresight {
         return listings.newsInSaved(saved, wallMillis.getAsLong());
     }
 
-    private synchronized JobRun completed(JobRun run) {
+    private JobRun completed(JobRun run) {
         return times.completed(run);
     }
 
@@ -103,21 +91,25 @@ public final class Foresight {
         return !log.runs().isEmpty();
     }
 
-    /** For the planner, once a round. */
-    public Outlook outlook(List<ShuffleProgress> active) {
-        long nowMillis = wallMillis.getAsLong();
-        if (learning == Learning.AT_ONCE) {
-            learner.learn(nowMillis);
-        }
-        return outlookAt(active, nowMillis);
+    /** Works out how far tonight has got, and learns from any night that has ended. */
+    public void survey() {
+        survey.renew(times, wallMillis);
     }
 
-    private synchronized Outlook outlookAt(List<ShuffleProgress> active, long nowMillis) {
-        shuffles = active;
-        active.forEach(shuffle -> times.note(shuffle, nowMillis));
-        Tonight tonight = tonight(nowMillis);
+    /** For the planner, once a round. */
+    public synchronized Outlook outlook(List<ShuffleProgress> active) {
+        long nowMillis = wallMillis.getAsLong();
+        times.noteRound(active, nowMillis);
+        if (learning == Learning.AT_ONCE) {
+            survey();
+        }
+        Tonight tonight = survey.latest();
+        matched.follow(rules.get(), active.size());
         return new Outlook(
-                active.stream().map(shuffle -> prospectOf(shuffle, tonight)).toList(),
+                active.stream()
+                        .map(shuffle -> prospectOf(shuffle, tonight, nowMillis))
+                        .toList(),
+                tonight.running,
                 tonight.resemblesRoutine(),
                 tonight.chainSeconds,
                 tonight.comingBytes);
@@ -134,8 +126,29 @@ public final class Foresight {
 
     /** The warnings come first among its caveats. */
     public Forecast forecast(List<String> warnings) {
-        long nowMillis = wallMillis.getAsLong();
-        learner.learn(nowMillis);
+        Survey.Result now = survey.renew(times, wallMillis);
+        Tonight tonight = now.tonight();
+        Routine routine = tonight.routine;
+        long nowMillis = tonight.nowMillis;
+        List<JobRun> running = log.running();
+        List<String> longLived = routine.longLived.namesAmong(
+                Stream.concat(running.stream(), now.runs().stream()).toList(), nowMillis);
+        List<String> caveats = new ArrayList<>(warnings);
+        Map<Identity, JobRun> otherRuns = routine.jobs.isEmpty() ? Map.of() : routine.identifyOtherwise(now.runs());
+        if (!routine.jobs.isEmpty()) {
+            List<JobRun> strangers = running.stream()
+                    .filter(run ->
+                            tonight.partOf(run.getId()).isEmpty() && !routine.longLived.includesAt(run, nowMillis))
+                    .toList();
+            caveats.addAll(Caveats.of(strangers, now.identified(), otherRuns));
+        }
+        Optional<Tonight> otherwise = otherRuns.equals(now.identified())
+                ? Optional.empty()
+                : Optional.of(survey.tonightOf(routine, otherRuns, times, nowMillis));
+        return Forecast.of(tonight, otherwise, pressure, unmatchedRules(nowMillis), longLived, caveats);
+    }
+
+    private List<String> unmatchedRules(long nowMillis) {
         List<JobRun> all = recentOrRunning(nowMillis);
         List<String> unmatched = new ArrayList<>();
         for (JobRule rule : rules.get()) {
@@ -146,49 +159,26 @@ public final class Foresight {
                     .filter(pattern -> all.stream().noneMatch(run -> JobNames.matches(pattern, run)))
                     .forEach(unmatched::add);
         }
-        return prepare(nowMillis, unmatched, warnings).get();
-    }
-
-    /** What it returns plays the night out, which the planner need not wait for. */
-    private synchronized Supplier<Forecast> prepare(long nowMillis, List<String> unmatched, List<String> warnings) {
-        Tonight tonight = tonight(nowMillis);
-        List<JobRun> ofTonight = runsOfTonight();
-        List<JobRun> running =
-                runs.stream().filter(run -> run.getEndMillis() == 0).toList();
-        List<String> longLived = routine.longLived.namesAmong(
-                Stream.concat(running.stream(), ofTonight.stream()).toList(), nowMillis);
-        List<String> caveats = new ArrayList<>(warnings);
-        Map<Identity, JobRun> otherRuns = routine.jobs.isEmpty() ? Map.of() : routine.identifyOtherwise(ofTonight);
-        if (!routine.jobs.isEmpty()) {
-            List<JobRun> strangers = running.stream()
-                    .filter(run ->
-                            tonight.partOf(run.getId()).isEmpty() && !routine.longLived.includesAt(run, nowMillis))
-                    .toList();
-            caveats.addAll(Caveats.of(strangers, tonightsRuns, otherRuns));
-        }
-        Optional<Tonight> otherwise =
-                otherRuns.equals(tonightsRuns) ? Optional.empty() : Optional.of(tonightOf(otherRuns, nowMillis));
-        return () -> Forecast.of(tonight, otherwise, pressure, unmatched, longLived, caveats);
+        return unmatched;
     }
 
     private List<JobRun> recentOrRunning(long nowMillis) {
         List<JobRun> stored = log.runs();
         return Stream.of(
                         Retention.recent(stored, nights, nights.numberAt(nowMillis)),
-                        stored.stream().filter(run -> run.getEndMillis() == 0).toList(),
+                        log.running(),
                         listings.seenRunning())
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private synchronized boolean matchesAShuffle(JobRule rule) {
-        return shuffles.stream().anyMatch(shuffle -> rule.matches(runOf(shuffle.jobId())));
+    private boolean matchesAShuffle(JobRule rule) {
+        return times.active().stream().anyMatch(shuffle -> rule.matches(runOf(shuffle.jobId())));
     }
 
     /** Each after those that it waits for. */
     public List<LearntJob> learnt() {
-        learner.learn(wallMillis.getAsLong());
-        Routine newest = learner.routine();
+        Routine newest = newestRoutine();
         return newest.jobs.stream()
                 .map(job -> LearntJob.of(job, newest.expects(job)))
                 .toList();
@@ -208,7 +198,7 @@ public final class Foresight {
     }
 
     /** The name that its user gave a job, or an empty one if it is not known. */
-    public synchronized String nameOf(String jobId) {
+    public String nameOf(String jobId) {
         return runOf(Shuffle.listedId(jobId)).getName();
     }
 
@@ -232,65 +222,30 @@ public final class Foresight {
 
     /** Names mean what they do in {@link #learnt}, but never more than in an earlier order. */
     private String toStored(String pattern) {
-        learner.learn(wallMillis.getAsLong());
-        return learner.routine().names.toStored(pattern, log.ordersOf(pattern));
+        return newestRoutine().names.toStored(pattern, log.ordersOf(pattern));
     }
 
-    private synchronized Tonight tonight(long nowMillis) {
-        refresh(nights.numberAt(nowMillis));
-        return tonightOf(tonightsRuns, nowMillis);
+    private Routine newestRoutine() {
+        return survey.renew(times, wallMillis).tonight().routine;
     }
 
-    private Tonight tonightOf(Map<Identity, JobRun> identified, long nowMillis) {
-        return new Tonight(routine, identified, shuffles, times, nights, run -> timeOfDay(ruleOf(run)), nowMillis);
-    }
-
-    private List<JobRun> runsOfTonight() {
-        return runs.subList(nights.countBefore(night, runs), nights.countBefore(night + 1, runs));
-    }
-
-    private Prospect prospectOf(ShuffleProgress shuffle, Tonight tonight) {
+    private Prospect prospectOf(ShuffleProgress shuffle, Tonight tonight, long nowMillis) {
         JobRun run = runOf(shuffle.jobId());
-        JobRule rule = runsById.containsKey(run.getId()) ? ruleOf(run) : JobRule.of(run, rulesInForce);
+        JobRule rule = matched.of(run);
+        double ageSeconds = (nowMillis - tonight.nowMillis) / 1e3;
         return tonight.partOf(shuffle.jobId())
                 .map(part -> {
                     double restSeconds = tonight.restOfJob(part, shuffle).seconds();
-                    return new Prospect(rule, restSeconds + part.chainSeconds, part.dueSeconds - restSeconds);
+                    return new Prospect(
+                            rule, restSeconds + part.chainSeconds, part.dueSeconds - ageSeconds - restSeconds);
                 })
-                .orElseGet(() -> new Prospect(rule, 0, tonight.deadlineSecondsOfStranger(run, timeOfDay(rule))));
-    }
-
-    private static Optional<LocalTime> timeOfDay(JobRule rule) {
-        return rule.deadline().flatMap(Deadline::timeOfDay);
+                .orElseGet(() -> new Prospect(
+                        rule, 0, tonight.deadlineSecondsOfStranger(run, matched.deadlineOf(run)) - ageSeconds));
     }
 
     private JobRun runOf(String jobId) {
-        return Optional.ofNullable(runsById.get(jobId))
+        return log.find(jobId)
                 .or(() -> listings.seenRunning(jobId))
                 .orElseGet(() -> JobRun.newBuilder().setId(jobId).build());
-    }
-
-    private JobRule ruleOf(JobRun run) {
-        return rulesByRun.computeIfAbsent(run, key -> JobRule.of(run, rulesInForce));
-    }
-
-    @SuppressWarnings("ReferenceEquality") // The log gives the same list until it changes.
-    private void refresh(long nowNight) {
-        List<JobRun> nowRuns = log.runs();
-        List<JobRule> nowRules = rules.get();
-        Routine nowRoutine = learner.routine();
-        if (nowRoutine != routine || !nowRules.equals(rulesInForce)) {
-            rulesByRun.clear();
-        } else if (nowRuns == runs && nowNight == night) {
-            return;
-        }
-        runs = nowRuns;
-        night = nowNight;
-        rulesInForce = nowRules;
-        routine = nowRoutine;
-        // Masking names for the first time is slow, and of no use until there is a routine to look them up in.
-        tonightsRuns = routine.jobs.isEmpty() ? Map.of() : routine.identify(runsOfTonight());
-        runsById.clear();
-        runs.forEach(run -> runsById.put(run.getId(), run));
     }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -60,8 +61,8 @@ final class JobNames {
     /** Names with every number masked, where that would merge two jobs. */
     private final Set<String> ambiguous = new HashSet<>();
 
-    private final Map<String, String> undatedByName = new HashMap<>();
-    private final Map<String, String> maskedByName = new HashMap<>();
+    private final Map<String, String> undatedByName = new ConcurrentHashMap<>();
+    private final Map<String, String> maskedByName = new ConcurrentHashMap<>();
 
     JobNames(Collection<List<JobRun>> nights) {
         Map<String, List<Set<String>>> byBareName = new HashMap<>();

@@ -7,10 +7,12 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,7 +25,7 @@ final class Listings {
     private static final Duration UNLISTED_MAX = Foresight.LISTING_PERIOD.multipliedBy(5);
 
     /** Keeps a change far below the largest entry of the replicated log. */
-    private static final int RUNS_PER_CHANGE_MAX = 1000;
+    private static final int CHANGE_MAX_BYTES = 2_000_000;
 
     /** Twice as many as YARN lets run at once by default. */
     private static final int RUNNING_MAX = 20_000;
@@ -57,24 +59,22 @@ final class Listings {
         return List.copyOf(seenRunning.values());
     }
 
-    private synchronized void noteRunning(List<JobRun> listed) {
-        listed.stream()
-                .filter(run -> run.getEndMillis() == 0)
-                .forEach(run -> seenRunning.putAndMoveToLast(run.getId(), run));
+    private synchronized void noteRunning(List<JobRun> running) {
+        running.forEach(run -> seenRunning.putAndMoveToLast(run.getId(), run));
         while (seenRunning.size() > RUNNING_MAX) {
             seenRunning.removeFirst();
         }
     }
 
     Optional<RunLogChange> newsIn(List<JobRun> listed, long nowMillis) {
-        noteRunning(listed);
-        List<JobRun> running =
-                log.runs().stream().filter(run -> run.getEndMillis() == 0).toList();
+        noteRunning(listed.stream().filter(run -> run.getEndMillis() == 0).toList());
+        Set<String> listedIds = listed.stream().map(JobRun::getId).collect(Collectors.toSet());
+        List<JobRun> running = log.running();
         Stream<JobRun> reported = listed.stream()
                 .map(run -> run.getFailed() && run.getEndMillis() != 0
                         ? run.toBuilder().setFailureReported(true).build()
                         : run);
-        return changeFor(Stream.concat(vanished(running, listed, nowMillis), reported), nowMillis);
+        return changeFor(Stream.concat(vanished(running, listedIds, nowMillis), reported), nowMillis);
     }
 
     /** A saved log says nothing of the present, so only its ends count, and one that it assumed overrules nothing. */
@@ -144,14 +144,16 @@ final class Listings {
                 nights,
                 log.longPeriod(),
                 nowMillis);
-        List<JobRun> news = unknown.stream()
-                .filter(run -> run.getStartMillis() >= change.getKeepFromMillis())
-                .limit(RUNS_PER_CHANGE_MAX)
-                .map(run -> run.getShufflesCount() > 0 ? run : withShuffles.apply(run))
-                .toList();
-        return news.isEmpty()
-                ? Optional.empty()
-                : Optional.of(change.addAllRuns(news).build());
+        int bytes = 0;
+        for (Iterator<JobRun> each = unknown.iterator(); each.hasNext() && bytes < CHANGE_MAX_BYTES; ) {
+            JobRun run = each.next();
+            if (run.getStartMillis() >= change.getKeepFromMillis()) {
+                JobRun whole = run.getShufflesCount() > 0 ? run : withShuffles.apply(run);
+                change.addRuns(whole);
+                bytes += whole.getSerializedSize();
+            }
+        }
+        return change.getRunsCount() == 0 ? Optional.empty() : Optional.of(change.build());
     }
 
     /** An order that reaches beyond tonight comes of a wrong clock, and must not keep tonight's runs out. */
@@ -162,9 +164,10 @@ final class Listings {
     }
 
     /** A resource manager that restarts may forget what was running. Those runs have failed, unless they are listed again. */
-    private synchronized Stream<JobRun> vanished(List<JobRun> running, List<JobRun> listed, long nowMillis) {
+    private synchronized Stream<JobRun> vanished(List<JobRun> running, Set<String> listedIds, long nowMillis) {
         listedMillisById.keySet().retainAll(running.stream().map(JobRun::getId).collect(Collectors.toSet()));
-        listed.forEach(run -> listedMillisById.put(run.getId(), nowMillis));
+        listedMillisById.replaceAll((id, millis) -> listedIds.contains(id) ? nowMillis : millis);
+        seenRunning.keySet().stream().filter(listedIds::contains).forEach(id -> listedMillisById.put(id, nowMillis));
         List<JobRun> failed = new ArrayList<>();
         for (JobRun run : running) {
             long listedMillis = listedMillisById.computeIfAbsent(run.getId(), id -> nowMillis);

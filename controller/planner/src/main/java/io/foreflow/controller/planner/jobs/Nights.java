@@ -9,6 +9,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -49,11 +50,12 @@ public record Nights(
 
     /** How many of the runs, which are in the order of their starts, began before this night. */
     int countBefore(long night, List<JobRun> runs) {
-        int count = runs.size();
-        while (count > 0 && numberAt(runs.get(count - 1).getStartMillis()) >= night) {
-            count--;
-        }
-        return count;
+        // No run equals the probe, so the search gives the first that is not before the night.
+        return -1
+                - Collections.binarySearch(
+                        runs,
+                        JobRun.getDefaultInstance(),
+                        (run, unusedProbe) -> numberAt(run.getStartMillis()) < night ? -1 : 1);
     }
 
     /** By night, each in the order given. */

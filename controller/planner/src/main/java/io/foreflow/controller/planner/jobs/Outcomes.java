@@ -16,10 +16,12 @@ import java.util.stream.Stream;
  */
 final class Outcomes {
     /** So many give the expected end. As many more also vary the night as a whole, and give the range. */
-    private static final int HALF = 200;
+    private static final int HALF_MAX = 200;
 
-    private static final int DRAWS = 2 * HALF;
-    private static final int PAIRS = HALF / 2;
+    /** A night of over 20,000 jobs gets fewer, down to this many, so that their ends fit in 64 MB. */
+    private static final int HALF_MIN = 20;
+
+    private static final int ENDS_MAX = 8_000_000;
 
     /** The part of its learnt time that a shuffle takes on an idle cluster. */
     private static final double IDLE_STRETCH = 0.9;
@@ -37,27 +39,36 @@ final class Outcomes {
 
     private final Tonight tonight;
     private final Pressure pressure;
+    private final int pairs;
+    private final int half;
+    private final int draws;
     /** By draw, the factor for that. */
-    private final double[] nightFactors = new double[DRAWS];
+    private final double[] nightFactors;
     /** By draw, for every job alike. The worst of hundreds of separate draws would be late, for one that slips is hurried. */
-    private final double[] contentionFactors = new double[DRAWS];
+    private final double[] contentionFactors;
     /** By job and draw. For a job that does not run, it is when the jobs after it may start. */
     private final double[][] ends;
 
-    private final double[] nightEnds = new double[DRAWS];
+    private final double[] nightEnds;
 
     Outcomes(Tonight tonight, Pressure pressure) {
         this.tonight = tonight;
         this.pressure = pressure;
+        pairs = Math.max(HALF_MIN, Math.min(HALF_MAX, ENDS_MAX / 2 / Math.max(1, tonight.parts.size()))) / 2;
+        half = 2 * pairs;
+        draws = 2 * half;
+        nightFactors = new double[draws];
+        contentionFactors = new double[draws];
+        nightEnds = new double[draws];
         SplittableRandom random = new SplittableRandom(-1);
-        Arrays.setAll(nightFactors, draw -> draw < HALF ? 1 : Math.exp(NIGHT_VARIATION * random.nextGaussian()));
+        Arrays.setAll(nightFactors, draw -> draw < half ? 1 : Math.exp(NIGHT_VARIATION * random.nextGaussian()));
         Arrays.setAll(contentionFactors, draw -> random.nextExponential());
         Arrays.setAll(
                 nightEnds,
                 draw -> pressure.leastSeconds() > 0
                         ? pressure.leastSeconds() * nightFactors[draw]
                         : tonight.lastEndSeconds);
-        ends = new double[tonight.parts.size()][DRAWS];
+        ends = new double[tonight.parts.size()][draws];
         tonight.parts.forEach(this::play);
     }
 
@@ -97,25 +108,25 @@ final class Outcomes {
                 pressure.busyShare() * (CONTENTION + USUAL_DELAY * Math.min(USUAL_DELAY_MAX, part.job.usualDelay()));
         SplittableRandom random = new SplittableRandom(part.job.index);
         // It runs in just its share of the draws. By chance alone, half of all ranges would allow for its absence.
-        int[] ranks = IntArrays.shuffle(IntStream.range(0, PAIRS).toArray(), new Random(random.nextLong()));
+        int[] ranks = IntArrays.shuffle(IntStream.range(0, pairs).toArray(), new Random(random.nextLong()));
         double deviation = 0;
-        for (int draw = 0; draw < DRAWS; draw++) {
+        for (int draw = 0; draw < draws; draw++) {
             // Each second draw mirrors the one before, which takes most of the chance out of the median.
             // Only the range allows for lengths being skewed, so that a chain is expected to take the sum of its usual
             // lengths.
             deviation = draw % 2 == 0 ? variation * random.nextGaussian() : -deviation;
             double stretch = IDLE_STRETCH + contention * contentionFactors[draw];
             double seconds = (part.left.computeSeconds() + stretch * part.left.aloneSeconds())
-                    * (draw < HALF ? Math.max(0, 1 + deviation) : Math.exp(deviation))
+                    * (draw < half ? Math.max(0, 1 + deviation) : Math.exp(deviation))
                     * nightFactors[draw];
-            if (ranks[draw / 2 % PAIRS] < Math.round(chance * PAIRS)) {
+            if (ranks[draw / 2 % pairs] < Math.round(chance * pairs)) {
                 end[draw] = Math.max(0, end[draw] + (waits ? part.job.lagSeconds : 0)) + seconds;
                 nightEnds[draw] = Math.max(nightEnds[draw], end[draw]);
             }
         }
     }
 
-    private static Estimate estimate(double[] seconds) {
-        return Estimate.of(Arrays.copyOf(seconds, HALF), Arrays.copyOfRange(seconds, HALF, DRAWS));
+    private Estimate estimate(double[] seconds) {
+        return Estimate.of(Arrays.copyOf(seconds, half), Arrays.copyOfRange(seconds, half, draws));
     }
 }

@@ -20,7 +20,8 @@ final class Retention {
     /** Beside tonight. A wrong start or zone may cut each of the shown nights in two, and tonight too. */
     private static final int NIGHTS_STORED = 2 * NIGHTS_SHOWN + 1;
 
-    static final int RUNS_MAX = 100_000;
+    /** Tonight and three nights of 100,000 applications, in about 250 MB of heap. */
+    static final int RUNS_MAX = 400_000;
 
     private static final Duration DAY = Nights.DAYS.period();
 

@@ -49,6 +49,9 @@ final class Routine {
     /** Each after its predecessors. */
     final List<RecurringJob> jobs;
 
+    /** By their usual starts. */
+    final List<RecurringJob> latestFirst;
+
     final double lagSeconds;
     final int nightCount;
     /** From the first start to the last end. */
@@ -103,9 +106,14 @@ final class Routine {
         Dependencies dependencies = new Dependencies(all, nights);
         lagSeconds = dependencies.lagSeconds();
         all.forEach(job -> job.startSeconds = RecurringJob.median(job.runs.values(), this::secondsInto));
+        Map<String, List<RecurringJob>> byPattern = new HashMap<>();
+        rules.forEach(rule -> rule.after()
+                .forEach(pattern -> byPattern.computeIfAbsent(pattern, key -> all.stream()
+                        .filter(before -> JobNames.matches(pattern, before.newest()))
+                        .toList())));
         for (RecurringJob job : all) {
             List<RecurringJob> stated = JobRule.of(job.newest(), rules).after().stream()
-                    .flatMap(pattern -> all.stream().filter(before -> JobNames.matches(pattern, before.newest())))
+                    .flatMap(pattern -> byPattern.getOrDefault(pattern, List.of()).stream())
                     .toList();
             for (List<RecurringJob> alike : dependencies.predecessorsOf(job, stated)) {
                 job.predecessors.addAll(alike);
@@ -118,6 +126,9 @@ final class Routine {
             job.predecessors.removeIf(before -> isOtherRun(before, job));
         }
         jobs = inOrder(all);
+        latestFirst = all.stream()
+                .sorted(Comparator.comparingDouble(job -> -job.startSeconds))
+                .toList();
         jobs.forEach(dependencies::timeStart);
         jobs.forEach(this::boundStart);
     }

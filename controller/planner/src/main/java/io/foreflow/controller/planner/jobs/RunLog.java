@@ -8,10 +8,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The recent runs of jobs. This is all that is stored: dependencies, timings and forecasts are worked out from it. It
@@ -25,25 +28,58 @@ public final class RunLog {
 
     private final NavigableMap<JobRun, JobRun> runs = new TreeMap<>(BY_START);
     private final List<Forgetting> forgettings = new ArrayList<>();
+    /** The latest of each id. The planner reads it, and must not wait for a change. */
+    private final Map<String, JobRun> byId = new ConcurrentHashMap<>();
+
+    private final NavigableSet<JobRun> running = new TreeSet<>(BY_START);
     private long longPeriodMillis;
     private volatile List<JobRun> published = List.of();
 
     public synchronized void apply(RunLogChange change) {
         for (Forgetting forgetting : change.getForgettingsList()) {
-            runs.values().removeIf(run -> covers(forgetting, run));
+            runs.values().stream()
+                    .filter(run -> covers(forgetting, run))
+                    .toList()
+                    .forEach(this::drop);
             forgettings.remove(forgetting);
             forgettings.add(forgetting);
         }
         forgettings
                 .subList(0, Math.max(0, forgettings.size() - FORGETTINGS_MAX))
                 .clear();
-        change.getRunsList().forEach(run -> runs.put(run, run));
-        runs.headMap(JobRun.newBuilder()
-                        .setStartMillis(change.getKeepFromMillis())
-                        .build())
-                .clear();
+        change.getRunsList().forEach(this::put);
+        List.copyOf(runs.headMap(JobRun.newBuilder()
+                                .setStartMillis(change.getKeepFromMillis())
+                                .build())
+                        .values())
+                .forEach(this::drop);
         longPeriodMillis = Math.max(longPeriodMillis, change.getLongPeriodMillis());
         published = List.copyOf(runs.values());
+    }
+
+    private void put(JobRun run) {
+        // A map keeps the old key, which would hold each run's first form for as long as the run.
+        runs.remove(run);
+        runs.put(run, run);
+        byId.merge(run.getId(), run, (known, next) -> known.getStartMillis() > next.getStartMillis() ? known : next);
+        running.remove(run);
+        if (run.getEndMillis() == 0) {
+            running.add(run);
+        }
+    }
+
+    private void drop(JobRun run) {
+        runs.remove(run);
+        byId.remove(run.getId(), run);
+        running.remove(run);
+    }
+
+    Optional<JobRun> find(String id) {
+        return Optional.ofNullable(byId.get(id));
+    }
+
+    synchronized List<JobRun> running() {
+        return List.copyOf(running);
     }
 
     /** The change that makes this log from an empty one. */
@@ -57,6 +93,8 @@ public final class RunLog {
 
     public synchronized void restore(RunLogChange snapshot) {
         runs.clear();
+        byId.clear();
+        running.clear();
         forgettings.clear();
         longPeriodMillis = 0;
         apply(snapshot);

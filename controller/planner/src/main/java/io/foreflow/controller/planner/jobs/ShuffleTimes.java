@@ -2,19 +2,31 @@ package io.foreflow.controller.planner.jobs;
 
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleStep;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Times the shuffles of each running job, round by round. It is soft state, which a new leader lacks. */
+/**
+ * Times the shuffles of each running job, round by round. It is soft state, which a new leader lacks. Safe from any thread.
+ *
+ * <p>A job's steps are its shuffles in the order of their first fetches. An application may run many at once, and one that
+ * is seen early may be fetched last, so only that order tells how far the job has got.
+ */
 final class ShuffleTimes {
     /** A longer chain, as in a session or a stream, is counted as compute. */
     private static final int SHUFFLES_MAX = 64;
     /** Those that no resource manager lists are never asked for. */
     private static final int JOBS_MAX = 10_000;
 
+    private static final int NOT_BEGUN = Integer.MAX_VALUE;
+
     private static final class Timed {
+        /** How many of its job's shuffles began before it, or {@link #NOT_BEGUN}. */
+        int position = NOT_BEGUN;
+
         long firstFetchMillis;
         long lastFetchMillis;
         long remainingBytes;
@@ -26,12 +38,41 @@ final class ShuffleTimes {
     private final Map<String, Map<Long, Timed>> byJob = new LinkedHashMap<>();
 
     private final long sinceMillis;
+    private List<ShuffleProgress> active = List.of();
+    /** Those of the last round that had not begun. */
+    private Map<Timed, String> waiting = Map.of();
 
     ShuffleTimes(long sinceMillis) {
         this.sinceMillis = sinceMillis;
     }
 
-    void note(ShuffleProgress shuffle, long nowMillis) {
+    /** As of the last round. */
+    synchronized List<ShuffleProgress> active() {
+        return active;
+    }
+
+    synchronized void noteRound(List<ShuffleProgress> shuffles, long nowMillis) {
+        active = shuffles;
+        Map<Timed, String> waitedBefore = waiting;
+        waiting = new LinkedHashMap<>();
+        active.forEach(shuffle -> note(shuffle, nowMillis));
+        // A small shuffle may be fetched whole between two rounds.
+        waitedBefore.forEach((timed, jobId) -> {
+            if (timed.position == NOT_BEGUN && !waiting.containsKey(timed)) {
+                fetched(timed, jobId, nowMillis);
+            }
+        });
+    }
+
+    private void fetched(Timed timed, String jobId, long nowMillis) {
+        if (timed.position == NOT_BEGUN) {
+            timed.position = countBegun(jobId);
+            timed.firstFetchMillis = nowMillis;
+        }
+        timed.lastFetchMillis = nowMillis;
+    }
+
+    private void note(ShuffleProgress shuffle, long nowMillis) {
         Map<Long, Timed> ofJob = byJob.computeIfAbsent(shuffle.jobId(), id -> new LinkedHashMap<>());
         if (byJob.size() > JOBS_MAX) {
             byJob.remove(byJob.keySet().iterator().next());
@@ -41,9 +82,10 @@ final class ShuffleTimes {
         }
         Timed timed = ofJob.computeIfAbsent(shuffle.key(), key -> new Timed());
         // Bytes that stay, such as those that reducers read from their own host, do not keep the shuffle open.
-        if (shuffle.isFetching() && (timed.firstFetchMillis == 0 || shuffle.remainingBytes() < timed.remainingBytes)) {
-            timed.firstFetchMillis = timed.firstFetchMillis == 0 ? nowMillis : timed.firstFetchMillis;
-            timed.lastFetchMillis = nowMillis;
+        if (shuffle.isFetching() && (timed.position == NOT_BEGUN || shuffle.remainingBytes() < timed.remainingBytes)) {
+            fetched(timed, shuffle.jobId(), nowMillis);
+        } else if (timed.position == NOT_BEGUN) {
+            waiting.put(timed, shuffle.jobId());
         }
         timed.remainingBytes = shuffle.remainingBytes();
         timed.bytes = Math.max(timed.bytes, shuffle.remainingBytes());
@@ -56,25 +98,31 @@ final class ShuffleTimes {
     }
 
     /** How many of the job's shuffles have been seen. */
-    int count(String jobId) {
+    synchronized int count(String jobId) {
         return byJob.getOrDefault(jobId, Map.of()).size();
     }
 
+    synchronized int countBegun(String jobId) {
+        return (int) byJob.getOrDefault(jobId, Map.of()).values().stream()
+                .filter(timed -> timed.position != NOT_BEGUN)
+                .count();
+    }
+
     /** The run's start, if it has fetched nothing. */
-    long lastFetchMillis(JobRun run) {
+    synchronized long lastFetchMillis(JobRun run) {
         return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
                 .mapToLong(timed -> timed.lastFetchMillis)
                 .reduce(run.getStartMillis(), Math::max);
     }
 
     /** The part of its bytes that has yet to be fetched. */
-    double shareLeft(ShuffleProgress shuffle) {
+    synchronized double shareLeft(ShuffleProgress shuffle) {
         Timed timed = timedOf(shuffle);
         return timed == null || timed.bytes == 0 ? 1 : (double) shuffle.remainingBytes() / (double) timed.bytes;
     }
 
     /** What it still needs alone, if it goes as that step usually does. Whether reading ahead will keep up is not known. */
-    double aloneSeconds(ShuffleProgress shuffle, ShuffleStep usual) {
+    synchronized double aloneSeconds(ShuffleProgress shuffle, ShuffleStep usual) {
         Timed timed = timedOf(shuffle);
         if (timed == null || timed.aloneSeconds == 0 || usual.getBytes() == 0) {
             return shuffle.aloneSeconds();
@@ -85,37 +133,47 @@ final class ShuffleTimes {
     }
 
     /** The size of the run's first shuffle, if that was watched from its start. */
-    Optional<Long> firstBytes(JobRun run) {
+    synchronized Optional<Long> firstBytes(JobRun run) {
         return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
                 .findFirst()
                 .filter(timed -> sawStart(run))
                 .map(timed -> timed.bytes);
     }
 
-    /** How many of its job's shuffles came before it. */
-    int positionOf(ShuffleProgress shuffle) {
-        return (int) byJob.getOrDefault(shuffle.jobId(), Map.of()).keySet().stream()
-                .takeWhile(key -> key != shuffle.key())
-                .count();
+    /** How many of its job's shuffles began before it. One that has not begun is taken to be next. */
+    synchronized int positionOf(ShuffleProgress shuffle) {
+        Timed timed = timedOf(shuffle);
+        return timed == null || timed.position == NOT_BEGUN ? countBegun(shuffle.jobId()) : timed.position;
     }
 
     /** The run with its shuffles, if it has ended and was watched from its start. */
-    JobRun completed(JobRun run) {
+    synchronized JobRun completed(JobRun run) {
         if (run.getEndMillis() == 0 || !sawStart(run)) {
             return run;
         }
         JobRun.Builder completed = run.toBuilder();
+        List<Timed> steps = byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+                .sorted(Comparator.comparingInt(timed -> timed.position))
+                .toList();
         long reachedMillis = run.getStartMillis();
-        for (Timed timed : byJob.getOrDefault(run.getId(), Map.of()).values()) {
+        long fetchedUntilMillis = reachedMillis;
+        double owedSeconds = 0;
+        for (int i = 0; i < steps.size(); i++) {
+            Timed timed = steps.get(i);
             long firstMillis = Math.max(reachedMillis, timed.firstFetchMillis);
-            long lastMillis = Math.max(firstMillis, timed.lastFetchMillis);
+            fetchedUntilMillis = Math.max(fetchedUntilMillis, timed.lastFetchMillis);
+            // A step ends when the next begins, and leaves it the rest of its work.
+            long lastMillis = i + 1 == steps.size() || steps.get(i + 1).position == NOT_BEGUN
+                    ? fetchedUntilMillis
+                    : Math.min(fetchedUntilMillis, Math.max(firstMillis, steps.get(i + 1).firstFetchMillis));
             float fetchSeconds = (lastMillis - firstMillis) / 1e3f;
+            owedSeconds += timed.aloneSeconds;
             completed.addShuffles(ShuffleStep.newBuilder()
                     .setLeadSeconds((firstMillis - reachedMillis) / 1e3f)
                     .setFetchSeconds(fetchSeconds)
-                    // A shuffle that ran beside the one before adds only what it outlasted that by.
-                    .setAloneSeconds((float) Math.min(timed.aloneSeconds, fetchSeconds))
+                    .setAloneSeconds((float) Math.min(owedSeconds, fetchSeconds))
                     .setBytes(timed.bytes));
+            owedSeconds = lastMillis < fetchedUntilMillis ? Math.max(0, owedSeconds - fetchSeconds) : 0;
             reachedMillis = lastMillis;
         }
         return completed.build();

@@ -4,6 +4,7 @@ import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
 import java.time.Duration;
 import java.time.LocalTime;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -102,8 +104,11 @@ final class Tonight {
     /** Of the shuffles that have not been seen yet. */
     long comingBytes;
 
+    /** The jobs that are running, and that earlier nights describe. */
+    final List<Outlook.Application> running = new ArrayList<>();
+
     final Routine routine;
-    private final long nowMillis;
+    final long nowMillis;
     private final Nights nights;
     private final long night;
     private final Map<String, Part> byJobId = new HashMap<>();
@@ -114,7 +119,6 @@ final class Tonight {
     Tonight(
             Routine routine,
             Map<Identity, JobRun> runs,
-            List<ShuffleProgress> shuffles,
             ShuffleTimes times,
             Nights nights,
             Function<JobRun, Optional<LocalTime>> deadlines,
@@ -127,7 +131,9 @@ final class Tonight {
         parts = routine.jobs.stream()
                 .map(job -> new Part(job, Optional.ofNullable(runs.get(job.identity))))
                 .toList();
-        shuffles.forEach(shuffle -> newestByJobId.put(shuffle.jobId(), shuffle));
+        times.active()
+                .forEach(shuffle -> newestByJobId.merge(
+                        shuffle.jobId(), shuffle, BinaryOperator.maxBy(Comparator.comparingInt(times::positionOf))));
         NavigableSet<JobRun> unknown = new TreeSet<>(RunLog.BY_START);
         runs.forEach((identity, run) -> {
             if (routine.find(identity).isEmpty()) {
@@ -150,6 +156,7 @@ final class Tonight {
         for (int i = parts.size() - 1; i >= 0; i--) {
             addUpChain(parts.get(i));
         }
+        listRunning();
         resemblesRoutine = !parts.isEmpty() && isFaithful(Math.max(0, unknown.size() - routine.oneOffCount));
     }
 
@@ -322,6 +329,27 @@ final class Tonight {
         if (part.state != State.ENDED) {
             double waitSeconds = part.isToCome() ? Math.max(0, releaseSeconds(part)) : 0;
             chainSeconds = Math.max(chainSeconds, waitSeconds + part.needSeconds + part.chainSeconds);
+        }
+    }
+
+    /**
+     * A dependency that has never decided a start cannot be seen, and would show itself if the job were put off. So any job
+     * that usually starts after another's end may be waiting for it.
+     */
+    private void listRunning() {
+        double laterSeconds = 0;
+        int next = 0;
+        for (Part part : parts.stream()
+                .filter(each -> each.state == State.RUNNING)
+                .sorted(Comparator.comparingDouble(each -> -each.job.freesSeconds))
+                .toList()) {
+            for (; next < parts.size() && routine.latestFirst.get(next).startSeconds >= part.job.freesSeconds; next++) {
+                Part later = parts.get(routine.latestFirst.get(next).index);
+                laterSeconds = Math.max(laterSeconds, later.isToCome() ? later.needSeconds + later.chainSeconds : 0);
+            }
+            double afterSeconds = Math.max(part.chainSeconds, laterSeconds);
+            running.add(new Outlook.Application(
+                    part.sample().getId(), part.job.bytesAfter(0), part.needSeconds + afterSeconds));
         }
     }
 

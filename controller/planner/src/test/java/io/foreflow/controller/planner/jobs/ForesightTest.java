@@ -351,6 +351,31 @@ class ForesightTest {
         assertThat(log.runs()).containsExactly(running);
     }
 
+    @Test
+    void anApplicationThatRunsShufflesSideBySideHasGotAsFarAsTheirFirstFetchesShow() {
+        List<Double> chains = new ArrayList<>();
+        for (int night = 1; night <= 3; night++) {
+            nightMillis = night * DAY_MILLIS;
+            start("ads", 0);
+            chains.clear();
+            // A join's shuffle is seen first and fetched last. Beside it runs a query every 100 s.
+            for (int second = 0; second < 1000; second += 10) {
+                nowMillis = nightMillis + 1000L * second;
+                Outlook outlook = foresight.outlook(List.of(
+                        new ShuffleProgress(99, "ads" + nightMillis, second >= 850, Math.min(150, 1000 - second), 0, 0),
+                        new ShuffleProgress(
+                                second / 100, "ads" + nightMillis, second % 100 >= 80, 100 - second % 100, 0, 0)));
+                if (second % 300 == 50) {
+                    outlook.applications().forEach(application -> chains.add(application.chainSeconds()));
+                }
+            }
+            end("ads", 0, 1000);
+        }
+
+        assertThat(chains.stream().mapToDouble(seconds -> seconds).toArray())
+                .containsExactly(new double[] {950, 650, 350, 50}, within(40.0));
+    }
+
     private void usualNights(int lagSeconds) {
         for (int night = 1; night <= 3; night++) {
             nightMillis = night * DAY_MILLIS;

@@ -212,7 +212,7 @@ class StoredRunsTest {
     @Test
     void tooManyRunsCostWholeNights() {
         for (int back = 0; back < 3; back++) {
-            for (int job = 0; job < 40_000; job++) {
+            for (int job = 0; job < 160_000; job++) {
                 add("step", TONIGHT - back * DAY + job);
             }
         }
@@ -221,7 +221,7 @@ class StoredRunsTest {
                 .build());
         poll();
 
-        assertThat(log.runs().size()).isEqualTo(80_000);
+        assertThat(log.runs().size()).isEqualTo(320_000);
     }
 
     @ParameterizedTest
