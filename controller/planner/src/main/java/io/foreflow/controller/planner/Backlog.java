@@ -1,7 +1,5 @@
 package io.foreflow.controller.planner;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.Arrays;
 
 /** The seconds of work that some shuffles leave for each disk, host link and rack. */
@@ -9,9 +7,12 @@ final class Backlog {
     /** Disks' worth that one reducer can draw. Spark and Hadoop keep five fetches open, and some wait. */
     private static final double REDUCER_DISKS = 4;
 
-    final double[][] diskSeconds;
-    final double[] upSeconds;
-    final double[] downSeconds;
+    // Both are by the disk's number.
+    final double[] diskSeconds;
+    final double[] diskSecondsPerByte;
+
+    private final double[] upSeconds;
+    private final double[] downSeconds;
     private final double[] sendSeconds;
     final double[] receiveSeconds;
     double meanReceiveSeconds;
@@ -20,25 +21,28 @@ final class Backlog {
     private final DiskReadings disks;
     private final double[] upSecondsPerByte;
     private final double[] downSecondsPerByte;
-    private double reducerBytesPerSecond;
-    private double diskRateMin;
+    private final double reducerBytesPerSecond;
     private double longestSeconds;
 
-    /** The worst that the shuffle being added has met. */
-    private double worstSeconds;
-
     Backlog(FlatTopology layout, Links links, DiskReadings disks) {
+        this(layout, links, disks, 0, Math.min(layout.nicBytesPerSecond, REDUCER_DISKS * disks.typicalRate()));
+    }
+
+    private Backlog(
+            FlatTopology layout, Links links, DiskReadings disks, double diskRateMin, double reducerBytesPerSecond) {
+        this.reducerBytesPerSecond = reducerBytesPerSecond;
         this.layout = layout;
         this.links = links;
         this.disks = disks;
-        diskSeconds = new double[layout.hosts][0];
+        diskSeconds = new double[disks.end()];
+        diskSecondsPerByte = new double[disks.end()];
+        Arrays.setAll(diskSecondsPerByte, disk -> 1 / Math.max(disks.rate(disk), diskRateMin));
         sendSeconds = new double[layout.hosts];
         receiveSeconds = new double[layout.hosts];
         upSeconds = new double[layout.racks];
         downSeconds = new double[layout.racks];
         upSecondsPerByte = secondsPerByte(links, links.upRate);
         downSecondsPerByte = secondsPerByte(links, links.downRate);
-        reducerBytesPerSecond = Math.min(layout.nicBytesPerSecond, REDUCER_DISKS * disks.typicalRate());
     }
 
     /**
@@ -46,33 +50,77 @@ final class Backlog {
      * night. A reducer fills its link, as one that its shuffle waits for does once its blocks are read ahead.
      */
     Backlog atBestRates() {
-        Backlog copy = emptyCopy();
-        copy.diskRateMin = disks.typicalRate();
-        copy.reducerBytesPerSecond = layout.nicBytesPerSecond;
-        return copy;
-    }
-
-    Backlog emptyCopy() {
-        return new Backlog(layout, links, disks);
+        return new Backlog(layout, links, disks, disks.typicalRate(), layout.nicBytesPerSecond);
     }
 
     /** Returns how long its busiest disk, link or reducer needs, if those added before it go first. */
     double add(ShuffleState shuffle) {
-        worstSeconds = 0;
+        double worstSeconds =
+                Math.max(Math.max(addParts(shuffle.held), addHolders(shuffle.held)), addReducers(shuffle));
+        longestSeconds = Math.max(longestSeconds, worstSeconds);
+        return worstSeconds;
+    }
 
-        for (Int2ObjectMap.Entry<long[]> held : Int2ObjectMaps.fastIterable(shuffle.demand)) {
-            addOutput(held.getIntKey(), held.getValue());
+    /** The same with the cluster to itself. The backlog is empty, and stays so. */
+    double secondsAlone(ShuffleState shuffle) {
+        HeldBytes held = shuffle.held;
+        double worstSeconds = Math.max(addHolders(held), addReducers(shuffle));
+        for (int part = 0; part < held.partCount; part++) {
+            worstSeconds = greater(worstSeconds, held.diskBytes[part] * diskSecondsPerByte[held.disks[part]]);
         }
+        for (int holder = 0; holder < held.holderCount; holder++) {
+            sendSeconds[held.hosts[holder]] = upSeconds[layout.rackOf(held.hosts[holder])] = 0;
+        }
+        for (ReducerState reducer : shuffle.reducers.values()) {
+            receiveSeconds[reducer.host] = downSeconds[layout.rackOf(reducer.host)] = 0;
+        }
+        meanReceiveSeconds = 0;
+        return worstSeconds;
+    }
+
+    private double addParts(HeldBytes held) {
+        double worstSeconds = 0;
+        for (int part = 0; part < held.partCount; part++) {
+            int disk = held.disks[part];
+            diskSeconds[disk] += held.diskBytes[part] * diskSecondsPerByte[disk];
+            worstSeconds = greater(worstSeconds, diskSeconds[disk]);
+        }
+        return worstSeconds;
+    }
+
+    private double addHolders(HeldBytes held) {
+        double worstSeconds = 0;
+        double nicSecondsPerByte = 1 / layout.nicBytesPerSecond;
+        for (int holder = 0; holder < held.holderCount; holder++) {
+            double bytes = (double) held.hostBytes[holder];
+            if (bytes > 0) {
+                int host = held.hosts[holder];
+                int rack = layout.rackOf(host);
+                sendSeconds[host] += bytes * nicSecondsPerByte;
+                upSeconds[rack] += bytes * upSecondsPerByte[rack];
+                worstSeconds = greater(greater(worstSeconds, sendSeconds[host]), upSeconds[rack]);
+            }
+        }
+        return worstSeconds;
+    }
+
+    private double addReducers(ShuffleState shuffle) {
+        double worstSeconds = 0;
         for (ReducerState reducer : shuffle.reducers.values()) {
             int rack = layout.rackOf(reducer.host);
             double bytes = (double) reducer.remainingBytes;
-            note(receiveSeconds[reducer.host] += bytes / layout.nicBytesPerSecond);
+            receiveSeconds[reducer.host] += bytes / layout.nicBytesPerSecond;
             meanReceiveSeconds += bytes / layout.nicBytesPerSecond / layout.hosts;
-            note(downSeconds[rack] += bytes * downSecondsPerByte[rack]);
-            note(seconds(reducer));
+            downSeconds[rack] += bytes * downSecondsPerByte[rack];
+            worstSeconds = greater(
+                    greater(worstSeconds, seconds(reducer)), greater(receiveSeconds[reducer.host], downSeconds[rack]));
         }
-        longestSeconds = Math.max(longestSeconds, worstSeconds);
         return worstSeconds;
+    }
+
+    /** {@link Math#max} allows for NaN and -0, and in these loops takes several times as long. */
+    static double greater(double one, double other) {
+        return other > one ? other : one;
     }
 
     /** The least time in which all that was added can be done. */
@@ -87,34 +135,12 @@ final class Backlog {
                         .average()
                         .orElse(0)
                 / layout.usedRacks.length;
-        return bytes * Math.max(uplinks, 1 / disks.totalRate());
+        return bytes * Math.max(uplinks, 1 / disks.hostRate() / layout.hosts);
     }
 
     /** How long the reducer needs if nothing is ahead of it. */
     double seconds(ReducerState reducer) {
         return (double) reducer.remainingBytes / reducerBytesPerSecond;
-    }
-
-    private void addOutput(int host, long[] bytesByDisk) {
-        if (diskSeconds[host].length < bytesByDisk.length) {
-            diskSeconds[host] = Arrays.copyOf(diskSeconds[host], bytesByDisk.length);
-        }
-        double bytes = 0;
-        for (int disk = 0; disk < bytesByDisk.length; disk++) {
-            if (bytesByDisk[disk] > 0) {
-                bytes += (double) bytesByDisk[disk];
-                note(
-                        diskSeconds[host][disk] +=
-                                (double) bytesByDisk[disk] / Math.max(disks.rate(host, disk), diskRateMin));
-            }
-        }
-        int rack = layout.rackOf(host);
-        note(sendSeconds[host] += bytes / layout.nicBytesPerSecond);
-        note(upSeconds[rack] += bytes * upSecondsPerByte[rack]);
-    }
-
-    private void note(double seconds) {
-        worstSeconds = Math.max(worstSeconds, seconds);
     }
 
     /**

@@ -9,10 +9,8 @@ import io.foreflow.wire.Cause;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
-import io.foreflow.wire.Rules;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -28,40 +26,28 @@ public final class ClusterPlanner implements Planner {
     private static final long ROUND_MAX_NANOS = 2_000_000_000;
     private static final double ROUNDS_PER_BACKLOG = 250;
     private static final long SWEEP_NANOS = 10_000_000_000L;
-    /** Paths stay as they are for this long after a change. Meanwhile agents take a dead link for a stall. */
-    private static final long PATH_HOLD_NANOS = 1_000_000_000;
-    /** Uneven weights also depend on the traffic, so they are worked out again now and then. */
-    private static final long PATH_REFRESH_NANOS = 10_000_000_000L;
 
     private final PlannerSettings settings;
     private final FlatTopology layout;
-    private final Shuffles shuffles = new Shuffles();
+    private final Shuffles shuffles;
+    private final Routing routing;
     private final TransferLoad ledger;
-    private final Links links;
     private final DiskReadings disks;
     private final Urgency urgency;
     private final Precedence precedence = new Precedence();
     private final Ordering ordering;
-    private final Paths paths;
-    private final Relabelling relabelling;
-    private final FastFlows fastFlows;
     private final BitSet agents = new BitSet();
-    private final BitSet leaves = new BitSet();
-    private final BitSet leavesWithoutRules = new BitSet();
     /** Whether each switch that has ever joined is still there. */
     private final Map<NodeId, Boolean> switches = new HashMap<>();
 
-    private final Rules[] rules;
-    private final Accuracy[] accuracy;
+    private final Map<Integer, Accuracy> accuracyByHost = new HashMap<>();
 
-    private SpineWeights weights;
     private @Nullable StandingPlan published;
     private Runnable pulse = () -> {};
     private long roundNanos;
     private long roundIntervalNanos = ROUND_MIN_NANOS;
 
     private long sweepNanos;
-    private long pathNanos;
 
     public ClusterPlanner(PlannerSettings settings, Topology topology) {
         this(settings, topology, Foresight.ofRules(settings::jobs));
@@ -71,26 +57,22 @@ public final class ClusterPlanner implements Planner {
     public ClusterPlanner(PlannerSettings settings, Topology topology, Foresight foresight) {
         this.settings = settings;
         layout = new FlatTopology(topology);
-        ledger = new TransferLoad(layout);
-        links = new Links(layout, ledger);
-        disks = new DiskReadings(layout);
+        routing = new Routing(layout, settings.paths());
+        ledger = routing.ledger;
+        disks = new DiskReadings(layout.nicBytesPerSecond);
+        shuffles = new Shuffles(disks);
         urgency = new Urgency(foresight);
         ordering = new Ordering(layout, disks, settings.brakes());
-
-        paths = new Paths(layout, ledger);
-        fastFlows = new FastFlows(layout, ledger, links, paths);
-        relabelling = new Relabelling(layout, ledger, paths, fastFlows);
-        rules = new Rules[layout.racks];
-        Arrays.fill(rules, Rules.getDefaultInstance());
-        accuracy = new Accuracy[layout.hosts];
-        Arrays.fill(accuracy, Accuracy.getDefaultInstance());
-        weights = new SpineWeights(layout, links, ledger, pulse);
-        applyWeights();
     }
 
     @Override
     public void onProgress(Runnable next) {
         pulse = next;
+    }
+
+    @Override
+    public void topologyChanged(Topology next, long nowNanos) {
+        routing.follow(next, pulse);
     }
 
     @Override
@@ -102,8 +84,7 @@ public final class ClusterPlanner implements Planner {
             forget(node.index(), nowNanos);
             agents.set(node.index());
         } else if (node.role() == NodeId.Role.LEAF && node.index() < layout.racks) {
-            leaves.set(node.index());
-            leavesWithoutRules.set(node.index());
+            routing.leafJoined(node.index());
         }
     }
 
@@ -114,7 +95,7 @@ public final class ClusterPlanner implements Planner {
         if (node.role() == NodeId.Role.AGENT) {
             agents.clear(node.index());
         } else if (node.role() == NodeId.Role.LEAF) {
-            leaves.clear(node.index());
+            routing.leafLeft(node.index());
         }
     }
 
@@ -127,7 +108,7 @@ public final class ClusterPlanner implements Planner {
     private void forget(int host, long nowNanos) {
         shuffles.forget(host);
         ledger.forget(host, nowNanos, pulse);
-        fastFlows.forget(host);
+        routing.fastFlows.forget(host);
     }
 
     @Override
@@ -140,11 +121,11 @@ public final class ClusterPlanner implements Planner {
             shuffles.hinted(observation.getReducers(i), nowNanos);
         }
         for (int i = 0; i < observation.getStartedCount(); i++) {
-            fastFlows.started(host, observation.getStarted(i));
+            routing.fastFlows.started(host, observation.getStarted(i));
         }
         if (observation.getDisksCount() > 0) {
             disks.observed(host, observation.getDisksList());
-            accuracy[host] = observation.getAccuracy();
+            accuracyByHost.put(host, observation.getAccuracy());
         }
     }
 
@@ -167,7 +148,7 @@ public final class ClusterPlanner implements Planner {
                 ReducerState reducer = ledger.reducer(
                         named[transfers.getShuffle(i)], transfers.getPartition(i), destination, nowNanos);
                 if (reducer != null) {
-                    ledger.add(host, sequence, reducer, paths.labelOf(host, sequence, destination), sizeBytes);
+                    ledger.add(host, sequence, reducer, routing.paths.labelOf(host, sequence, destination), sizeBytes);
                 }
             }
         }
@@ -183,83 +164,43 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void counted(NodeId fabricSwitch, Counters counters, long nowNanos) {
-        links.counted(fabricSwitch, counters, nowNanos);
+        routing.links().counted(fabricSwitch, counters, nowNanos);
     }
 
     @Override
     public void advance(long nowNanos, Output output) {
         if (published == null) {
-            roundNanos = sweepNanos = pathNanos = nowNanos;
+            roundNanos = sweepNanos = nowNanos;
         }
-        links.advance(nowNanos);
+        routing.links().advance(nowNanos);
         if (published == null || nowNanos - roundNanos >= roundIntervalNanos) {
             roundNanos = nowNanos;
-            reconsiderPaths(nowNanos);
+            routing.reconsider(nowNanos, pulse);
             replan(nowNanos, output);
         }
         if (nowNanos - sweepNanos >= SWEEP_NANOS) {
             sweepNanos = nowNanos;
             shuffles.sweep(nowNanos, output, pulse);
         }
-        if (!leavesWithoutRules.isEmpty()) {
-            leavesWithoutRules.stream().filter(leaves::get).forEach(rack -> output.install(rack, rules[rack]));
-            leavesWithoutRules.clear();
-        }
-        relabelling.advance(pulse);
-        fastFlows.send(output);
+        routing.advance(output::install, output::reassign, pulse);
     }
 
     @Override
     public PlanView view(long nowNanos) {
-        return new Viewer(layout, links, disks, weights, rules, accuracy)
-                .view(
-                        pulsed(shuffles.active(nowNanos)),
-                        ledger.transfers(),
-                        relabelling.moves() + fastFlows.moves(),
-                        agents,
-                        switches);
+        return new Viewer(layout, routing, disks, accuracyByHost.values())
+                .view(pulsed(shuffles.active(nowNanos)), agents, switches, pulse);
     }
 
     private List<ShuffleState> pulsed(List<ShuffleState> list) {
         return new PulsedList<>(list, pulse);
     }
 
-    private void reconsiderPaths(long nowNanos) {
-        if (relabelling.isBusy() || nowNanos - pathNanos < PATH_HOLD_NANOS) {
-            return;
-        }
-        boolean changed = links.settle(nowNanos);
-        if (settings.paths() && (changed || (nowNanos - pathNanos >= PATH_REFRESH_NANOS && !links.areEven()))) {
-            pathNanos = nowNanos;
-            SpineWeights next = new SpineWeights(layout, links, ledger, pulse);
-            if (changed || next.differsFrom(weights)) {
-                weights = next;
-                applyWeights();
-                relabelling.begin();
-            }
-        }
-    }
-
-    private void applyWeights() {
-        if (settings.paths()) {
-            paths.follow(weights, links.areEven());
-        }
-        for (int rack : layout.usedRacks) {
-            pulse.run();
-            Rules table = paths.rules(rack);
-            if (!table.equals(rules[rack])) {
-                rules[rack] = table;
-                leavesWithoutRules.set(rack);
-            }
-        }
-    }
-
     private void replan(long nowNanos, Output output) {
-        StandingPlan.Builder plan = paths.plan().toBuilder();
+        StandingPlan.Builder plan = routing.paths.plan().toBuilder();
         double backlogSeconds = 0;
         if (settings.order()) {
             List<ShuffleState> active = pulsed(shuffles.active(nowNanos));
-            Backlog backlog = new Backlog(layout, links, disks);
+            Backlog backlog = new Backlog(layout, routing.links(), disks);
             Map<String, Double> spareSeconds = urgency.weigh(active, backlog);
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);
             Shuffles.stage(active, output);

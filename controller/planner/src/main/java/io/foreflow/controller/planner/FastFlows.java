@@ -4,6 +4,7 @@ import io.foreflow.common.model.Steering;
 import io.foreflow.wire.Assignments;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.BiConsumer;
 
 /**
  * Chooses a transfer's spine when its host says that it has started, by the transfers that are then on each link. Hosts say
@@ -16,7 +17,7 @@ final class FastFlows {
 
     private final FlatTopology layout;
     private final TransferLoad ledger;
-    private final Links links;
+    private Links links;
     private final Paths paths;
     private final Int2ObjectMap<Assignments.Builder> unsent = new Int2ObjectLinkedOpenHashMap<>();
     private long moves;
@@ -26,6 +27,10 @@ final class FastFlows {
         this.ledger = ledger;
         this.links = links;
         this.paths = paths;
+    }
+
+    void follow(Links next) {
+        links = next;
     }
 
     long moves() {
@@ -59,10 +64,8 @@ final class FastFlows {
         unsent.remove(host);
     }
 
-    void send(Planner.Output output) {
-        unsent.int2ObjectEntrySet()
-                .forEach(rows ->
-                        output.reassign(rows.getIntKey(), rows.getValue().build()));
+    void send(BiConsumer<Integer, Assignments> assigner) {
+        unsent.forEach((host, rows) -> assigner.accept(host, rows.build()));
         unsent.clear();
     }
 

@@ -2,36 +2,47 @@ package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.Topology;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
- * The topology as flat numbers. A port is {@code rack * spines + spine}, and a pair is a number for a source and a destination rack. Only racks that have hosts make pairs, since tables of pairs are large.
+ * The topology as flat numbers. A port is {@code rack * spines + spine}, and a pair is a number for a source and a
+ * destination rack. Only racks that have hosts make pairs, since tables of pairs are large. When the topology grows, every
+ * host, port and pair keeps its number, so tables need only be lengthened.
  */
 final class FlatTopology {
-    final int hosts;
-    final int racks;
     final int spines;
-    final double nicBytesPerSecond;
-    final double uplinkBytesPerSecond;
-    final int ruleCapacity;
-    /** Those that have hosts, in order. */
-    final int[] usedRacks;
 
-    final BitSet servingRacks;
+    int hosts;
+    int racks;
+    double nicBytesPerSecond;
+    double uplinkBytesPerSecond;
+    int ruleCapacity;
+    /** Those that have hosts, the oldest first. */
+    int[] usedRacks = new int[0];
 
-    private final int[] rackByHost;
-    private final int[] placeByRack;
+    BitSet servingRacks = new BitSet();
+
+    private int[] rackByHost = new int[0];
+    private int[] placeByRack = new int[0];
 
     FlatTopology(Topology topology) {
+        spines = topology.spines();
+        follow(topology);
+    }
+
+    /** The spines are the same, and each host has kept its number and its rack. */
+    void follow(Topology topology) {
         rackByHost = topology.hosts().stream().mapToInt(Topology.Host::rack).toArray();
         hosts = rackByHost.length;
         racks = topology.countRacks();
-        usedRacks = topology.usedRacks();
+        usedRacks = IntStream.concat(IntStream.of(usedRacks), IntStream.of(topology.usedRacks()))
+                .distinct()
+                .toArray();
         servingRacks = topology.servingRacks();
         placeByRack = new int[racks];
         for (int place = 0; place < usedRacks.length; place++) {
             placeByRack[usedRacks[place]] = place;
         }
-        spines = topology.spines();
         nicBytesPerSecond = (double) topology.nic().bytesPerSecond();
         uplinkBytesPerSecond = (double) topology.uplink().bytesPerSecond();
         ruleCapacity = topology.ruleCapacity();
@@ -54,18 +65,13 @@ final class FlatTopology {
     }
 
     int pair(int sourceRack, int destinationRack) {
-        return placeByRack[sourceRack] * usedRacks.length + placeByRack[destinationRack];
+        int source = placeByRack[sourceRack];
+        int destination = placeByRack[destinationRack];
+        // The pairs among the first n racks fill the first n * n numbers.
+        return source >= destination ? source * source + source + destination : destination * destination + source;
     }
 
     int pairs() {
         return usedRacks.length * usedRacks.length;
-    }
-
-    int sourceOf(int pair) {
-        return usedRacks[pair / usedRacks.length];
-    }
-
-    int destinationOf(int pair) {
-        return usedRacks[pair % usedRacks.length];
     }
 }

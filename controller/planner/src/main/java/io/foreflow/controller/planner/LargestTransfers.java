@@ -1,5 +1,7 @@
 package io.foreflow.controller.planner;
 
+import java.util.Arrays;
+
 /**
  * Tells how large each rack's few largest live transfers are, in one direction. The planner hears of a transfer's bytes
  * only when it ends, so this is about how far the counter of one of the rack's links can run ahead of the ledger. The
@@ -9,13 +11,18 @@ final class LargestTransfers {
     private static final int FEW = 4;
 
     /** By rack, and by the number of leading zeros in a transfer's size. */
-    private final int[][] counts;
+    private int[][] counts = new int[0][];
 
-    private final long[][] bytes;
+    private long[][] bytes = new long[0][];
 
-    LargestTransfers(int racks) {
-        counts = new int[racks][Long.SIZE + 1];
-        bytes = new long[racks][Long.SIZE + 1];
+    void growTo(int racks) {
+        int known = counts.length;
+        counts = Arrays.copyOf(counts, racks);
+        bytes = Arrays.copyOf(bytes, racks);
+        for (int rack = known; rack < racks; rack++) {
+            counts[rack] = new int[Long.SIZE + 1];
+            bytes[rack] = new long[Long.SIZE + 1];
+        }
     }
 
     /** @param sign 1 for a transfer that comes, and -1 for one that goes */

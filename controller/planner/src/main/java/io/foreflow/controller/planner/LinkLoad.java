@@ -1,26 +1,31 @@
 package io.foreflow.controller.planner;
 
+import java.util.Arrays;
+
 /** The transfers that have a spine, on the links in one direction. Arrays are by port. */
 final class LinkLoad {
     /** Since the start. */
-    final long[] completedBytes;
+    long[] completedBytes = new long[0];
     /** Of those, the bytes of transfers whose starts were reported. */
-    final long[] completedFastBytes;
+    long[] completedFastBytes = new long[0];
     /** Live transfers, whether they run or wait. */
-    final int[] placed;
+    int[] placed = new int[0];
     /** Those that are known to have started. */
-    final int[] started;
+    int[] started = new int[0];
 
-    final LargestTransfers largest;
+    final LargestTransfers largest = new LargestTransfers();
     private final FlatTopology layout;
 
     LinkLoad(FlatTopology layout) {
         this.layout = layout;
-        completedBytes = new long[layout.ports()];
-        completedFastBytes = new long[layout.ports()];
-        placed = new int[layout.ports()];
-        started = new int[layout.ports()];
-        largest = new LargestTransfers(layout.racks);
+    }
+
+    void fitTopology() {
+        completedBytes = Arrays.copyOf(completedBytes, layout.ports());
+        completedFastBytes = Arrays.copyOf(completedFastBytes, layout.ports());
+        placed = Arrays.copyOf(placed, layout.ports());
+        started = Arrays.copyOf(started, layout.ports());
+        largest.growTo(layout.racks);
     }
 
     /** @param sign 1 for a transfer that comes, and -1 for one that goes */

@@ -40,14 +40,13 @@ final class Ordering {
 
     private static final double STAGE_MIN_SECONDS = 2;
 
-    private final SlotQueues slotQueues;
+    private final SlotQueues slotQueues = new SlotQueues();
     private final DiskReadings disks;
     private final boolean brakes;
     private double bytesPerSecond;
 
     Ordering(FlatTopology layout, DiskReadings disks, boolean brakes) {
         this.brakes = brakes;
-        slotQueues = new SlotQueues(layout.hosts);
         this.disks = disks;
         bytesPerSecond = layout.nicBytesPerSecond;
     }

@@ -17,14 +17,17 @@ final class Paths {
     private final FlatTopology layout;
     private final TransferLoad ledger;
     /** By pair and spine. All 0 for a pair that is left to hashing. */
-    private final float[] shares;
+    private float[] shares = new float[0];
 
     private StandingPlan plan = StandingPlan.getDefaultInstance();
 
     Paths(FlatTopology layout, TransferLoad ledger) {
         this.layout = layout;
         this.ledger = ledger;
-        shares = new float[layout.pairs() * layout.spines];
+    }
+
+    void fitTopology() {
+        shares = Arrays.copyOf(shares, layout.pairs() * layout.spines);
     }
 
     private boolean allPairsFit() {

@@ -1,6 +1,7 @@
 package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
@@ -23,6 +24,9 @@ public interface Planner {
 
         void install(int rack, Rules rules);
     }
+
+    /** Hosts or racks have been added or retired, or rates have changed. Each host keeps its number and rack, and all else is kept too. */
+    void topologyChanged(Topology next, long nowNanos);
 
     /**
      * An agent or a switch has a new session and holds nothing. Whatever the planner knew of that agent is dropped; its

@@ -58,7 +58,7 @@ final class Precedence {
         if (leftSeconds == NOT_PRESSING) {
             return NOT_PRESSING;
         }
-        double aloneSeconds = backlog.emptyCopy().add(shuffle);
+        double aloneSeconds = backlog.secondsAlone(shuffle);
         return leftSeconds < DEADLINE_MARGIN * aloneSeconds + GATE_WAIT_SECONDS ? leftSeconds : NOT_PRESSING;
     }
 }

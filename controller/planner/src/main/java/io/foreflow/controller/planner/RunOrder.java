@@ -1,7 +1,6 @@
 package io.foreflow.controller.planner;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -24,14 +23,12 @@ final class RunOrder {
     /** Call it each round. */
     static void update(List<ShuffleState> active, DiskReadings disks) {
         int firstTier = active.stream().mapToInt(shuffle -> shuffle.tier).min().orElse(0);
+        double[] runSeconds = new double[disks.end()];
+        Arrays.setAll(runSeconds, disks::runSeconds);
         for (ShuffleState shuffle : active) {
             double backlogSeconds = 0;
-            for (Int2ObjectMap.Entry<long[]> held : Int2ObjectMaps.fastIterable(shuffle.demand)) {
-                for (int disk = 0; disk < held.getValue().length; disk++) {
-                    if (held.getValue()[disk] > 0) {
-                        backlogSeconds = Math.max(backlogSeconds, disks.runSeconds(held.getIntKey(), disk));
-                    }
-                }
+            for (int part = 0; part < shuffle.held.partCount; part++) {
+                backlogSeconds = Backlog.greater(backlogSeconds, runSeconds[shuffle.held.disks[part]]);
             }
             double seconds =
                     Math.min(DELAY_MAX_SECONDS, DELAY_SHARE * backlogSeconds + SLACK_SHARE * shuffle.slackSeconds);

@@ -1,7 +1,6 @@
 package io.foreflow.controller.planner;
 
 import io.foreflow.controller.planner.jobs.JobRule;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -20,8 +19,8 @@ final class ShuffleState {
     long jobKey;
     /** When its job's first output was seen. */
     long jobStartNanos;
-    /** Bytes still to be fetched, by host and disk. */
-    final Int2ObjectLinkedOpenHashMap<long[]> demand = new Int2ObjectLinkedOpenHashMap<>();
+
+    final HeldBytes held = new HeldBytes();
 
     long remainingBytes;
     long totalBytes;

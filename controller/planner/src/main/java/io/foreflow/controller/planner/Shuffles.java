@@ -35,7 +35,12 @@ final class Shuffles {
     /** Those that have ever told of demand. A new planner has nothing to forget of the thousands that join it. */
     private final BitSet holders = new BitSet();
 
+    private final DiskReadings disks;
     private int serials;
+
+    Shuffles(DiskReadings disks) {
+        this.disks = disks;
+    }
 
     ShuffleState touch(long key, long nowNanos) {
         ShuffleState shuffle = byKey.get(key);
@@ -55,13 +60,7 @@ final class Shuffles {
         }
         holders.set(host);
         shuffle.gangWidth.proposed(host, demand.getGangWidth());
-        long[] bytesByDisk = new long[demand.getBytesByDiskCount()];
-        for (int disk = 0; disk < bytesByDisk.length; disk++) {
-            bytesByDisk[disk] = Math.max(0, demand.getBytesByDisk(disk));
-        }
-        long bytes = sum(bytesByDisk);
-        long[] earlier = bytes == 0 ? shuffle.demand.remove(host) : shuffle.demand.put(host, bytesByDisk);
-        shuffle.remainingBytes += bytes - (earlier == null ? 0 : sum(earlier));
+        shuffle.remainingBytes += shuffle.held.set(host, demand, disks);
         shuffle.totalBytes = Math.max(shuffle.totalBytes, shuffle.remainingBytes);
     }
 
@@ -77,8 +76,7 @@ final class Shuffles {
             return;
         }
         for (ShuffleState shuffle : byKey.values()) {
-            long[] earlier = shuffle.demand.remove(host);
-            shuffle.remainingBytes -= earlier == null ? 0 : sum(earlier);
+            shuffle.remainingBytes += shuffle.held.set(host, Demand.getDefaultInstance(), disks);
         }
     }
 
@@ -99,7 +97,7 @@ final class Shuffles {
         for (Iterator<ShuffleState> all = byKey.values().iterator(); all.hasNext(); ) {
             ShuffleState shuffle = all.next();
             pulse.run();
-            if (shuffle.demand.isEmpty()
+            if (shuffle.remainingBytes == 0
                     && shuffle.reducers.isEmpty()
                     && nowNanos - shuffle.activeNanos > IDLE_MAX_NANOS) {
                 all.remove();
@@ -170,13 +168,5 @@ final class Shuffles {
                     shuffle.job,
                     (name, job) -> job.shuffles() == 1 ? null : new Job(job.startNanos(), job.shuffles() - 1));
         }
-    }
-
-    private static long sum(long[] values) {
-        long sum = 0;
-        for (long value : values) {
-            sum += value;
-        }
-        return sum;
     }
 }

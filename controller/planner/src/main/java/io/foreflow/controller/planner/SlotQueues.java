@@ -1,11 +1,11 @@
 package io.foreflow.controller.planner;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /**
  * Hurries running reducers to make way for those that wait for a slot. These cannot be seen, and one of them may be all
@@ -37,11 +37,11 @@ final class SlotQueues {
     /** Of a reducer's bytes. Less than this, beyond the running reducers', does not show that another is waiting. */
     private static final double WAITING_MIN = 0.3;
 
-    private final List<List<ReducerState>> running;
+    private final List<List<ReducerState>> running = new ArrayList<>();
     /** By host: every reducer of a shuffle that was launched before this has started. */
-    private final long[] servedNanos;
+    private long[] servedNanos = new long[0];
     /** By host: it counts as full until then. */
-    private final long[] fullUntilNanos;
+    private long[] fullUntilNanos = new long[0];
 
     /** The most that hosts have run since the cluster was last idle. */
     private int slots = SLOTS_MIN;
@@ -49,17 +49,18 @@ final class SlotQueues {
     /** When a reducer last started late. Without that sign, hosts that run equally many may all have slots to spare. */
     private OptionalLong queuedNanos = OptionalLong.empty();
 
-    private boolean started;
-
-    SlotQueues(int hosts) {
-        running =
-                Stream.<List<ReducerState>>generate(ArrayList::new).limit(hosts).toList();
-        servedNanos = new long[hosts];
-        fullUntilNanos = new long[hosts];
+    private void addHosts(int hosts, long nowNanos) {
+        servedNanos = LongArrays.ensureCapacity(servedNanos, hosts);
+        fullUntilNanos = LongArrays.ensureCapacity(fullUntilNanos, hosts);
+        for (int host = running.size(); host < hosts; host++) {
+            running.add(new ArrayList<>());
+            servedNanos[host] = fullUntilNanos[host] = nowNanos;
+        }
     }
 
     /** Once a round, after the reducers' own slack is set. */
     void hurry(List<ShuffleState> shuffles, Backlog backlog, long nowNanos) {
+        addHosts(backlog.receiveSeconds.length, nowNanos);
         int fullest = observe(shuffles, nowNanos);
         boolean followsQueues = shuffles.stream().anyMatch(ShuffleState::isInformed)
                 && queuedNanos.isPresent()
@@ -113,14 +114,13 @@ final class SlotQueues {
         slots = Math.max(shuffles.isEmpty() ? SLOTS_MIN : slots, usual);
         for (int host = 0; host < running.size(); host++) {
             boolean isFull = running.get(host).size() >= slots;
-            if (!started || (!isFull && fullUntilNanos[host] - nowNanos <= 0)) {
+            if (!isFull && fullUntilNanos[host] - nowNanos <= 0) {
                 servedNanos[host] = fullUntilNanos[host] = nowNanos;
             }
             if (isFull) {
                 fullUntilNanos[host] = nowNanos + FULL_NANOS;
             }
         }
-        started = true;
         return Math.max(SLOTS_MIN, counts[counts.length - 1]);
     }
 

@@ -62,8 +62,10 @@ final class SpineWeights {
             demand[pair] = (double) ledger.bytes(pair);
             mean += demand[pair] / demand.length;
         }
-        for (int pair = 0; pair < demand.length; pair++) {
-            demand[pair] += layout.sourceOf(pair) == layout.destinationOf(pair) ? 0 : mean / 4;
+        for (int source : layout.usedRacks) {
+            for (int destination : layout.usedRacks) {
+                demand[layout.pair(source, destination)] += source == destination ? 0 : mean / 4;
+            }
         }
         return demand;
     }
@@ -72,13 +74,14 @@ final class SpineWeights {
         double[] upSeconds = new double[layout.ports()];
         double[] downSeconds = new double[layout.ports()];
         double[] shares = new double[layout.spines];
-        for (int pair = 0; pair < demand.length; pair++) {
-            int source = layout.sourceOf(pair);
-            int destination = layout.destinationOf(pair);
-            shares(source, destination, shares);
-            for (int spine = 0; spine < layout.spines; spine++) {
-                upSeconds[layout.port(source, spine)] += demand[pair] * shares[spine];
-                downSeconds[layout.port(destination, spine)] += demand[pair] * shares[spine];
+        for (int source : layout.usedRacks) {
+            for (int destination : layout.usedRacks) {
+                double bytes = demand[layout.pair(source, destination)];
+                shares(source, destination, shares);
+                for (int spine = 0; spine < layout.spines; spine++) {
+                    upSeconds[layout.port(source, spine)] += bytes * shares[spine];
+                    downSeconds[layout.port(destination, spine)] += bytes * shares[spine];
+                }
             }
         }
         double longest = Double.MIN_NORMAL;

@@ -1,8 +1,5 @@
 package io.foreflow.controller.planner;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
-
 /**
  * What a shuffle must do to keep the queues at busy disks neither empty nor too long. A reducer asks for its blocks in
  * an order of its own, so the only way to bring a disk more requests, or fewer, is to speed up or slow down a whole
@@ -40,23 +37,25 @@ record Supply(boolean feeder, boolean braked, boolean stopped) {
         boolean feeder = false;
         double queueSeconds = 0;
         double blameSeconds = 0;
-        for (Int2ObjectMap.Entry<long[]> held : Int2ObjectMaps.fastIterable(shuffle.demand)) {
-            int host = held.getIntKey();
-            for (int disk = 0; disk < held.getValue().length; disk++) {
-                if (held.getValue()[disk] == 0) {
-                    continue;
-                }
-                double ownSeconds = (double) held.getValue()[disk] / disks.rate(host, disk);
-                double allSeconds = backlog.diskSeconds[host][disk];
-                double queued = disks.queuedSeconds(host, disk);
-                feeder |= queued < HUNGRY_SECONDS
-                        && disks.streams(host, disk) <= HUNGRY_STREAMS_MAX
-                        && allSeconds > CRITICAL_SHARE * Math.max(backlog.longestSeconds(), shuffle.nightSeconds)
-                        && ownSeconds > FEEDER_SHARE * allSeconds;
-                if (ownSeconds > OWN_MIN_SECONDS) {
-                    queueSeconds = Math.max(queueSeconds, queued);
-                    blameSeconds = Math.max(blameSeconds, queued + OWNER_LEAD_SECONDS * ownSeconds / allSeconds);
-                }
+        double criticalSeconds = CRITICAL_SHARE * Math.max(backlog.longestSeconds(), shuffle.nightSeconds);
+        // Most shuffles have too little on most disks to matter there.
+        double notableSeconds = Math.min(OWN_MIN_SECONDS, FEEDER_SHARE * criticalSeconds);
+        HeldBytes held = shuffle.held;
+        for (int part = 0; part < held.partCount; part++) {
+            int disk = held.disks[part];
+            double ownSeconds = held.diskBytes[part] * backlog.diskSecondsPerByte[disk];
+            if (ownSeconds <= notableSeconds) {
+                continue;
+            }
+            double allSeconds = backlog.diskSeconds[disk];
+            double queued = disks.state(disk).getQueuedMillis() / 1e3;
+            feeder |= queued < HUNGRY_SECONDS
+                    && disks.state(disk).getStreams() <= HUNGRY_STREAMS_MAX
+                    && allSeconds > criticalSeconds
+                    && ownSeconds > FEEDER_SHARE * allSeconds;
+            if (ownSeconds > OWN_MIN_SECONDS) {
+                queueSeconds = Math.max(queueSeconds, queued);
+                blameSeconds = Math.max(blameSeconds, queued + OWNER_LEAD_SECONDS * ownSeconds / allSeconds);
             }
         }
         feeder &= !shuffle.reducers.isEmpty();

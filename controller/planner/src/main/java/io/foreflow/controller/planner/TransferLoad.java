@@ -4,6 +4,7 @@ import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.SequenceTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -23,11 +24,11 @@ final class TransferLoad {
     private static final int REDUCER_SHIFT = 40;
 
     private final FlatTopology layout;
-    private final SequenceTable[] byHost;
+    private SequenceTable[] byHost = new SequenceTable[0];
     private final List<@Nullable ReducerState> reducers = new ArrayList<>();
     private final IntArrayList freeIndexes = new IntArrayList();
     /** Live cross-rack bytes by pair and label. */
-    private final long[] pathBytes;
+    private long[] pathBytes = new long[0];
     /** By the rack that transfers leave, and by the rack that they enter. */
     final LinkLoad up;
 
@@ -36,13 +37,20 @@ final class TransferLoad {
 
     TransferLoad(FlatTopology layout) {
         this.layout = layout;
-        byHost = new SequenceTable[layout.hosts];
-        for (int host = 0; host < layout.hosts; host++) {
-            byHost[host] = new SequenceTable(1);
-        }
-        pathBytes = new long[layout.pairs() * (layout.spines + 1)];
         up = new LinkLoad(layout);
         down = new LinkLoad(layout);
+        fitTopology();
+    }
+
+    void fitTopology() {
+        int known = byHost.length;
+        byHost = Arrays.copyOf(byHost, layout.hosts);
+        for (int host = known; host < layout.hosts; host++) {
+            byHost[host] = new SequenceTable(1);
+        }
+        pathBytes = Arrays.copyOf(pathBytes, layout.pairs() * (layout.spines + 1));
+        up.fitTopology();
+        down.fitTopology();
     }
 
     /** Null when the ledger is full. */

@@ -43,8 +43,9 @@ final class Urgency {
      */
     Map<String, Double> weigh(List<ShuffleState> shuffles, Backlog backlog) {
         boolean timed = foresight.knowsJobs();
+        Backlog atBest = timed ? backlog.atBestRates() : backlog;
         List<ShuffleProgress> progress = shuffles.stream()
-                .map(shuffle -> progressOf(shuffle, backlog, timed))
+                .map(shuffle -> progressOf(shuffle, backlog, atBest, timed))
                 .toList();
         Outlook outlook = foresight.outlook(progress);
         for (int i = 0; i < shuffles.size(); i++) {
@@ -63,7 +64,7 @@ final class Urgency {
         if (!timed) {
             return spareSeconds;
         }
-        double nightSeconds = nightSeconds(shuffles, outlook, backlog.atBestRates());
+        double nightSeconds = nightSeconds(shuffles, outlook, atBest);
         if (outlook.isInformed() && nightSeconds > 0) {
             for (ShuffleState shuffle : shuffles) {
                 shuffle.weight = WEIGHT_MIN + Math.exp((shuffle.chainSeconds / nightSeconds - 1) / WEIGHT_SCALE);
@@ -82,8 +83,8 @@ final class Urgency {
         return spareSeconds;
     }
 
-    private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, boolean timed) {
-        double leastSeconds = timed ? backlog.atBestRates().add(shuffle) : 0;
+    private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, Backlog atBest, boolean timed) {
+        double leastSeconds = timed ? atBest.secondsAlone(shuffle) : 0;
         double aloneSeconds = leastSeconds;
         if (timed) {
             for (ReducerState reducer : shuffle.reducers.values()) {

@@ -7,32 +7,51 @@ import io.foreflow.controller.planner.PlanView.RackView;
 import io.foreflow.controller.planner.PlanView.ShuffleView;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.DiskState;
-import io.foreflow.wire.Rules;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Copies the planner's state into a {@link PlanView}. */
-record Viewer(
-        FlatTopology layout,
-        Links links,
-        DiskReadings disks,
-        SpineWeights weights,
-        Rules[] rules,
-        Accuracy[] accuracy) {
+record Viewer(FlatTopology layout, Routing routing, DiskReadings disks, Collection<Accuracy> accuracy) {
     private static final int DISKS_PER_RACK = 24;
 
-    PlanView view(
-            List<ShuffleState> active,
-            long liveTransfers,
-            long reassigned,
-            BitSet agents,
-            Map<NodeId, Boolean> switches) {
+    private static final Comparator<DiskView> BY_BACKLOG = Comparator.comparingDouble(DiskView::backlogS);
+
+    /** A rack's disks added up, and the busiest of them. */
+    private static final class RackDisks {
+        final PriorityQueue<DiskView> busiest = new PriorityQueue<>(BY_BACKLOG);
+        int streams;
+        int waiting;
+
+        void add(int host, int disk, DiskState state, double backlogSeconds) {
+            streams += state.getStreams();
+            waiting += state.getWaiting();
+            if (busiest.size() == DISKS_PER_RACK
+                    && backlogSeconds > busiest.element().backlogS()) {
+                busiest.remove();
+            }
+            if (busiest.size() < DISKS_PER_RACK) {
+                busiest.add(new DiskView(
+                        host,
+                        disk,
+                        state.getStreams(),
+                        state.getWaiting(),
+                        (double) state.getBytesPerSecond(),
+                        backlogSeconds));
+            }
+        }
+    }
+
+    PlanView view(List<ShuffleState> active, BitSet agents, Map<NodeId, Boolean> switches, Runnable pulse) {
+        Links links = routing.links();
+        SpineWeights weights = routing.weights();
         Backlog backlog = new Backlog(layout, links, disks);
         List<ShuffleView> shuffles = new ArrayList<>();
         active.sort(Comparator.comparingInt(shuffle -> shuffle.rank));
@@ -52,27 +71,26 @@ record Viewer(
         }
         List<RackView> racks = new ArrayList<>();
         List<DiskView> busiest = new ArrayList<>();
-        List<List<DiskView>> disksByRack = disksByRack(backlog);
+        List<RackDisks> disksByRack = disksByRack(backlog, pulse);
         for (int rack = 0; rack < layout.racks; rack++) {
-            List<DiskView> own = disksByRack.get(rack);
+            RackDisks own = disksByRack.get(rack);
             racks.add(new RackView(
-                    rules[rack].getRulesCount(),
-                    own.stream().mapToInt(DiskView::streams).sum(),
-                    own.stream().mapToInt(DiskView::waiting).sum(),
+                    routing.rulesOf(rack).getRulesCount(),
+                    own.streams,
+                    own.waiting,
                     links(links.up, weights.up, rack),
                     links(links.down, weights.down, rack)));
-            own.sort(Comparator.comparingDouble(disk -> -disk.backlogS()));
-            busiest.addAll(own.subList(0, Math.min(DISKS_PER_RACK, own.size())));
+            own.busiest.stream().sorted(BY_BACKLOG.reversed()).forEach(busiest::add);
         }
         double arrived =
-                Arrays.stream(accuracy).mapToDouble(Accuracy::getArrivedBytes).sum();
+                accuracy.stream().mapToDouble(Accuracy::getArrivedBytes).sum();
         double predicted =
-                Arrays.stream(accuracy).mapToDouble(Accuracy::getPredictedBytes).sum();
+                accuracy.stream().mapToDouble(Accuracy::getPredictedBytes).sum();
         double cancelled =
-                Arrays.stream(accuracy).mapToDouble(Accuracy::getCancelledBytes).sum();
+                accuracy.stream().mapToDouble(Accuracy::getCancelledBytes).sum();
         return new PlanView(
-                liveTransfers,
-                reassigned,
+                routing.ledger.transfers(),
+                routing.moves(),
                 backlog.longestSeconds(),
                 predicted / Math.max(1, arrived),
                 arrived / Math.max(1, arrived + cancelled),
@@ -96,28 +114,22 @@ record Viewer(
                 .toList();
     }
 
-    private List<List<DiskView>> disksByRack(Backlog backlog) {
-        List<List<DiskView>> byRack = IntStream.range(0, layout.racks)
-                .<List<DiskView>>mapToObj(rack -> new ArrayList<>())
-                .toList();
+    private List<RackDisks> disksByRack(Backlog backlog, Runnable pulse) {
+        List<RackDisks> byRack =
+                Stream.generate(RackDisks::new).limit(layout.racks).toList();
         for (int host = 0; host < layout.hosts; host++) {
-            for (int disk = 0; disk < backlog.diskSeconds[host].length; disk++) {
-                DiskState state = disks.state(host, disk);
-                byRack.get(layout.rackOf(host))
-                        .add(new DiskView(
-                                host,
-                                disk,
-                                state.getStreams(),
-                                state.getWaiting(),
-                                (double) state.getBytesPerSecond(),
-                                backlog.diskSeconds[host][disk]));
+            IntList numbers = disks.numbersOf(host);
+            for (int disk = 0; disk < numbers.size(); disk++) {
+                int number = numbers.getInt(disk);
+                byRack.get(layout.rackOf(host)).add(host, disk, disks.state(number), backlog.diskSeconds[number]);
             }
+            pulse.run();
         }
         return byRack;
     }
 
     private List<LinkView> links(LinkEstimate[] estimates, double[] portWeights, int rack) {
-        double total = Math.max(Double.MIN_NORMAL, links.rackRate(portWeights, rack));
+        double total = Math.max(Double.MIN_NORMAL, routing.links().rackRate(portWeights, rack));
         return IntStream.range(layout.port(rack, 0), layout.port(rack + 1, 0))
                 .mapToObj(port -> new LinkView(
                         estimates[port].isUp(),

@@ -2,8 +2,7 @@ package io.foreflow.controller.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.common.model.Topology;
-import io.foreflow.common.settings.Rate;
+import io.foreflow.wire.Demand;
 import io.foreflow.wire.DiskState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,14 +26,15 @@ class GangsTest {
 
     @Test
     void onlyAShuffleThatNeedsABackloggedDiskIsPutOff() {
-        Rate link = new Rate(1_250_000_000);
-        DiskReadings disks = new DiskReadings(new FlatTopology(Topology.uniform(1, 2, 1, link, link, 10)));
+        DiskReadings disks = new DiskReadings(1_250_000_000);
         DiskState.Builder disk = DiskState.newBuilder().setBytesPerSecond(100_000_000);
         disks.observed(0, List.of(disk.build(), disk.setRunBytes(800_000_000).build()));
         ShuffleState free = new ShuffleState(1, 0);
-        free.demand.put(0, new long[] {1000, 0});
+        free.held.set(
+                0, Demand.newBuilder().addBytesByDisk(1000).addBytesByDisk(0).build(), disks);
         ShuffleState behind = new ShuffleState(2, 1);
-        behind.demand.put(0, new long[] {1000, 1000});
+        behind.held.set(
+                0, Demand.newBuilder().addBytesByDisk(1000).addBytesByDisk(1000).build(), disks);
 
         RunOrder.update(List.of(free, behind), disks);
 

@@ -42,6 +42,7 @@ final class TestCluster implements Planner.Output {
     }
 
     final RunLog runs = new RunLog();
+    final Topology topology;
     final ClusterPlanner planner;
     final Uplink[] uplinks = {new Uplink(), new Uplink(), new Uplink(), new Uplink()};
     final List<Advice> feed = new ArrayList<>();
@@ -57,7 +58,7 @@ final class TestCluster implements Planner.Output {
     private final long[] sequences = new long[8];
 
     TestCluster(int ruleCapacity) {
-        Topology topology = Topology.uniform(4, 2, SPINES, new Rate(1250 * MB), new Rate(UPLINK), ruleCapacity);
+        topology = Topology.uniform(4, 2, SPINES, new Rate(1250 * MB), new Rate(UPLINK), ruleCapacity);
         planner = new ClusterPlanner(
                 PlannerSettings.DEFAULT,
                 topology,
