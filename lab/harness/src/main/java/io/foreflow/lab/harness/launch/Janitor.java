@@ -52,7 +52,7 @@ final class Janitor {
         }
     }
 
-    /** Repeats until none is left, because a supervisor may start a child between the listing and its own death. */
+    /** Repeats until none is left, because a process may start a child between the listing and its own death. */
     static void killMarked(String mark) {
         long startedNanos = System.nanoTime();
         List<ProcessHandle> found = marked(mark);

@@ -78,9 +78,10 @@ public final class Driver {
         }
         List<Attempt> ended = attempts.stream().map(CompletableFuture::join).toList();
         try {
-            spark.sparkContext().listenerBus().waitUntilEmpty();
+            // A task whose end has not been counted would pass for bytes that nobody read.
+            spark.sparkContext().listenerBus().waitUntilEmpty(TimeUnit.HOURS.toMillis(1));
         } catch (TimeoutException e) {
-            LOG.warn("metrics may be incomplete", e);
+            throw new IllegalStateException("Spark's listeners hang", e);
         }
         return ended.parallelStream().map(this::judge).toList();
     }

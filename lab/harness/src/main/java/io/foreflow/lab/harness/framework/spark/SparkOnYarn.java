@@ -57,6 +57,7 @@ public final class SparkOnYarn {
                 settings.put(name, value);
             }
         });
+        settings.put("foreflow.lab.shuffle.host", layout.address(host));
         settings.put("yarn.nodemanager.aux-services", "mapreduce_shuffle,spark_shuffle");
         settings.put(SERVICE + "class", "io.foreflow.lab.spark.ShuffleAuxiliaryService");
         settings.put(SERVICE + "classpath", SparkHome.jarsIn(sandbox));
