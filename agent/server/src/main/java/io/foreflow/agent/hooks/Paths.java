@@ -4,6 +4,7 @@ import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Topology;
 import io.foreflow.linux.SocketDiagnostics;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -35,7 +36,10 @@ public final class Paths {
     }
 
     int hostOf(InetSocketAddress client) {
-        return hostsByAddress.getOrDefault(client.getAddress().getHostAddress(), Fetch.UNKNOWN_HOST);
+        // A client on this host comes from loopback if the host's name leads there, as it does on Debian.
+        InetAddress address = client.getAddress();
+        return hostsByAddress.getOrDefault(
+                address.getHostAddress(), address.isLoopbackAddress() ? ownHost : Fetch.UNKNOWN_HOST);
     }
 
     boolean areMarked() {
