@@ -121,8 +121,11 @@ final class Agent {
         this.history = HistoryFiles.openWithoutWaiting(
                 config.history(), new NodeId(NodeId.Role.AGENT, config.host()).toString());
         this.cache = config.cache()
-                .<Cache>map(address -> new RemoteCache(
-                        loop, address, config.scheduler().memoryOrUsual().bytes()))
+                .map(address -> Cache.Emulated.find()
+                        .connect(
+                                loop,
+                                address,
+                                config.scheduler().memoryOrUsual().bytes()))
                 .orElseGet(PageCache::new);
         cache.bindTo(statusServer.metrics());
         this.control = new AgentClient(

@@ -2,9 +2,13 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.settings.Address;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 
 /** Where reading ahead puts its bytes. The shuffle server still sends every one of them. Called on the event loop. */
@@ -13,6 +17,18 @@ public interface Cache {
     record Range(int disk, Path file, long offset, long lengthBytes) {
         public long end() {
             return offset + lengthBytes;
+        }
+    }
+
+    /** Reaches the cache of an emulated disk. The lab provides it, as a Java service. */
+    interface Emulated {
+        Cache connect(EventLoop loop, Address address, long sizeBytes);
+
+        static Emulated find() {
+            return ServiceLoader.load(Emulated.class)
+                    .findFirst()
+                    .orElseThrow(
+                            () -> new BadInputException("the key 'cache' needs the lab, which only a checkout has"));
         }
     }
 

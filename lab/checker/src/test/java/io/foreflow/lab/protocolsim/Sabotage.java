@@ -1,11 +1,11 @@
 package io.foreflow.lab.protocolsim;
 
-import io.foreflow.common.net.Packet;
 import io.foreflow.controller.raft.ReplicaStatus;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.logic.Positions;
 import io.foreflow.controller.raft.logic.ReplicaLogic;
 import io.foreflow.controller.raft.logic.StoredState;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.foreflow.protocol.Safeguards;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.Excerpt;

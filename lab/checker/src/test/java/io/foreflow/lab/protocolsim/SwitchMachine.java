@@ -3,8 +3,8 @@ package io.foreflow.lab.protocolsim;
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Packet;
 import io.foreflow.lab.emulator.switches.RuleTable;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.foreflow.protocol.Receiver;
 import io.foreflow.protocol.ReceiverIo;
 import io.foreflow.protocol.SwitchReceiver;

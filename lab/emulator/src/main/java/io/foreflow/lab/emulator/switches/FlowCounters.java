@@ -1,6 +1,6 @@
 package io.foreflow.lab.emulator.switches;
 
-import io.foreflow.common.net.Packet;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

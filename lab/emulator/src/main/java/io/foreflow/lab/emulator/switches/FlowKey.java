@@ -1,6 +1,6 @@
 package io.foreflow.lab.emulator.switches;
 
-import io.foreflow.common.net.Packet;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.netty.buffer.ByteBuf;
 
 /** What makes packets one flow: source, destination and the sender's flow number, packed into a long. */

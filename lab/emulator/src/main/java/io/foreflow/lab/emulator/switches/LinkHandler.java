@@ -4,7 +4,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Packet;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

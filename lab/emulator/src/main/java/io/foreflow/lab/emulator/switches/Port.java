@@ -1,9 +1,9 @@
 package io.foreflow.lab.emulator.switches;
 
-import io.foreflow.common.net.Packet;
 import io.foreflow.lab.emulator.admin.Conditions;
 import io.foreflow.lab.emulator.admin.Reading;
 import io.foreflow.lab.emulator.pacing.WorkClock;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 

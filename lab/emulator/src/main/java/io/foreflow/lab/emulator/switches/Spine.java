@@ -3,7 +3,7 @@ package io.foreflow.lab.emulator.switches;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Packet;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.netty.buffer.ByteBuf;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,6 @@ import io.foreflow.common.Chores;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Packet;
 import io.foreflow.common.settings.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -1,7 +1,6 @@
 package io.foreflow.lab.emulator.tunnel;
 
 import io.foreflow.common.model.Steering;
-import io.foreflow.common.net.Packet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;

@@ -1,6 +1,5 @@
 package io.foreflow.lab.emulator.tunnel;
 
-import io.foreflow.common.net.Packet;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 

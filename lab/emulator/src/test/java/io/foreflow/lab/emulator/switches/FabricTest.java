@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Steering.Basis;
-import io.foreflow.common.net.Packet;
 import io.foreflow.lab.emulator.admin.Conditions;
 import io.foreflow.lab.emulator.admin.Reading.Tally;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
 import io.netty.buffer.Unpooled;

@@ -1,7 +1,7 @@
 package io.foreflow.lab.emulator.switches;
 
 import io.foreflow.common.model.Steering;
-import io.foreflow.common.net.Packet;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 

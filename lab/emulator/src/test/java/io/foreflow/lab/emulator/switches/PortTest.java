@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.foreflow.common.net.Packet;
 import io.foreflow.lab.emulator.admin.Conditions.Link;
 import io.foreflow.lab.emulator.admin.Reading;
+import io.foreflow.lab.emulator.tunnel.Packet;
 import io.netty.buffer.ByteBuf;
 import org.junit.jupiter.api.Test;
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Steering.Basis;
-import io.foreflow.common.net.Packet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,6 +1,5 @@
 package io.foreflow.lab.emulator.tunnel;
 
-import io.foreflow.common.net.Packet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

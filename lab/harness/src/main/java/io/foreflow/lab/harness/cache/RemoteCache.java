@@ -1,8 +1,9 @@
-package io.foreflow.agent.server;
+package io.foreflow.lab.harness.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.server.Cache;
 import io.foreflow.common.net.CloseOnError;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
@@ -21,10 +22,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache server on this machine. It is sent lines of {@code read ID OFFSET LENGTH PATH} and {@code drop OFFSET LENGTH
- * PATH}, and answers {@code done ID}, {@code cached ID} or {@code refused ID}.
+ * An agent's connection to the cache of its emulated disks. docs/fabric.md has the protocol.
  */
-final class RemoteCache implements Cache {
+public final class RemoteCache implements Cache {
     private static final int ANSWER_MAX_BYTES = 64;
 
     private final EventLoop loop;
@@ -34,6 +34,14 @@ final class RemoteCache implements Cache {
 
     private @Nullable ChannelFuture connection;
     private long lastId;
+
+    /** How the agent finds it. */
+    public static final class Provider implements Cache.Emulated {
+        @Override
+        public Cache connect(EventLoop loop, Address address, long sizeBytes) {
+            return new RemoteCache(loop, address, sizeBytes);
+        }
+    }
 
     RemoteCache(EventLoop loop, Address address, long sizeBytes) {
         Network.PLAIN.requireAllowed(address);

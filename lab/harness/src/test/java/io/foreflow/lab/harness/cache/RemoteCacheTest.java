@@ -1,9 +1,10 @@
-package io.foreflow.agent.server;
+package io.foreflow.lab.harness.cache;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.server.Cache;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.netty.channel.EventLoop;

@@ -1,4 +1,4 @@
-package io.foreflow.common.net;
+package io.foreflow.lab.emulator.tunnel;
 
 import io.foreflow.common.model.Steering;
 import io.netty.buffer.ByteBuf;
