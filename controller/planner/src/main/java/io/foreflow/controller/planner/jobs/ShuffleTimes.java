@@ -135,8 +135,8 @@ final class ShuffleTimes {
     /** The size of the run's first shuffle, if that was watched from its start. */
     synchronized Optional<Long> firstBytes(JobRun run) {
         return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+                .filter(timed -> timed.position == 0 && sawStart(run))
                 .findFirst()
-                .filter(timed -> sawStart(run))
                 .map(timed -> timed.bytes);
     }
 
@@ -153,6 +153,7 @@ final class ShuffleTimes {
         }
         JobRun.Builder completed = run.toBuilder();
         List<Timed> steps = byJob.getOrDefault(run.getId(), Map.of()).values().stream()
+                .filter(timed -> timed.position != NOT_BEGUN)
                 .sorted(Comparator.comparingInt(timed -> timed.position))
                 .toList();
         long reachedMillis = run.getStartMillis();
@@ -163,7 +164,7 @@ final class ShuffleTimes {
             long firstMillis = Math.max(reachedMillis, timed.firstFetchMillis);
             fetchedUntilMillis = Math.max(fetchedUntilMillis, timed.lastFetchMillis);
             // A step ends when the next begins, and leaves it the rest of its work.
-            long lastMillis = i + 1 == steps.size() || steps.get(i + 1).position == NOT_BEGUN
+            long lastMillis = i + 1 == steps.size()
                     ? fetchedUntilMillis
                     : Math.min(fetchedUntilMillis, Math.max(firstMillis, steps.get(i + 1).firstFetchMillis));
             float fetchSeconds = (lastMillis - firstMillis) / 1e3f;

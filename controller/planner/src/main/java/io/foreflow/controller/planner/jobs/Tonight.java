@@ -379,11 +379,14 @@ final class Tonight {
         JobRun run = part.sample();
         boolean overtakes = predecessors(part)
                 .anyMatch(before -> before.run.isPresent() && before.endSeconds > secondsTo(run.getStartMillis()));
-        double factor = part.job.shuffles.stream()
-                .findFirst()
-                .flatMap(usual -> times.firstBytes(run).map(bytes -> (bytes + 1.0) / (usual.getBytes() + 1.0)))
-                .orElse(1.0);
-        return !part.isReplaced && !overtakes && factor < SIZE_FACTOR_MAX && factor > 1 / SIZE_FACTOR_MAX;
+        // Of shuffles that run side by side, any may come first.
+        boolean hasUsualSize = part.job.shuffles.isEmpty()
+                || times.firstBytes(run)
+                        .map(bytes -> part.job.shuffles.stream()
+                                .mapToDouble(usual -> (bytes + 1.0) / (usual.getBytes() + 1.0))
+                                .anyMatch(factor -> factor < SIZE_FACTOR_MAX && factor > 1 / SIZE_FACTOR_MAX))
+                        .orElse(true);
+        return !part.isReplaced && !overtakes && hasUsualSize;
     }
 
     private double secondsTo(long millis) {

@@ -376,6 +376,26 @@ class ForesightTest {
                 .containsExactly(new double[] {950, 650, 350, 50}, within(40.0));
     }
 
+    @Test
+    void aShuffleThatNobodyFetchesIsNoStepAndAnyOfTheOthersMayComeFirst() {
+        List<Outlook> outlooks = new ArrayList<>();
+        for (int night = 1; night <= 2; night++) {
+            nightMillis = night * DAY_MILLIS;
+            start("ads", 0);
+            ShuffleProgress readLocally = new ShuffleProgress(9, "ads" + nightMillis, false, 1, 0, 0);
+            nowMillis += 10_000;
+            foresight.outlook(List.of(readLocally, shuffle("ads", night, night == 1 ? 1 : 9)));
+            nowMillis += 10_000;
+            foresight.outlook(List.of(readLocally, shuffle("ads", 3 - night, night == 1 ? 9 : 1)));
+            nowMillis += 580_000;
+            outlooks.add(foresight.outlook(List.of(readLocally)));
+            end("ads", 0, 1000);
+        }
+
+        assertThat(outlooks.get(1).isInformed()).isTrue();
+        assertThat(outlooks.get(1).chainSeconds()).isCloseTo(400, within(2.0));
+    }
+
     private void usualNights(int lagSeconds) {
         for (int night = 1; night <= 3; night++) {
             nightMillis = night * DAY_MILLIS;
