@@ -1,8 +1,10 @@
 package io.foreflow.controller.planner;
 
+import io.foreflow.common.settings.Ignored;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.controller.planner.jobs.JobRule;
 import java.util.List;
+import java.util.Optional;
 
 /** Which of its tools the planner uses, and whom it favours. */
 public record PlannerSettings(
@@ -12,10 +14,8 @@ public record PlannerSettings(
         @Setting(value = "Order shuffles and reducers at disks and on links.", byDefault = "true")
         boolean order,
 
-        @Setting(
-                value = "Cap the rates of transfers that would otherwise crowd out more urgent ones.",
-                byDefault = "true")
-        boolean rateCaps,
+        @Setting("Ignored, since no rate is capped any more.")
+        Optional<Ignored> rateCaps,
 
         @Setting(
                 value = "Hold back shuffles whose fetches would otherwise queue at a busy disk for over a minute.",
@@ -27,7 +27,7 @@ public record PlannerSettings(
                 byDefault = "[]",
                 max = 1000)
         List<JobRule> jobs) {
-    public static final PlannerSettings DEFAULT = new PlannerSettings(true, true, true, true, List.of());
+    public static final PlannerSettings DEFAULT = new PlannerSettings(true, true, Optional.empty(), true, List.of());
 
     public PlannerSettings withJobs(List<JobRule> rules) {
         return new PlannerSettings(paths, order, rateCaps, brakes, rules);

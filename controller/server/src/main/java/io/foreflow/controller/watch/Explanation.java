@@ -123,7 +123,7 @@ record Explanation(
             return sentences;
         }
         sentences.add("Its maps wrote " + bytes(shuffle.writtenBytes()) + ", and " + bytes(traffic.totalBytes())
-                + " was fetched through agents in " + span + "."
+                + " was fetched in " + span + "."
                 + (state() != State.FETCHING
                                 && !shuffle.passedThrough()
                                 && traffic.totalBytes() < shuffle.writtenBytes()
@@ -168,13 +168,13 @@ record Explanation(
             return "Its reducers have only just started, and no fetch has reached an agent yet.";
         } else if (state() == State.NOT_STARTED) {
             return "No fetch has reached an agent, and no log shows a reducer. Its maps are still running, its reducers"
-                    + " wait for task slots, or it bypasses the agents.";
+                    + " wait for task slots, or its shuffle servers have no hook.";
         }
         return (shuffle.loadedBytes() > 0 ? "Only read ahead: " : "Not managed: ")
                 + (shuffle.reducersStarted() > 0
                         ? shuffle.reducersStarted() + " reducers started"
                         : "its files are gone")
-                + ", and no fetch reached an agent. It bypasses the agents, or its tasks read only their own hosts' files.";
+                + ", and no agent saw a fetch. Its shuffle servers have no hook, or its tasks read only their own hosts' files.";
     }
 
     private String waits(String lead, String caveat) {

@@ -46,7 +46,7 @@ class StoriesTest {
         assertThat(story().state()).isEqualTo(State.STARTING);
         nowMillis += 20_000;
         assertThat(story().state()).isEqualTo(State.NOT_MANAGED);
-        assertThat(text()).contains("4 reducers started", "bypasses the agents").doesNotContain("disk", "scheduled");
+        assertThat(text()).contains("4 reducers started", "have no hook").doesNotContain("disk", "scheduled");
 
         report(1, 1, fetched(TrafficCounts.newBuilder().setEncryptedBytes(500)).setName("app/encrypted"));
         assertThat(story().summary()).isEqualTo("encrypted: its fetches cannot be seen");

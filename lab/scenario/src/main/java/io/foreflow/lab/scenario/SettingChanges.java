@@ -14,7 +14,7 @@ public final class SettingChanges {
             names = "--planner",
             split = ",",
             paramLabel = "KEY=VALUE",
-            description = "Change a planner setting, such as paths=false, order=false or rate_caps=false.")
+            description = "Change a planner setting, such as paths=false or order=false.")
     private Map<String, String> planner = new LinkedHashMap<>();
 
     @Option(
