@@ -6,13 +6,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 # What CI cannot install or choose, as the tests' assumptions word it.
-EXCUSES = [
-    "this machine has no IPv6",
-    "this machine has only loopback",
-    "only where Linux has cachestat",
-    "only Linux 6.9 and later",
-    "the pause came too late",
-] + ["root"] * (os.geteuid() != 0)
+EXCUSES = ["only where Linux has cachestat"] + ["root"] * (os.geteuid() != 0)
 
 
 def is_expected(skip):

@@ -47,6 +47,25 @@ The benchmark now waits for each process group to end. The third run's figures w
 Each is one run. The last is what every contender now gets. The read-ahead probably matters most, since at 4 MB the disks read a quarter more, but no factor's own gain is known.
 `spark.shuffle.sort.bypassMergeThreshold` is 0 throughout, as [the map stage](map-stage.md) found best.
 
+### One factor at a time
+
+A second search began from those settings, on one machine with 800 MB a worker, at 30ce6a3e. Each row is one run, and every answer was right.
+
+| Change | Makespan | Mean job | Tiny jobs | Read | Seeking | Floor from cores |
+|---|---|---|---|---|---|---|
+| None, with 15% of the processors stolen | 196.0 | 53.0 | 9.0 | 40.4 GB | 69 s | 58 s |
+| None | 178.9 | 47.2 | 6.6 | 39.6 GB | 63 s | 59 s |
+| `read_ahead_kb` 512 | 225.5 | 55.4 | 8.6 | 43.0 GB | 97 s | 57 s |
+| **`read_ahead_kb` 2048** | **160.5** | 41.7 | 6.0 | 43.9 GB | 54 s | 36 s |
+| **HDFS drops behind its reads and writes** | 175.9 | 44.5 | 6.2 | **35.9 GB** | 58 s | 47 s |
+| HDFS reads 16 MB ahead | 211.4 | 53.7 | 8.1 | 44.7 GB | 80 s | 60 s |
+| `vm.dirty_ratio` 50, background 25 | 194.2 | 49.7 | 6.5 | 39.3 GB | 67 s | 60 s |
+| Shuffles in zstd, which saves 2.7 GB each way | 195.0 | 49.2 | 5.9 | 40.3 GB | 73 s | 63 s |
+
+The last column is the tasks' own processor time for the same work, so the machine's speed varied by 1.7 times within the hour, and the best run had the fastest
+spell. Its makespan therefore overstates that setting. The disks' own time, for bytes and seeks together, depends less on that: 147 and 154 s unchanged, 143 with 2 MB, and 138
+with dropping behind. A run with `mq-deadline` was cut off by the time limit, and executors' slots were not varied.
+
 ## The question for separate machines
 
 On one machine the six workers share a page cache. A busy worker borrows from an idle one, one kswapd reclaims for all, and each
