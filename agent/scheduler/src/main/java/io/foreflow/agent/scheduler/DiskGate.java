@@ -192,6 +192,11 @@ final class DiskGate {
         return nowNanos - activeNanos > nanos;
     }
 
+    /** The same, though more streams may have been tried meanwhile. */
+    boolean hasGivenNothing(long nanos, long nowNanos) {
+        return nowNanos - gaveNanos > nanos;
+    }
+
     /** Whether an overdue fetch has waited here in the last second or two. More are likely to follow on its connection. */
     boolean wasOverdueLately() {
         return overdueTicks > 0;

@@ -95,7 +95,7 @@ final class DiskTurns implements DiskGate.Valve {
 
     @Override
     public boolean load(DiskGate gate, @Nullable Read waiter, long nowNanos) {
-        if (!readAhead.enabled || cache.budget.isSpent() || gate.loadFailed || (waiter != null && !waiter.vouchedFor)) {
+        if (!readAhead.enabled || cache.budget.isSpent() || gate.loadFailed) {
             return false;
         }
 

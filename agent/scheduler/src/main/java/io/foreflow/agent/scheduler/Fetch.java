@@ -26,11 +26,6 @@ public class Fetch {
         return block;
     }
 
-    /** Whether, as it is requested, the server is known to accept such a request. See {@link HostScheduler#vouchedFor}. */
-    public boolean isVouchedFor() {
-        return true;
-    }
-
     /** The socket that it came on, or null if it has one to itself. */
     protected @Nullable Connection connection() {
         return null;

@@ -81,17 +81,11 @@ final class Fetches {
         unrouted.add(read);
     }
 
-    /** From now on, blocks may be read ahead for it. */
-    void vouchedFor(Read read, long nowNanos) {
-        read.vouchedFor = true;
+    /** Call it once the fetch has been announced, if it is to be. */
+    void readAheadFor(Read read, long nowNanos) {
         steerer.announced(read);
         readAhead.requested(read.output, read.block(), nowNanos);
         cache.refresh(read.output, read.firstPartition, nowNanos);
-        if (read.stage == Read.Stage.RUNNING) {
-            guide.apply(read);
-            gates.touch(read.output.disk);
-            markDone(read);
-        }
     }
 
     /** The server has begun a fetch that was not released. */
@@ -141,7 +135,7 @@ final class Fetches {
         int end = read.endPartition;
         output.answered(read);
         longReads.close(read);
-        if (wasReleased && read.vouchedFor && !(wasHit && complete)) {
+        if (wasReleased && !(wasHit && complete)) {
             cache.evict(output, first, end, partition -> !output.isAskedFor(partition));
         }
         if (complete && output.shuffle.live && !output.removed) {
@@ -245,9 +239,7 @@ final class Fetches {
         addOwed(read.connection, read.remainingBytes());
         if (!hit) {
             gates.touch(read.output.disk).run(read, nowNanos);
-            if (read.vouchedFor) {
-                markDone(read);
-            }
+            markDone(read);
         } else {
             read.fetch.wasReadAhead = read.window == null;
             cache.refresh(read.output, read.firstPartition, nowNanos);
@@ -319,8 +311,8 @@ final class Fetches {
     }
 
     /**
-     * Letting a fetch go helps only if the server could start on it. Nor does it help where the reader needs a whole
-     * chunk, which a disk that is moving through its queue brings sooner than one that has collapsed.
+     * Letting a fetch go helps only if the server could start on it. Nor does it help at a disk that is moving
+     * through its queue, which brings the block sooner than one that has collapsed.
      */
     private boolean hasExpired(Read read, long nowNanos) {
         MapOutput file = read.output.file;
@@ -331,8 +323,6 @@ final class Fetches {
         }
         boolean waitsForDisks = read.stage == Read.Stage.WAITING || read.stage == Read.Stage.LOADING;
         return !waitsForDisks
-                || (!toldLimit
-                        && (file.isKeptAliveByTrickle()
-                                || gates.of(read.output.disk).hasStoodStill(Deadlines.OVERDUE_NANOS, nowNanos)));
+                || (!toldLimit && gates.of(read.output.disk).hasGivenNothing(Deadlines.OVERDUE_NANOS, nowNanos));
     }
 }

@@ -56,11 +56,6 @@ public interface HostScheduler extends Observer, Guidance {
         long memoryBytes();
     }
 
-    /** Whether the operator has set each disk's limit, which nothing may then pass. */
-    default boolean hasSetLimit() {
-        return false;
-    }
-
     /** Whether all that is being read seems to be in memory. If so, news of files can wait a little. */
     default boolean hasNothingToGain() {
         return false;
@@ -90,9 +85,6 @@ public interface HostScheduler extends Observer, Guidance {
 
     /** The request has arrived, though others may be ahead of it on its connection. */
     void requested(Fetch fetch, long nowNanos);
-
-    /** A fetch that was requested on trial may be believed. Until then it waits at its gate, and nothing is read ahead for it. */
-    default void vouchedFor(Fetch fetch, long nowNanos) {}
 
     /** The server has begun a requested fetch unasked. It counts as running, and is never released. */
     void started(Fetch fetch, long nowNanos);

@@ -175,11 +175,6 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
-    public boolean hasSetLimit() {
-        return settings.streamsPerDisk().isPresent();
-    }
-
-    @Override
     public boolean hasNothingToGain() {
         return cache.seemsAllCached();
     }
@@ -243,18 +238,7 @@ public final class PredictiveScheduler implements HostScheduler {
         Read read = new Read(fetch, output, settings.largeFetch().bytes(), nowNanos);
         fetch.read = read;
         fetches.requested(read);
-        if (fetch.isVouchedFor()) {
-            vouchedFor(fetch, nowNanos);
-        }
-    }
 
-    @Override
-    public void vouchedFor(Fetch fetch, long nowNanos) {
-        Read read = fetch.read;
-        if (read == null || read.vouchedFor) {
-            return;
-        }
-        LocalOutput output = read.output;
         if (fetch.destination() == host) {
             inventory.fetchedHere(output);
             readAhead.localReducers.fetches(output.shuffle, fetch.block());
@@ -262,7 +246,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (predictor.requested(read, nowNanos)) {
             observations.askedFor(fetch.block(), fetch.destination());
         }
-        fetches.vouchedFor(read, nowNanos);
+        fetches.readAheadFor(read, nowNanos);
         probe.check(output, nowNanos);
     }
 

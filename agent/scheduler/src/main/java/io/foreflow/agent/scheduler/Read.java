@@ -44,9 +44,6 @@ final class Read extends DiskStream {
     /** Where it stands on its connection. Only {@link Connection} changes this. */
     int line = Connection.NO_LINE;
 
-    /** Until it is, it only waits at its gate, and nothing is predicted or read ahead for it. */
-    boolean vouchedFor;
-
     long sentBytes;
     /** Present while {@link LongReads}, which alone changes it, reads its block. */
     LongReads.@Nullable Window window;

@@ -233,8 +233,7 @@ final class ReadAhead {
 
     /** Whether a fetch that misses is to be loaded before it is released, since the server would read it in pieces. */
     boolean loadsFirst(Read read) {
-        return read.vouchedFor
-                && read.output.shuffle.live
+        return read.output.shuffle.live
                 && !read.output.removed
                 && cache.capacityBytes() >= memoryMinBytes
                 && read.sizeBytes <= Math.min(cache.capacityBytes() / 4, runs.usualBytes / 2)
@@ -251,7 +250,7 @@ final class ReadAhead {
 
     /** Whether a fetch that misses is read by {@link LongReads} while it is being sent. */
     boolean isLong(Read read) {
-        return !toldLimit && read.vouchedFor && read.large && enabled && !read.output.removed && !loadsFirst(read);
+        return !toldLimit && read.large && enabled && !read.output.removed && !loadsFirst(read);
     }
 
     private void follow(LocalShuffle shuffle, long nowNanos) {

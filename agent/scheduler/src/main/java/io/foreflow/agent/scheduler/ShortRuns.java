@@ -69,8 +69,7 @@ final class ShortRuns implements ReadPolicy {
 
     private boolean mayLoad(Read read) {
         LocalOutput output = read.output;
-        return read.vouchedFor
-                && output.shuffle.live
+        return output.shuffle.live
                 && !output.removed
                 && read.sizeBytes <= Math.min(runs.usualBytes / 2, cache.freeBytes())
                 && read.sizeBytes <= gates.of(output.disk).kernel.blockMaxBytes()

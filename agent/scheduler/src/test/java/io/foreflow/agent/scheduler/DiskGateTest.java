@@ -5,9 +5,7 @@ import static io.foreflow.agent.scheduler.TestHost.MEMORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.scheduler.TestHost.Pull;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
-import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.StandingPlan;
 import java.util.List;
@@ -294,20 +292,13 @@ class DiskGateTest {
     }
 
     @Test
-    void aQueueTooLongForItsDiskIsLetGoBeforeHadoopTimesOut() {
+    void aQueueOfHadoopsThatIsTooLongForItsDiskDoesNotCollapseIt() {
         host.diskRate = streams -> 0.1 * TestHost.disk(4, 40).applyAsDouble(streams);
-        MapOutput output = new ListedOutput(Shuffle.of("job", 0), 0, 0, 20, partition -> 1000 * MB) {
-            @Override
-            public boolean isKeptAliveByTrickle() {
-                return true;
-            }
-        };
-        List<Pull> pulls = backlog(host, output, 20);
-        host.run(159);
-        assertThat(host.running).hasSizeLessThanOrEqualTo(4);
+        backlog(host, CacheHost.hadoopOutput(0, 0, 0, 20, partition -> 1000 * MB), 20);
 
-        host.run(3);
-        assertThat(host.released).containsAll(pulls);
+        host.run(169);
+
+        assertThat(host.running).hasSizeLessThanOrEqualTo(4);
     }
 
     @Test

@@ -130,11 +130,6 @@ public final class GuardedScheduler implements HostScheduler {
     }
 
     @Override
-    public void vouchedFor(Fetch fetch, long nowNanos) {
-        tell(() -> scheduler.vouchedFor(fetch, nowNanos));
-    }
-
-    @Override
     public void started(Fetch fetch, long nowNanos) {
         tell(() -> scheduler.started(fetch, nowNanos));
     }
@@ -167,11 +162,6 @@ public final class GuardedScheduler implements HostScheduler {
     @Override
     public void topologyChanged(Topology topology) {
         tell(() -> scheduler.topologyChanged(topology));
-    }
-
-    @Override
-    public boolean hasSetLimit() {
-        return ask(scheduler::hasSetLimit, false);
     }
 
     @Override

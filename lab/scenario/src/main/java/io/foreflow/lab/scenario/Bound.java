@@ -50,7 +50,7 @@ public record Bound(List<Floor> floors) {
                     awaited[index] = predecessor;
                 }
             }
-            endSeconds[index] = startSeconds + aloneSeconds(job, load.bottleneckSeconds(), scenario.framework());
+            endSeconds[index] = startSeconds + aloneSeconds(job, load.bottleneckSeconds(), scenario);
         }
         Map<Kind, Floor> longest = new EnumMap<>(Kind.class);
         for (Floor floor : JobLoad.describe(scenario.cluster(), nightSeconds)) {
@@ -99,10 +99,13 @@ public record Bound(List<Floor> floors) {
     }
 
     /** Nothing moves until enough maps have ended, and some reducer computes after the last byte. */
-    private static double aloneSeconds(Job job, double busiestSeconds, FetchPattern framework) {
+    private static double aloneSeconds(Job job, double busiestSeconds, Scenario scenario) {
         long[] mapNanos =
                 IntStream.range(0, job.maps()).mapToLong(job::mapNanos).sorted().toArray();
-        long firstFetchNanos = mapNanos[Math.max(1, framework.mapsBeforeReducers(job.maps())) - 1];
+        // Tables and outputs keep disks busy before any map has ended.
+        long firstFetchNanos = scenario.cluster().linux().isPresent()
+                ? 0
+                : mapNanos[Math.max(1, scenario.framework().mapsBeforeReducers(job.maps())) - 1];
         long reduceNanos = IntStream.range(0, job.reducers())
                 .mapToLong(job::reduceNanos)
                 .min()

@@ -5,6 +5,7 @@ import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.Size;
 import java.time.Duration;
+import java.util.Optional;
 
 /** A scenario's hardware. Hosts are numbered rack by rack, and disks host by host. */
 public record Cluster(
@@ -42,7 +43,10 @@ public record Cluster(
         int mapSlots,
 
         @Setting(value = "Reducers that one host runs at once.", byDefault = "8", min = 1)
-        int reduceSlots) {
+        int reduceSlots,
+
+        @Setting("For `simulate` only: whole hosts, in place of disks that serve only streams.")
+        Optional<LinuxModel> linux) {
 
     private static final int HOSTS_MAX = 60_000;
     private static final double OVERSUBSCRIPTION_MIN = 0.01;

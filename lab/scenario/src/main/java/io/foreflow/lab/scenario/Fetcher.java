@@ -8,6 +8,8 @@ public enum Fetcher {
     SPARK,
     /** Likewise, but each reducer reads a range of partitions, and its log does not say which. */
     ADAPTIVE_SPARK,
+    /** Likewise, but a reducer reads its own host's files itself, and asks each other host for all at once. */
+    SPARK_SQL,
     /** A reducer has its own connection to each server, and asks it for several maps' blocks at once. */
     HADOOP;
 
@@ -28,16 +30,20 @@ public enum Fetcher {
     }
 
     public int mapsPerRequest() {
-        return this == HADOOP ? 20 : 1;
+        return this == HADOOP ? 20 : this == SPARK_SQL ? Integer.MAX_VALUE : 1;
+    }
+
+    public boolean isAdaptive() {
+        return this == ADAPTIVE_SPARK || this == SPARK_SQL;
     }
 
     /** How many neighbouring partitions make up one reducer's block. */
     public int partitionsPerReducer(Job job) {
-        return this == ADAPTIVE_SPARK ? 2 + job.index() % 7 : 1;
+        return isAdaptive() ? 2 + job.index() % 7 : 1;
     }
 
     /** Requests to one server share a connection if this is the same for them. */
-    public long client(Job job, int reducer) {
-        return (long) job.index() << Integer.SIZE | (this == HADOOP ? reducer : job.reducerHost(reducer));
+    public long client(Job job, int reducer, int host) {
+        return (long) job.index() << Integer.SIZE | (mapsPerRequest() > 1 ? reducer : host);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
  */
 public final class Job {
     private final int index;
+    private final JobSpec spec;
     private final String name;
     private final long submitNanos;
     private final List<Integer> after;
@@ -20,6 +21,7 @@ public final class Job {
 
     Job(int index, JobSpec spec, int copy, List<Integer> after, Scenario scenario, int scale) {
         this.index = index;
+        this.spec = spec;
         this.name = spec.nameOfCopy(copy);
         this.submitNanos = spec.submit().plus(spec.every().multipliedBy(copy)).toNanos();
         this.after = after;
@@ -53,6 +55,11 @@ public final class Job {
     /** Its place in {@link Workload#jobs}. */
     public int index() {
         return index;
+    }
+
+    /** What the scenario says of all its copies. */
+    public JobSpec spec() {
+        return spec;
     }
 
     public String name() {
@@ -104,6 +111,19 @@ public final class Job {
 
     public long outputBytes(int map) {
         return outputBytes[map];
+    }
+
+    public long scanBytes(int map) {
+        return part(spec.scan().bytes(), maps.shareBefore[map + 1] - maps.shareBefore[map]);
+    }
+
+    public long spillBytes(int reducer) {
+        return part(spec.spill().bytes(), reducerShare(reducer));
+    }
+
+    /** What the reducer writes of one copy of the job's table. */
+    public long tableBytes(int reducer) {
+        return part(spec.output().bytes(), reducerShare(reducer));
     }
 
     /** Where a partition starts in a map's output; {@code offset(map, reducers())} is the output's length. */

@@ -37,12 +37,27 @@ public final class JobLoad {
             shareRead.addTo(nicOut(job.reducerHost(reducer)), job.reducerShare(reducer));
             shareRead.addTo(rackOut(job.reducerHost(reducer)), job.reducerShare(reducer));
         }
+        cluster.linux().ifPresent(this::addWholeHosts);
+        // Executors place their reducers as they go, so nothing is known of the links.
+        if (job.spec().executors().isPresent()) {
+            return;
+        }
         // What a host or a rack both writes and reads never crosses its edge.
         for (int out : written.keySet()) {
             seconds.put(out, written.get(out) * (1 - shareRead.get(out)) / rate(out));
         }
         for (int out : shareRead.keySet()) {
             seconds.put(out + 1, shareRead.get(out) * ((double) job.shuffleBytes() - written.get(out)) / rate(out));
+        }
+    }
+
+    /** What fits in the page cache need never reach a disk. The rest of a shuffle is written as well as read. */
+    private void addWholeHosts(LinuxModel linux) {
+        double cacheSeconds = (double) linux.memory().bytes() / diskRate;
+        seconds.int2DoubleEntrySet()
+                .forEach(disk -> disk.setValue(2 * Math.max(0, disk.getDoubleValue() - cacheSeconds)));
+        for (int map = 0; map < job.maps(); map++) {
+            seconds.addTo(diskOf(map), (double) job.scanBytes(map) / diskRate);
         }
     }
 

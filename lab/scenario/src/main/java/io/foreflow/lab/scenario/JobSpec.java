@@ -4,6 +4,7 @@ import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.Size;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** One entry under {@code jobs}. {@link Workload} turns it into a {@link Job} for each copy. */
 public record JobSpec(
@@ -58,7 +59,31 @@ public record JobSpec(
         int count,
 
         @Setting(value = "The gap between the copies' submit times.", byDefault = "0s")
-        Duration every) {
+        Duration every,
+
+        @Setting(
+                value = "With `linux`: what its maps read of tables, in all.",
+                byDefault = "0B",
+                max = SHUFFLE_BYTES_MAX)
+        Size scan,
+
+        @Setting(
+                value = "With `linux`: what its reducers write out and read back.",
+                byDefault = "0B",
+                max = SHUFFLE_BYTES_MAX)
+        Size spill,
+
+        @Setting(
+                value = "With `linux`: one copy of the table that its reducers write.",
+                byDefault = "0B",
+                max = SHUFFLE_BYTES_MAX)
+        Size output,
+
+        @Setting(value = "With `linux`: from its start until its maps ask for slots.", byDefault = "0s")
+        Duration driverTime,
+
+        @Setting("With `linux`: the slots that it uses, in place of the hosts' own.")
+        Optional<Executors> executors) {
 
     static final int TASKS_MAX = 1_000_000;
     /** Under 2^53, so that a double holds any offset exactly. */
@@ -86,6 +111,10 @@ public record JobSpec(
         if (!list.isEmpty() && list.size() != tasks) {
             throw new IllegalArgumentException(key + " has " + list.size() + " items for " + tasks + " tasks");
         }
+    }
+
+    boolean needsLinux() {
+        return scan.bytes() + spill.bytes() + output.bytes() > 0 || !driverTime.isZero() || executors.isPresent();
     }
 
     String nameOfCopy(int copy) {

@@ -34,6 +34,7 @@ final class ScenarioCheck {
         checkTime(cluster.statsDelay(), "cluster", "stats_delay");
         checkTime(cluster.disk().seek(), "cluster", "disk", "seek");
         checkTime(file.value().framework().launchDelay(), "framework", "launch_delay");
+        cluster.linux().ifPresent(linux -> checkTime(linux.revolution(), "cluster", "linux", "revolution"));
         checkTotals();
         Set<String> names = new HashSet<>();
         for (int position = 0; position < jobs.size(); position++) {
@@ -74,6 +75,12 @@ final class ScenarioCheck {
         }
         checkTime(job.submit(), "jobs", position, "submit");
         checkTime(job.every().multipliedBy(job.count() - 1), "jobs", position, "every");
+        checkTime(job.driverTime(), "jobs", position, "driver_time");
+        require(
+                cluster.linux().isPresent() || !job.needsLinux(),
+                "scan, spill, output, driver_time and executors need `linux` under `cluster`",
+                "jobs",
+                position);
         checkTime(job.mapTime(), "jobs", position, "map_time");
         checkTime(job.reduceTime(), "jobs", position, "reduce_time");
         job.mapRacks().forEach(rack -> exists("rack", rack, cluster.racks(), "jobs", position, "map_racks"));

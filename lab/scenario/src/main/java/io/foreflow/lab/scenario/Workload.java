@@ -1,5 +1,6 @@
 package io.foreflow.lab.scenario;
 
+import io.foreflow.common.BadInputException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +14,9 @@ public record Workload(Scenario scenario, List<Job> jobs) {
 
     /** The same tasks in the same places, with sizes divided by the scenario's {@code scale}. */
     public static Workload scaled(Scenario scenario) {
+        if (scenario.cluster().linux().isPresent()) {
+            throw new BadInputException("only `foreflow simulate` can play a scenario with `linux` under `cluster`");
+        }
         return expand(scenario, scenario.scale());
     }
 

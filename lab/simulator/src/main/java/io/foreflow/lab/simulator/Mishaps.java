@@ -17,6 +17,7 @@ import io.foreflow.lab.simulator.policy.CentralPolicy;
 import io.foreflow.lab.simulator.policy.Deployment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -27,8 +28,6 @@ import java.util.stream.Stream;
  * afresh. Events may overlap: capacities multiply and background traffic adds up.
  */
 final class Mishaps {
-    private static final Duration HUNG = Duration.ofSeconds(1);
-    private static final Duration RESTART = Duration.ofMillis(500);
 
     private final Clock clock;
     private final Racks racks;
@@ -38,6 +37,7 @@ final class Mishaps {
     private final Optional<CentralPolicy> controller;
     private final Optional<Quorum> quorum;
     private final List<Effect> active = new ArrayList<>();
+    private final BitSet deadAgents = new BitSet();
     private int changesToCome;
 
     Mishaps(Clock clock, Racks racks, JobRunner night, Deployment deployment, List<Event> events) {
@@ -52,11 +52,7 @@ final class Mishaps {
                 .anyMatch(target -> target.kind() == Kind.CONTROLLER && target.index() >= 3);
         this.quorum = controller.map(present -> new Quorum(clock, present, five ? 5 : 3));
         for (Event event : events) {
-            if (event.effect().target().kind() != Kind.AGENT) {
-                schedule(event.at(), event.effect(), event.lasting());
-            } else if (deployment.hasAgents()) {
-                scheduleUnderSupervisor(event);
-            }
+            schedule(event.at(), event.effect(), event.lasting());
         }
     }
 
@@ -67,24 +63,6 @@ final class Mishaps {
     /** Present if placement has stopped and is not about to resume. */
     OptionalDouble placementLostMs() {
         return quorum.map(Quorum::lostMs).orElse(OptionalDouble.empty());
-    }
-
-    /** A supervisor replaces a dead agent unless the event holds it back, and a hung one in any case. */
-    private void scheduleUnderSupervisor(Event event) {
-        Effect kill = new Fault(Fault.Kind.KILL, event.effect().target());
-        boolean hung = event.effect().equals(new Fault(Fault.Kind.PAUSE, kill.target()))
-                && event.lasting().map(time -> time.compareTo(HUNG) > 0).orElse(true);
-        if (hung) {
-            schedule(event.at(), event.effect(), Optional.of(HUNG));
-            schedule(event.at().plus(HUNG), kill, Optional.of(RESTART));
-        } else if (event.effect().equals(kill)) {
-            schedule(
-                    event.at(),
-                    kill,
-                    Optional.of(event.lasting().orElse(Duration.ZERO).plus(RESTART)));
-        } else {
-            schedule(event.at(), event.effect(), event.lasting());
-        }
     }
 
     private void schedule(Duration at, Effect effect, Optional<Duration> lasting) {
@@ -110,23 +88,49 @@ final class Mishaps {
         }
         active.add(effect);
         apply(target);
-        clock.after(Quorum.LEASE_NANOS, () -> updateLease(target));
-        boolean killsHost = (target.kind() == Kind.MACHINE || target.kind() == Kind.AGENT)
-                && effect instanceof Fault fault
-                && fault.kind() == Fault.Kind.KILL;
-        if (killsHost) {
+        clock.after(Quorum.LEASE_NANOS, () -> {
+            updateLease(target);
+            updateAgent(target);
+        });
+        boolean kills = effect instanceof Fault fault && fault.kind() == Fault.Kind.KILL;
+        boolean killsMachine = kills && target.kind() == Kind.MACHINE;
+        if (killsMachine) {
             night.resetConnections(target.host(cluster));
         }
+        if (kills) {
+            updateAgent(target);
+        }
         return () -> {
-            if (killsHost) {
+            if (killsMachine || (kills && target.kind() == Kind.AGENT)) {
                 // However short the outage was, the lease died with the process.
                 updateLease(target);
-                night.restart(target.host(cluster), target.kind() == Kind.MACHINE);
             }
             active.remove(effect);
+            if (killsMachine) {
+                night.restartMachine(target.host(cluster), () -> updateAgent(target));
+            } else {
+                updateAgent(target);
+            }
             apply(target);
             updateLease(target);
         };
+    }
+
+    /** An agent that is paused for longer than its lease counts as dead meanwhile. */
+    private void updateAgent(Target target) {
+        if (target.kind() != Kind.AGENT && target.kind() != Kind.MACHINE) {
+            return;
+        }
+        int host = target.host(cluster);
+        boolean isDead = isStopped(new Target(Kind.AGENT, target.rack(), target.index(), 0))
+                || active.contains(
+                        new Fault(Fault.Kind.KILL, new Target(Kind.MACHINE, target.rack(), target.index(), 0)));
+        if (isDead && !deadAgents.get(host)) {
+            night.killAgent(host);
+        } else if (!isDead && deadAgents.get(host)) {
+            night.restartAgent(host);
+        }
+        deadAgents.set(host, isDead);
     }
 
     private void apply(Target target) {
@@ -160,16 +164,15 @@ final class Mishaps {
 
     private void applyToHost(int rack, int index) {
         int host = cluster.host(rack, index);
-        boolean machineStopped = isStopped(new Target(Kind.MACHINE, rack, index, 0));
-        boolean stopped = machineStopped || isStopped(new Target(Kind.AGENT, rack, index, 0));
-        double nic = isHostOut(rack, index) || isOut(Kind.LEAF, rack, 0) ? 0 : 1;
+        boolean stopped = isStopped(new Target(Kind.MACHINE, rack, index, 0));
+        double nic = isOut(Kind.MACHINE, rack, index) || isOut(Kind.LEAF, rack, 0) ? 0 : 1;
         network.nicOut(host).setCondition(nic, 0);
         network.nicIn(host).setCondition(nic, 0);
         for (int disk = 0; disk < cluster.disksPerHost(); disk++) {
             double share = stopped ? 0 : capacityShare(new Target(Kind.DISK, rack, index, disk));
             network.disk(host, disk).setCapacityShare(share);
         }
-        night.setFrozen(host, machineStopped);
+        night.setFrozen(host, stopped);
     }
 
     private void updateLease(Target target) {

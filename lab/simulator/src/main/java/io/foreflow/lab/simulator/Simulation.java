@@ -59,10 +59,11 @@ public final class Simulation {
         this.workload = Workload.of(scenario);
         this.expectedBytes = workload.bytes();
         this.policy = policy;
-        world = new World(precision.zones());
+        // Tasks use their hosts' caches and cores at once, so those must all be in the hub's zone.
+        world = new World(scenario.cluster().linux().isPresent() ? 1 : precision.zones());
         clock = world.hub().clock();
         network = new FlowNetwork(world, scenario.cluster(), precision.tolerance());
-        racks = new Racks(world, network, scenario.seed());
+        racks = new Racks(world, network, scenario.seed(), policy == Policy.FOREFLOW);
         deployment = new Deployment(policy, tuning, workload, world, racks, learned);
         servers = deployment.servers(scenario.framework().fetcher());
         night = new JobRunner(clock, workload, servers, network);
@@ -141,8 +142,12 @@ public final class Simulation {
     private Map<String, Number> counts() {
         Map<String, Number> counts = new LinkedHashMap<>(deployment.figures());
         counts.put("read_ahead_bytes", racks.sumOverCaches(PageCache::loadedBytes));
+        if (network.cluster().linux().isPresent()) {
+            counts.put("disk_read_bytes", racks.sumOverCaches(PageCache::readBytes));
+            counts.put("disk_written_bytes", racks.sumOverCaches(PageCache::writtenBytes));
+        }
         counts.put("disk_seeks", network.seeks());
-        counts.put("evicted_bytes", racks.sumOverCaches(PageCache::evictedBytes));
+        counts.put("read_ahead_evicted_bytes", racks.sumOverCaches(PageCache::evictedBytes));
         counts.put("read_ahead_unused_bytes", racks.sumOverCaches(PageCache::unusedBytes));
         counts.putAll(deployment.resourceManager().figures());
         counts.put("fetch_timeouts", racks.timeouts());

@@ -26,9 +26,6 @@ final class HoldAudit implements FetchWatcher {
     /** So many streams are safe to try on a disk whose knee is not known. */
     private static final int USUAL_KNEE = 4;
 
-    /** Hadoop's requests are let go after this long, or they would time out. */
-    private static final double HADOOP_EXPIRY_SECONDS = 160;
-
     private static final double LONG_BLOCK_SECONDS = 5;
 
     private record Resource(String kind, int number) {}
@@ -37,13 +34,11 @@ final class HoldAudit implements FetchWatcher {
     private static final class Work {
         double seconds;
         long overMinuteNanos = -1;
-        long overExpiryNanos = -1;
 
         void add(double moreSeconds, long nowNanos) {
             double most = Math.max(seconds, seconds + moreSeconds);
             seconds += moreSeconds;
             overMinuteNanos = most >= EFFICIENCY * MINUTE ? nowNanos : overMinuteNanos;
-            overExpiryNanos = most >= HADOOP_EXPIRY_SECONDS ? nowNanos : overExpiryNanos;
         }
     }
 
@@ -60,7 +55,6 @@ final class HoldAudit implements FetchWatcher {
     private final Map<Resource, Work> work = new HashMap<>();
     private final Map<BlockFetch, Hold> holds = new HashMap<>();
     private final List<String> tooLong = new ArrayList<>();
-    private long unavoidableExpiries;
 
     HoldAudit(Cluster cluster) {
         this.cluster = cluster;
@@ -69,11 +63,6 @@ final class HoldAudit implements FetchWatcher {
     /** The holds that lasted a minute at a disk that could serve its queue. */
     List<String> tooLong() {
         return tooLong;
-    }
-
-    /** How many of Hadoop's holds reached their expiry while their disks had more work waiting than even that. */
-    long unavoidableExpiries() {
-        return unavoidableExpiries;
     }
 
     @Override
@@ -96,7 +85,7 @@ final class HoldAudit implements FetchWatcher {
 
     /** The server sends one block at a time, and a stream's in order, so a wait for the network, another disk or one long block is not its own disk's doing. */
     private boolean waitsForConnection(BlockFetch fetch) {
-        Connection connection = fetch.connection();
+        Connection connection = fetch.socket();
         BlockFetch firstOfStream = connection.fetches().stream()
                 .filter(other -> other.reducer() == fetch.reducer() && holds.containsKey(other))
                 .findFirst()
@@ -143,11 +132,6 @@ final class HoldAudit implements FetchWatcher {
         if (nowNanos - hold.arrivedNanos >= HoldLimit.nanosFor(fetch)) {
             // The last limit has forced it on to the overloaded disk, which therefore cannot serve its queue yet.
             workOf(diskOf(fetch)).overMinuteNanos = nowNanos;
-        }
-        if (fetch.output().isKeptAliveByTrickle()
-                && seconds >= HADOOP_EXPIRY_SECONDS
-                && workOf(diskOf(fetch)).overExpiryNanos >= hold.arrivedNanos) {
-            unavoidableExpiries++;
         }
     }
 

@@ -25,13 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomNightsTest {
     private static final int FAILURES_SHOWN = 3;
 
-    /** What a night may have. */
-    private enum Allowance {
-        NOTHING,
-        /** No order serves Hadoop's requests in time at a disk that is asked for more than 160 s of work at once. */
-        UNAVOIDABLE_EXPIRIES
-    }
-
     @Test
     void everyNightEndsAndLeavesNothingBehind() {
         check(1, 250, Policy.FOREFLOW);
@@ -51,7 +44,7 @@ class RandomNightsTest {
 
     @Test
     void soDoesOneWhoseMapWritesTensOfGigabytes() {
-        check(641_177_411_905L, 1, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
+        check(641_177_411_905L, 1, Policy.FOREFLOW);
     }
 
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
@@ -113,17 +106,13 @@ class RandomNightsTest {
         long first = Long.getLong("nights.first", ThreadLocalRandom.current().nextLong(1_000_000_000_000L));
         int count = Integer.getInteger("nights", 2_000);
         System.out.println("Random nights: -Dnights.first=" + first + " -Dnights=" + count);
-        check(first, count, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
+        check(first, count, Policy.FOREFLOW);
     }
 
     private static void check(long firstSeed, int count, Policy policy) {
-        check(firstSeed, count, policy, Allowance.NOTHING);
-    }
-
-    private static void check(long firstSeed, int count, Policy policy, Allowance allowed) {
         List<Failure> failures = LongStream.range(firstSeed, firstSeed + count)
                 .parallel()
-                .mapToObj(seed -> play(seed, policy, allowed))
+                .mapToObj(seed -> play(seed, policy))
                 .flatMap(Optional::stream)
                 .toList();
         failures.forEach(failure -> System.out.println(policy + ", seed " + failure.seed + ": " + failure.summary()));
@@ -132,17 +121,17 @@ class RandomNightsTest {
                 .isEmpty();
     }
 
-    private static Optional<Failure> play(long seed, Policy policy, Allowance allowed) {
+    private static Optional<Failure> play(long seed, Policy policy) {
         RandomNight night = new RandomNight(seed);
         try {
-            play(night, policy, allowed);
+            play(night, policy);
             return Optional.empty();
         } catch (AssertionError | RuntimeException cause) {
             return Optional.of(new Failure(seed, night, cause));
         }
     }
 
-    private static void play(RandomNight night, Policy policy, Allowance allowed) {
+    private static void play(RandomNight night, Policy policy) {
         Scenario scenario = night.scenario();
         Simulation simulation = new Simulation(scenario, policy, Tuning.DEFAULT);
         HoldAudit holds = new HoldAudit(scenario.cluster());
@@ -166,7 +155,7 @@ class RandomNightsTest {
         assertThat(report.counts()).as("with no fault").containsEntry("fetch_timeouts", 0L);
         assertThat(report.counts().getOrDefault("deadlines_expired", 0L).longValue())
                 .as("deadlines expired")
-                .isLessThanOrEqualTo(allowed == Allowance.UNAVOIDABLE_EXPIRIES ? holds.unavoidableExpiries() : 0);
+                .isZero();
         assertThat(holds.tooLong()).as("holds of a minute").isEmpty();
     }
 

@@ -73,8 +73,10 @@ class SimulationTest {
             STOCK | 1 | 120.008 | {at: 0.5s, for: 119s, pause: rack0/host0}
             STOCK | 1 | 126.508 | {at: 0.5s, for: 121s, pause: rack0/host0}
             STOCK | 1 | 1.008  | {at: 0.5s, kill: rack0/host0/agent}
-            LOCAL | 1 | 6.508  | {at: 0.5s, kill: rack0/host0/agent}
-            LOCAL | 1 | 7.508  | {at: 0.5s, for: 9s, pause: rack0/host0/agent}
+            LOCAL | 1 | 1.008  | {at: 0.5s, kill: rack0/host0/agent}
+            LOCAL | 1 | 1.008  | {at: 0.5s, for: 9s, pause: rack0/host0/agent}
+            LOCAL | 8 | 8.064  | {at: 0.5s, kill: rack0/host0/agent}
+            LOCAL | 8 | 8.064  | {at: 0.5s, for: 2s, kill: rack0/host0/agent}
             """)
     void smallCasesTakeWhatArithmeticSays(Policy policy, int reducers, double seconds, String event) {
         RunReport report = run("""

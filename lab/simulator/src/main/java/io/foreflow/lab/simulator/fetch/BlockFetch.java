@@ -63,8 +63,8 @@ public final class BlockFetch extends Fetch implements FileSender.Owner {
     public boolean reportedHeldBack;
     public boolean heldBackInDoubt;
 
-    BlockFetch(Rack rack, Output output, int reducer, Listener listener) {
-        super(output.blockOf(reducer), output.job().reducerHost(reducer));
+    BlockFetch(Rack rack, Output output, int reducer, int destination, Listener listener) {
+        super(output.blockOf(reducer), destination);
         this.rack = rack;
         this.output = output;
         this.reducer = reducer;
@@ -77,13 +77,17 @@ public final class BlockFetch extends Fetch implements FileSender.Owner {
         return reducer;
     }
 
+    @Override
+    protected io.foreflow.agent.scheduler.Connection connection() {
+        return socket().scheduled;
+    }
+
     public int reducer() {
         return reducer;
     }
 
     /** The one that its request came on. */
-    @Override
-    public Connection connection() {
+    public Connection socket() {
         return Objects.requireNonNull(connection);
     }
 
@@ -143,26 +147,25 @@ public final class BlockFetch extends Fetch implements FileSender.Owner {
 
     @Override
     public void progressed() {
-        connection().owner.progressed(this);
+        socket().owner.progressed(this);
     }
 
-    /** As in the agent, a cap holds only while nothing else is open on the connection, which it would slow too. */
     void shape() {
         Flow flow = flow();
         if (flow != null) {
-            flow.shape(steering.priority(), connection().open.size() == 1 ? steering.rateCapBytesPerSecond() : 0);
+            flow.shape(steering.priority(), 0);
         }
     }
 
     @Override
     public void finished() {
-        connection().owner.end(this, true);
+        socket().owner.end(this, true);
         rack.toHub().execute(listener::delivered);
     }
 
     @Override
     public void heldBackChanged() {
-        connection().owner.heldBackChanged(this);
+        socket().owner.heldBackChanged(this);
     }
 
     @Override
@@ -170,7 +173,7 @@ public final class BlockFetch extends Fetch implements FileSender.Owner {
         if (moving != nowMoving) {
             rack.noteSilence(this);
             moving = nowMoving;
-            connection().owner.movingChanged(this);
+            socket().owner.movingChanged(this);
         }
     }
 

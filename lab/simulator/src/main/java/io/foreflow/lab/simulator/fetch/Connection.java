@@ -7,7 +7,10 @@ import java.util.List;
  * One client's connection to one shuffle server, while it has requests open. The server answers one block at a time,
  * in the order in which the gate released them, so a block uses neither disk nor link until those before it are sent.
  */
-public final class Connection extends io.foreflow.agent.scheduler.Connection {
+public final class Connection {
+    /** The present agent's state for it. */
+    public io.foreflow.agent.scheduler.Connection scheduled = new io.foreflow.agent.scheduler.Connection();
+
     final Connections owner;
     final long client;
     /** In order of arrival. */
@@ -35,13 +38,6 @@ public final class Connection extends io.foreflow.agent.scheduler.Connection {
     /** Ask only while it is {@linkplain #isBusy busy}. */
     public BlockFetch beingSent() {
         return released.get(0);
-    }
-
-    /** Call when a request has come or gone. */
-    void reviewCap() {
-        if (isBusy() && released.get(0).steering.rateCapBytesPerSecond() > 0) {
-            released.get(0).shape();
-        }
     }
 
     boolean isMoving() {

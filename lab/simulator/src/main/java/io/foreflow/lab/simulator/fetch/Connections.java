@@ -50,7 +50,7 @@ final class Connections {
     }
 
     void release(BlockFetch allowed) {
-        Connection connection = allowed.connection();
+        Connection connection = allowed.socket();
         allowed.allowed = true;
         for (BlockFetch fetch = allowed;
                 fetch != null && fetch.allowed && !fetch.released && !fetch.waitsForPrevious();
@@ -59,6 +59,7 @@ final class Connections {
             rack.watcher.released(fetch, clock.nowNanos());
             connection.released.add(fetch);
             if (connection.released.size() == 1) {
+                connection.activeNanos = clock.nowNanos();
                 fetch.send();
             }
         }
@@ -66,7 +67,7 @@ final class Connections {
 
     /** The block has been sent, or its request is given up. */
     void end(BlockFetch fetch, boolean complete) {
-        Connection connection = fetch.connection();
+        Connection connection = fetch.socket();
         if (!connection.open.remove(fetch)) {
             return;
         }
@@ -78,8 +79,11 @@ final class Connections {
         if (connection.open.isEmpty()) {
             byClient.remove(connection.client);
         }
+        if (complete) {
+            fetch.output().sentTo.set(fetch.reducer());
+        }
         rack.closed(fetch);
-        connection.reviewCap();
+
         gate.ended(fetch, complete);
         if (wasSending && connection.isBusy()) {
             connection.beingSent().send();
@@ -103,7 +107,15 @@ final class Connections {
     }
 
     void movingChanged(BlockFetch fetch) {
-        fetch.connection().activeNanos = clock.nowNanos();
+        fetch.socket().activeNanos = clock.nowNanos();
+    }
+
+    /** In order of arrival. */
+    List<BlockFetch> fetches() {
+        return byClient.values().stream()
+                .flatMap(connection -> connection.open.stream())
+                .sorted(Comparator.comparingLong(fetch -> fetch.arrivalNanos))
+                .toList();
     }
 
     int count() {
@@ -115,16 +127,13 @@ final class Connections {
         connection.open.add(fetch);
         fetch.arrivalNanos = clock.nowNanos();
         rack.arrived(fetch);
-        connection.reviewCap();
+
         gate.requested(fetch);
     }
 
     private void reportLongHolds() {
-        List<BlockFetch> held = byClient.values().stream()
-                .flatMap(connection -> connection.open.stream())
-                .filter(fetch -> !fetch.released)
-                .sorted(Comparator.comparingLong(fetch -> fetch.arrivalNanos))
-                .toList();
+        List<BlockFetch> held =
+                fetches().stream().filter(fetch -> !fetch.released).toList();
         for (BlockFetch fetch : held) {
             long leftNanos = fetch.arrivalNanos + HoldLimit.nanosFor(fetch) - clock.nowNanos();
             if (leftNanos > 0) {
@@ -138,7 +147,9 @@ final class Connections {
     private void closeSilent() {
         long silentMaxNanos = 0;
         for (Connection connection : List.copyOf(byClient.values())) {
-            long silentNanos = connection.isMoving() ? 0 : clock.nowNanos() - connection.activeNanos;
+            // The hook keeps a connection alive while all of its requests are held.
+            long silentNanos =
+                    connection.isMoving() || !connection.isBusy() ? 0 : clock.nowNanos() - connection.activeNanos;
             if (silentNanos >= timeoutNanos) {
                 close(connection);
             } else {

@@ -1,6 +1,7 @@
 package io.foreflow.lab.simulator.fetch;
 
 import io.foreflow.common.model.Shuffle;
+import java.util.List;
 import java.util.Map;
 
 /** Whatever stands before one host's shuffle server. It starts each fetch, sooner or later, with its {@link Rack}. */
@@ -26,8 +27,11 @@ public interface Gate {
     /** A reducer on this host has written its first log line. */
     default void reducerLaunched(Shuffle shuffle, int partition) {}
 
-    /** The host's agent has lost its memory. It has no fetch now, and hears of each output again. */
-    default void restarted() {}
+    /** The host's agent has died, so its hook lets these fetches go, and all that follow. */
+    default void died(List<BlockFetch> open) {}
+
+    /** A new agent has started. It finds these files, and the hook tells it of these fetches, which are all released. */
+    default void restarted(List<Output> outputs, List<BlockFetch> open) {}
 
     /** What it believes to be under way, by name. All are 0 once the night is over. */
     default Map<String, Long> held() {

@@ -6,6 +6,8 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.simulator.kernel.CachedFile;
+import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** One map's file. The product sees it only as a {@link MapOutput}, which is what an index file tells. */
@@ -18,6 +20,9 @@ public final class Output implements MapOutput {
     private final Fetcher fetcher;
     private final int partitionsPerReducer;
     public final CachedFile file;
+
+    /** The reducers that have had their blocks, which a hook tells the next agent. */
+    final BitSet sentTo = new BitSet(0);
 
     /** By host, and shared by the job's files: whether the agent there has had a request of the job's. */
     private final boolean[] calledHosts;
@@ -37,7 +42,7 @@ public final class Output implements MapOutput {
         this.map = map;
         this.host = job.mapHost(map);
         this.disk = job.mapDisk(map);
-        this.file = new CachedFile(disk);
+        this.file = new CachedFile(disk, job.outputBytes(map), shuffle.key() + map);
         this.fetcher = fetcher;
         this.partitionsPerReducer = fetcher.partitionsPerReducer(job);
     }
@@ -87,7 +92,7 @@ public final class Output implements MapOutput {
 
     @Override
     public boolean isAdaptive() {
-        return fetcher == Fetcher.ADAPTIVE_SPARK;
+        return fetcher.isAdaptive();
     }
 
     @Override
@@ -124,6 +129,10 @@ public final class Output implements MapOutput {
     /** Holds for all the job's files on this host. Only the host's zone may call it. */
     void setCalled(boolean called) {
         calledHosts[host] = called;
+    }
+
+    public List<Block> sentBlocks() {
+        return sentTo.stream().mapToObj(this::blockOf).toList();
     }
 
     Block blockOf(int reducer) {

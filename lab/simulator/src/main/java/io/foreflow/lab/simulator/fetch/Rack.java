@@ -41,7 +41,7 @@ public final class Rack {
     long silenceMaxNanos;
     FetchWatcher watcher = FetchWatcher.NONE;
 
-    Rack(int number, World world, FlowNetwork network, long seed) {
+    Rack(int number, World world, FlowNetwork network, long seed, boolean hasAgents) {
         this.number = number;
         this.zone = world.zoneOf(number);
         this.clock = zone.clock();
@@ -52,7 +52,7 @@ public final class Rack {
         this.toHub = world.hub().postFrom(zone);
         this.rules = new SimulatedRuleTable(cluster.ruleCapacity());
         caches = new PageCache[cluster.hostsPerRack()];
-        Arrays.setAll(caches, host -> new PageCache(clock, network, cluster.host(number, host)));
+        Arrays.setAll(caches, host -> new PageCache(clock, network, cluster.host(number, host), hasAgents));
     }
 
     public Zone zone() {
@@ -77,7 +77,7 @@ public final class Rack {
 
     /** Passes a request to the server, which sends it once those before it on its connection have been sent. */
     public void start(BlockFetch fetch) {
-        fetch.connection().owner.release(fetch);
+        fetch.socket().owner.release(fetch);
     }
 
     public void steer(BlockFetch fetch, Steering steering) {

@@ -17,10 +17,10 @@ public final class Racks {
     private final FlowNetwork network;
     private final List<Rack> racks;
 
-    public Racks(World world, FlowNetwork network, long seed) {
+    public Racks(World world, FlowNetwork network, long seed, boolean hasAgents) {
         this.network = network;
         this.racks = IntStream.range(0, network.cluster().racks())
-                .mapToObj(number -> new Rack(number, world, network, seed))
+                .mapToObj(number -> new Rack(number, world, network, seed, hasAgents))
                 .toList();
     }
 

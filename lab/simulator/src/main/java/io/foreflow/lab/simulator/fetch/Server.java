@@ -2,6 +2,8 @@ package io.foreflow.lab.simulator.fetch;
 
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.scenario.Fetcher;
+import io.foreflow.lab.simulator.clock.Clock;
+import io.foreflow.lab.simulator.kernel.Machine;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,33 +16,37 @@ public final class Server {
     private final Fetcher fetcher;
     private final Connections connections;
 
+    /** Stands for tasks that read this host's files themselves, past any gate. */
+    private final Connections ownTasks;
+
     public Server(int host, Rack rack, Gate gate, Fetcher fetcher) {
         this.host = host;
         this.rack = rack;
         this.gate = gate;
         this.fetcher = fetcher;
         this.connections = new Connections(rack, gate, fetcher.timeout().toNanos());
+        this.ownTasks = new Connections(rack, rack::start, Clock.HORIZON_NANOS);
     }
 
     /** Asks for one reducer's block of each output. Returns the first, which stands for the request. */
-    public BlockFetch request(Output[] outputs, int reducer, BlockFetch.Listener listener) {
-        BlockFetch first = new BlockFetch(rack, outputs[0], reducer, listener);
+    public BlockFetch request(Output[] outputs, int reducer, int destination, BlockFetch.Listener listener) {
+        BlockFetch first = new BlockFetch(rack, outputs[0], reducer, destination, listener);
         BlockFetch last = first;
         for (int i = 1; i < outputs.length; i++) {
-            BlockFetch next = new BlockFetch(rack, outputs[i], reducer, listener);
+            BlockFetch next = new BlockFetch(rack, outputs[i], reducer, destination, listener);
             next.previous = last;
             last.next = next;
             last = next;
         }
+        Connections way = fetcher == Fetcher.SPARK_SQL && first.destination() == host ? ownTasks : connections;
         rack.fromHub()
-                .execute(() ->
-                        connections.arrive(first, fetcher.client(first.output().job(), reducer)));
+                .execute(() -> way.arrive(first, fetcher.client(first.output().job(), reducer, destination)));
         return first;
     }
 
     /** Gives up whatever is left of a request. */
     public void abort(BlockFetch first) {
-        rack.fromHub().execute(() -> connections.abort(first));
+        rack.fromHub().execute(() -> first.socket().owner.abort(first));
     }
 
     /** What is open or takes memory here, by name. Ask only while its zone stands still. */
@@ -67,13 +73,31 @@ public final class Server {
         rack.fromHub().execute(() -> gate.reducerLaunched(shuffle, partition));
     }
 
-    /** Its agent and its cache start afresh, and find these files. Abort its fetches first. */
+    public void killAgent() {
+        rack.fromHub().execute(() -> gate.died(connections.fetches()));
+    }
+
+    /** A new agent finds these files. */
+    public void restartAgent(List<Output> outputs) {
+        rack.fromHub().execute(() -> gate.restarted(outputs, connections.fetches()));
+    }
+
+    /** The machine has lost its memory, and kept these files. Abort its fetches first. */
     public void restart(List<Output> outputs) {
         rack.fromHub().execute(() -> {
             rack.cache(host).clear();
-            outputs.forEach(output -> output.setCalled(false));
-            gate.restarted();
-            outputs.forEach(gate::outputWritten);
+            for (Output output : outputs) {
+                output.setCalled(false);
+                output.sentTo.clear();
+            }
         });
+    }
+
+    /** Only in a Linux model. */
+    public Machine machine() {
+        return new Machine(
+                rack.network().cluster().linux().orElseThrow(),
+                rack.cache(host),
+                rack.network().cores(host));
     }
 }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
  * links out of a rack. The links into one carry every zone's flows, so the hub runs them.
  */
 public final class FlowNetwork {
+    public static final long CORE_NANOS_PER_SECOND = 1_000_000_000;
+
     private static final Rate MEMORY_RATE = new Rate(1_000_000_000_000L);
     private static final DiskModel MEMORY = new DiskModel(MEMORY_RATE, Integer.MAX_VALUE, MEMORY_RATE, Duration.ZERO);
 
@@ -26,6 +29,7 @@ public final class FlowNetwork {
     private final Map<Zone, WaterLine> scratch = new HashMap<>();
     private final SimulatedDisk[] disks;
     private final SimulatedDisk[] memories;
+    private final SimulatedDisk[] cores;
     private final Link[] nicsOut;
     private final Link[] nicsIn;
     private final Link[] uplinks;
@@ -48,6 +52,11 @@ public final class FlowNetwork {
         downlinks = new Link[uplinks.length];
         Arrays.setAll(disks, disk -> newDisk(disk / cluster.disksPerHost(), cluster.disk()));
         Arrays.setAll(memories, host -> newDisk(host, MEMORY));
+        cores = cluster.linux().stream()
+                .map(linux -> new Rate((long) (linux.cores() * CORE_NANOS_PER_SECOND)))
+                .flatMap(rate -> IntStream.range(0, cluster.hosts())
+                        .mapToObj(host -> newDisk(host, new DiskModel(rate, Integer.MAX_VALUE, rate, Duration.ZERO))))
+                .toArray(SimulatedDisk[]::new);
         Arrays.setAll(nicsOut, host -> newLinkOut(cluster.rackOf(host), cluster.nic()));
         Arrays.setAll(nicsIn, host -> newLink(world.hub(), world.rackZones(), cluster.nic()));
         Arrays.setAll(uplinks, link -> newLinkOut(link / cluster.spines(), cluster.uplink()));
@@ -69,6 +78,11 @@ public final class FlowNetwork {
     /** Where a host's cached bytes come from: a source with no seek and no practical limit. */
     public SimulatedDisk memory(int host) {
         return memories[host];
+    }
+
+    /** Only in a Linux model. A host's cores are shared as a disk is, with nanoseconds for bytes. */
+    public SimulatedDisk cores(int host) {
+        return cores[host];
     }
 
     public Link nicOut(int host) {
@@ -111,7 +125,7 @@ public final class FlowNetwork {
 
     /** Whether any flow will end if nothing changes. */
     public boolean isWorking() {
-        return Stream.concat(Arrays.stream(disks), Arrays.stream(memories)).anyMatch(SimulatedDisk::isWorking);
+        return Stream.of(disks, memories, cores).flatMap(Arrays::stream).anyMatch(SimulatedDisk::isWorking);
     }
 
     /**

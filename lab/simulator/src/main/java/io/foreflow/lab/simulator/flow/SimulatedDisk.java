@@ -43,14 +43,14 @@ public final class SimulatedDisk extends FlowList {
 
     /** The flow crosses no link until {@link FlowNetwork} connects it. */
     public Flow open(long sizeBytes, Flow.Listener listener) {
-        return open(sizeBytes, 1, listener);
+        return open(sizeBytes, seekSeconds, listener);
     }
 
-    /** The same for a flow that pays only this part of a seek. */
-    public Flow open(long sizeBytes, double seekShare, Flow.Listener listener) {
+    /** The same for a flow that takes this long to reach. */
+    public Flow open(long sizeBytes, double ownSeekSeconds, Flow.Listener listener) {
         advance();
-        seeks += seekShare > 0 ? 1 : 0;
-        Flow flow = new Flow(this, sizeBytes, seekShare * seekSeconds, listener);
+        seeks += ownSeekSeconds > 0 ? 1 : 0;
+        Flow flow = new Flow(this, sizeBytes, ownSeekSeconds, listener);
         add(flow);
         unsettle();
         return flow;

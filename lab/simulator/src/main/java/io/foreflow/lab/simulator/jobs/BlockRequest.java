@@ -83,7 +83,7 @@ final class BlockRequest {
         final BlockFetch first;
 
         Attempt(Output[] outputs) {
-            first = server.request(outputs, reducer.partition, this);
+            first = server.request(outputs, reducer.partition, reducer.host(), this);
         }
 
         @Override

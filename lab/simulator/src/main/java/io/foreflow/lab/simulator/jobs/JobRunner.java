@@ -1,11 +1,11 @@
 package io.foreflow.lab.simulator.jobs;
 
 import io.foreflow.lab.report.RunReport.JobSpan;
-import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.scenario.FetchPattern;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.clock.Clock;
+import io.foreflow.lab.simulator.fetch.Output;
 import io.foreflow.lab.simulator.fetch.Server;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
 import java.util.ArrayDeque;
@@ -23,11 +23,11 @@ public final class JobRunner {
     final Clock clock;
     final FetchPattern framework;
     final FlowNetwork network;
+    final ClusterSlots slots;
 
     private final List<Job> jobs;
     private final List<Server> servers;
-    private final List<SimulatedSlots<Task>> mapSlots;
-    private final List<SimulatedSlots<Reducer>> reduceSlots;
+
     private final List<List<Job>> successors;
     private final Set<RunningJob> running = new LinkedHashSet<>();
     /** For each job, its unfinished predecessors, and one more until its submit time. */
@@ -43,19 +43,13 @@ public final class JobRunner {
     private int mapsRerun;
 
     public JobRunner(Clock clock, Workload workload, List<Server> servers, FlowNetwork network) {
-        Cluster cluster = workload.scenario().cluster();
         this.clock = clock;
         this.framework = workload.scenario().framework();
         this.network = network;
 
         this.jobs = workload.jobs();
         this.servers = servers;
-        mapSlots = servers.stream()
-                .map(server -> new SimulatedSlots<>(cluster.mapSlots()))
-                .toList();
-        reduceSlots = servers.stream()
-                .map(server -> new SimulatedSlots<Reducer>(cluster.reduceSlots()))
-                .toList();
+        slots = new ClusterSlots(workload.scenario());
         successors = jobs.stream().<List<Job>>map(job -> new ArrayList<>()).toList();
         obstacles = jobs.stream().mapToInt(job -> job.after().size() + 1).toArray();
         startSeconds = new double[jobs.size()];
@@ -82,9 +76,8 @@ public final class JobRunner {
     /** Whether anything but a transfer is under way: a task's compute, or the wait for a submit time. */
     public boolean isWorking() {
         return unsubmitted > 0
-                || Stream.concat(mapSlots.stream(), reduceSlots.stream())
-                        .flatMap(slots -> slots.running().stream())
-                        .anyMatch(Task::isComputing);
+                || running.stream().anyMatch(job -> job.isPlanning)
+                || slots.running().anyMatch(Task::isComputing);
     }
 
     /** Each block counts once, however often it was fetched. */
@@ -124,8 +117,10 @@ public final class JobRunner {
 
     /** Stops or resumes the compute of a machine's tasks. */
     public void setFrozen(int host, boolean frozen) {
-        mapSlots(host).setFrozen(frozen);
-        reduceSlots(host).setFrozen(frozen);
+        slots.on(host).forEach(some -> some.setFrozen(frozen));
+        if (isLinux()) {
+            network.cores(host).setCapacityShare(frozen ? 0 : 1);
+        }
     }
 
     /** Every connection to or from a host is reset, and its requests are retried as the framework would. */
@@ -133,19 +128,26 @@ public final class JobRunner {
         requestsThrough(host).forEach(BlockRequest::retryLater);
     }
 
-    /** A host's agent starts afresh, and takes up the requests that have waited for it. A machine's tasks start over. */
-    public void restart(int host, boolean machine) {
+    public void killAgent(int host) {
+        server(host).killAgent();
+    }
+
+    public void restartAgent(int host) {
+        server(host).restartAgent(outputsOn(host));
+    }
+
+    /** A machine starts afresh, and takes up the requests that have waited for it. Its tasks start over. */
+    public void restartMachine(int host, Runnable startAgent) {
         List<BlockRequest> waiting = new ArrayList<>(requestsThrough(host));
         waiting.removeIf(request -> !request.disconnect());
-        server(host)
-                .restart(running.stream()
-                        .flatMap(job -> job.outputsOn(host).stream())
-                        .toList());
+        server(host).restart(outputsOn(host));
+        startAgent.run();
         waiting.forEach(BlockRequest::send);
-        if (machine) {
-            mapSlots(host).running().forEach(Task::begin);
-            reduceSlots(host).running().forEach(Task::begin);
-        }
+        slots.on(host).forEach(some -> some.running().forEach(Task::begin));
+    }
+
+    private List<Output> outputsOn(int host) {
+        return running.stream().flatMap(job -> job.outputsOn(host).stream()).toList();
     }
 
     int hosts() {
@@ -156,12 +158,8 @@ public final class JobRunner {
         return servers.get(host);
     }
 
-    SimulatedSlots<Task> mapSlots(int host) {
-        return mapSlots.get(host);
-    }
-
-    SimulatedSlots<Reducer> reduceSlots(int host) {
-        return reduceSlots.get(host);
+    boolean isLinux() {
+        return network.cluster().linux().isPresent();
     }
 
     void countDelivered(long bytes) {
@@ -208,7 +206,7 @@ public final class JobRunner {
     }
 
     private Stream<Reducer> reducers() {
-        return reduceSlots.stream().flatMap(slots -> slots.running().stream());
+        return slots.running().filter(Reducer.class::isInstance).map(Reducer.class::cast);
     }
 
     private void clearObstacle(Job job) {

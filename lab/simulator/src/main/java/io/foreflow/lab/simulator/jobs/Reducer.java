@@ -1,8 +1,10 @@
 package io.foreflow.lab.simulator.jobs;
 
+import io.foreflow.lab.scenario.Draws;
 import io.foreflow.lab.scenario.FetchPattern;
-import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
+import io.foreflow.lab.simulator.kernel.CachedFile;
+import io.foreflow.lab.simulator.kernel.Machine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -14,8 +16,10 @@ final class Reducer extends Task {
     private static final int[] NONE = {};
 
     final JobRunner night;
-    final RunningJob running;
     final int partition;
+
+    /** With executors it is that of the slot which it gets. */
+    int host;
 
     private final Job job;
     private final FetchPattern framework;
@@ -35,22 +39,22 @@ final class Reducer extends Task {
     private int failures;
 
     Reducer(JobRunner night, RunningJob running, int partition) {
-        super(night.clock);
+        super(night.clock, running);
         this.night = night;
-        this.running = running;
         this.job = running.job;
         this.partition = partition;
+        this.host = job.reducerHost(partition);
         this.framework = night.framework;
     }
 
     int host() {
-        return job.reducerHost(partition);
+        return host;
     }
 
     @Override
     void begin() {
         stop();
-        if (framework.fetcher() != Fetcher.ADAPTIVE_SPARK) {
+        if (!framework.fetcher().isAdaptive()) {
             night.server(host()).launchReducer(running.shuffle, partition);
         }
         compute(framework.launchDelay().toNanos(), this::startFetching);
@@ -99,7 +103,7 @@ final class Reducer extends Task {
     /** Every retry of a request has failed. */
     void fail(int serverHost) {
         stop();
-        night.reduceSlots(host()).release(this);
+        night.slots.release(this);
         running.reducerFailed(this, serverHost, ++failures);
     }
 
@@ -108,7 +112,7 @@ final class Reducer extends Task {
         for (int place = available.nextSetBit(firstAvailable);
                 place >= 0 && open.size() < framework.parallelFetches();
                 place = available.nextSetBit(place + 1)) {
-            IntList maps = framework.fetcher() == Fetcher.HADOOP ? takeHostsMaps(place) : take(place);
+            IntList maps = framework.fetcher().mapsPerRequest() > 1 ? takeHostsMaps(place) : take(place);
             if (!maps.isEmpty()) {
                 BlockRequest request = new BlockRequest(this, maps);
                 open.add(request);
@@ -120,8 +124,37 @@ final class Reducer extends Task {
             order = NONE;
             placeOfMap = NONE;
             long waitNanos = running.fetched(partition);
-            compute(waitNanos + job.reduceNanos(partition), () -> running.reducerFinished(this));
+            if (night.isLinux()) {
+                compute(waitNanos, this::reduce);
+            } else {
+                compute(waitNanos + job.reduceNanos(partition), () -> running.reducerFinished(this));
+            }
         }
+    }
+
+    private void reduce() {
+        Machine machine = night.server(host()).machine();
+        Runnable write = inThisAttempt(() -> writeTable(0));
+        machine.spill(
+                newFile(job.spillBytes(partition), -1),
+                inThisAttempt(() -> machine.compute(job.reduceNanos(partition), write)));
+    }
+
+    private void writeTable(int copy) {
+        int copies = Math.min(
+                night.hosts(), night.network.cluster().linux().orElseThrow().replicas());
+        if (copy == copies || job.tableBytes(partition) == 0) {
+            running.reducerFinished(this);
+        } else {
+            night.server((host() + copy) % night.hosts())
+                    .machine()
+                    .write(newFile(job.tableBytes(partition), copy), inThisAttempt(() -> writeTable(copy + 1)));
+        }
+    }
+
+    private CachedFile newFile(long sizeBytes, int number) {
+        long key = Draws.hash(running.shuffle.key() + partition, number);
+        return new CachedFile(Math.floorMod(key, night.network.cluster().disksPerHost()), sizeBytes, key);
     }
 
     /** Returns the map at a place, unless its block is empty. */
@@ -131,7 +164,7 @@ final class Reducer extends Task {
         return job.blockBytes(order[place], partition) > 0 ? IntList.of(order[place]) : IntList.of();
     }
 
-    /** Hadoop asks a host for all that it has, up to a limit, and has one request open there at most. */
+    /** It asks a host for all that it has, up to a limit, and has one request open there at most. */
     private IntList takeHostsMaps(int firstPlace) {
         int host = job.mapHost(order[firstPlace]);
         for (BlockRequest request : open) {

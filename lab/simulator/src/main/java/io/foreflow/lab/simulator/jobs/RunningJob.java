@@ -4,6 +4,7 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.simulator.fetch.Output;
+import io.foreflow.lab.simulator.kernel.Machine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -24,6 +25,9 @@ final class RunningJob {
     /** They start again when no map is being rerun. */
     private final List<Reducer> failedReducers = new ArrayList<>();
 
+    /** Its driver is at work, and it has no task yet. */
+    boolean isPlanning;
+
     private int mapsLeft;
     private int reducersLeft;
 
@@ -37,8 +41,18 @@ final class RunningJob {
     }
 
     void start() {
+        if (job.spec().driverTime().isZero()) {
+            submitTasks();
+        } else {
+            isPlanning = true;
+            night.clock.after(job.spec().driverTime().toNanos(), this::submitTasks);
+        }
+    }
+
+    private void submitTasks() {
+        isPlanning = false;
         for (int map = 0; map < job.maps(); map++) {
-            night.mapSlots(job.mapHost(map)).submit(new MapTask(map));
+            night.slots.ofMap(job, map).submit(new MapTask(map));
         }
         launchReducersIfDue();
     }
@@ -76,7 +90,7 @@ final class RunningJob {
     }
 
     void reducerFinished(Reducer reducer) {
-        night.reduceSlots(reducer.host()).release(reducer);
+        night.slots.release(reducer);
         if (--reducersLeft == 0) {
             removeOutputs();
             night.jobFinished(this);
@@ -94,16 +108,13 @@ final class RunningJob {
             if (!rerunningMaps.get(output.map())) {
                 rerunningMaps.set(output.map());
                 night.countMapRerun();
-                night.mapSlots(serverHost).submit(new MapTask(output.map()));
+                night.slots.ofMap(job, output.map()).submit(new MapTask(output.map()));
             }
         }
     }
 
     private void fail() {
-        for (int host = 0; host < night.hosts(); host++) {
-            night.mapSlots(host).cancel(task -> task instanceof MapTask map && map.owner() == this);
-            night.reduceSlots(host).cancel(reducer -> reducer.running == this);
-        }
+        night.slots.all().forEach(slots -> slots.cancel(task -> task.running == this));
         removeOutputs();
         night.jobFailed(this);
     }
@@ -115,7 +126,7 @@ final class RunningJob {
     private void launchReducersIfDue() {
         if (job.maps() - mapsLeft == night.framework.mapsBeforeReducers(job.maps())) {
             for (int partition = 0; partition < job.reducers(); partition++) {
-                night.reduceSlots(job.reducerHost(partition)).submit(new Reducer(night, this, partition));
+                night.slots.submit(new Reducer(night, this, partition));
             }
         }
     }
@@ -124,17 +135,25 @@ final class RunningJob {
         private final int map;
 
         MapTask(int map) {
-            super(night.clock);
+            super(night.clock, RunningJob.this);
             this.map = map;
         }
 
         @Override
         void begin() {
-            compute(job.mapNanos(map), this::finish);
-        }
-
-        RunningJob owner() {
-            return RunningJob.this;
+            if (!night.isLinux()) {
+                compute(job.mapNanos(map), this::finish);
+                return;
+            }
+            stop();
+            Machine machine = night.server(job.mapHost(map)).machine();
+            Runnable write = inThisAttempt(() -> machine.write(outputs[map].file, inThisAttempt(this::finish)));
+            Runnable compute = inThisAttempt(() -> machine.compute(job.mapNanos(map), write));
+            if (job.scanBytes(map) == 0) {
+                compute.run();
+            } else {
+                machine.scan(job.mapDisk(map), job.scanBytes(map), shuffle.key() - 1 - map, compute);
+            }
         }
 
         private void finish() {
@@ -145,17 +164,16 @@ final class RunningJob {
             finishedMaps.set(map);
             mapsLeft--;
             night.server(job.mapHost(map)).write(outputs[map]);
-            night.mapSlots(job.mapHost(map)).release(this);
+            night.slots.ofMap(job, map).release(this);
             earlyReducers.forEach(reducer -> reducer.mapFinished(map));
             launchReducersIfDue();
         }
 
         private void finishRerun() {
             rerunningMaps.clear(map);
-            night.mapSlots(job.mapHost(map)).release(this);
+            night.slots.ofMap(job, map).release(this);
             if (rerunningMaps.isEmpty()) {
-                failedReducers.forEach(
-                        reducer -> night.reduceSlots(reducer.host()).submit(reducer));
+                failedReducers.forEach(night.slots::submit);
                 failedReducers.clear();
             }
         }

@@ -11,8 +11,12 @@ abstract class Task {
     private Runnable afterCompute = () -> {};
     private long frozenNanosLeft = NOT_COMPUTING;
     private boolean frozen;
+    private int attempts;
 
-    Task(Clock clock) {
+    final RunningJob running;
+
+    Task(Clock clock, RunningJob running) {
+        this.running = running;
         timer = clock.timer(() -> afterCompute.run());
     }
 
@@ -28,8 +32,19 @@ abstract class Task {
         }
     }
 
+    /** The same action, which does nothing once this attempt has ended. */
+    final Runnable inThisAttempt(Runnable action) {
+        int attempt = attempts;
+        return () -> {
+            if (attempt == attempts) {
+                action.run();
+            }
+        };
+    }
+
     /** Ends this attempt, wherever it has got to. */
     void stop() {
+        attempts++;
         timer.cancel();
         frozenNanosLeft = NOT_COMPUTING;
     }

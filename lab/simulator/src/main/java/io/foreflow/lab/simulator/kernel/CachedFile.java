@@ -1,5 +1,6 @@
 package io.foreflow.lab.simulator.kernel;
 
+import io.foreflow.lab.scenario.Draws;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,17 @@ public final class CachedFile {
     /** Disjoint, and in order. */
     final List<Extent> extents = new ArrayList<>(0);
 
+    /** Where it begins on its disk, from 0 up to 1. */
+    final double position;
+
+    final long sizeBytes;
     boolean deleted;
 
-    public CachedFile(int disk) {
+    /** @param key decides its place */
+    public CachedFile(int disk, long sizeBytes, long key) {
         this.disk = disk;
+        this.sizeBytes = sizeBytes;
+        position = new Draws(key, disk).fraction();
     }
 
     /** The place of the first extent that ends after this offset. */
@@ -49,6 +57,43 @@ public final class CachedFile {
     long absentBytes(long start, long end) {
         int place = placeAfter(start);
         return Math.max(0, (place < extents.size() ? Math.min(end, extents.get(place).start) : end) - start);
+    }
+
+    /** The first stretch of the range that is absent, as an extent that has not been added. */
+    @Nullable
+    Extent firstGap(long start, long end) {
+        long at = start;
+        for (int place = placeAfter(start);
+                at < end && place < extents.size() && extents.get(place).start <= at;
+                place++) {
+            at = extents.get(place).end;
+        }
+        return at < end ? new Extent(this, at, at + absentBytes(at, end)) : null;
+    }
+
+    void add(Extent extent) {
+        extents.add(placeAfter(extent.start), extent);
+    }
+
+    /** How much of the range an agent has loaded. */
+    long loadedBytes(long start, long end) {
+        long bytes = 0;
+        for (int place = placeAfter(start); place < extents.size() && extents.get(place).start < end; place++) {
+            Extent extent = extents.get(place);
+            bytes += extent.loaded ? Math.min(end, extent.end) - Math.max(start, extent.start) : 0;
+        }
+        return bytes;
+    }
+
+    /** How much is cached or on its way just before this offset, counted up to a limit. */
+    long presentBytesBefore(long offset, long maxBytes) {
+        long at = offset;
+        for (int place = placeAfter(offset) - 1;
+                place >= 0 && offset - at < maxBytes && extents.get(place).end == at;
+                place--) {
+            at = extents.get(place).start;
+        }
+        return Math.min(maxBytes, offset - at);
     }
 
     /** The read that brings this byte, if it is on its way. */

@@ -1,38 +1,51 @@
 package io.foreflow.lab.simulator.kernel;
 
+import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.flow.Flow;
 import io.foreflow.lab.simulator.flow.SimulatedDisk;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The kernel's queue for one disk. Its requests go in order of arrival, and together they are one of the disk's streams. */
+/** The kernel's queue for one disk. Its requests go one at a time, so together they are one of the disk's streams. */
 final class DeviceQueue implements Flow.Listener {
     final SimulatedDisk disk;
+    private final Clock clock;
+    private final Arm arm;
+    private final List<DiskRequest> waiting = new ArrayList<>(0);
+    private @Nullable DiskRequest served;
 
-    /** The first is being served. */
-    private final Deque<DiskRequest> requests = new ArrayDeque<>();
-
-    DeviceQueue(SimulatedDisk disk) {
+    DeviceQueue(Clock clock, SimulatedDisk disk, Arm arm) {
+        this.clock = clock;
         this.disk = disk;
+        this.arm = arm;
     }
 
     void add(DiskRequest request) {
-        requests.add(request);
-        if (requests.size() == 1) {
-            request.flow = disk.open(request.end - request.start, 1, this);
+        request.arrivedSeconds = clock.nowSeconds();
+        if (served == null) {
+            serve(request);
+        } else {
+            waiting.add(request);
         }
     }
 
     @Override
     public void finished() {
-        DiskRequest last = requests.remove();
-        DiskRequest next = requests.peek();
-        if (next != null) {
-            next.flow = disk.open(next.end - next.start, next.continues(last) ? 0 : 1, this);
-        }
+        DiskRequest last = Objects.requireNonNull(served);
+        DiskRequest next = waiting.isEmpty() ? null : waiting.remove(arm.choose(waiting, clock.nowSeconds()));
+        serve(next);
         last.waiters.forEach(Runnable::run);
         if (next != null) {
             next.followers.forEach(Runnable::run);
         }
+    }
+
+    private void serve(@Nullable DiskRequest next) {
+        if (next != null) {
+            next.flow = disk.open(next.end - next.start, arm.moveTo(next, served, clock.nowSeconds()), this);
+        }
+        served = next;
     }
 }

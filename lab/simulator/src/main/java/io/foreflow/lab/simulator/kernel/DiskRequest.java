@@ -11,6 +11,8 @@ final class DiskRequest {
     final long start;
     final long end;
 
+    double arrivedSeconds;
+
     /** They run in order when it has ended. */
     final List<Runnable> waiters = new ArrayList<>(3);
 

@@ -12,6 +12,15 @@ final class Extent {
     @Nullable
     DiskRequest request;
 
+    /** Written, and not yet on the disk. */
+    boolean dirty;
+
+    /** It goes as soon as it is clean. */
+    boolean unwanted;
+
+    /** An agent has asked for it. */
+    boolean loaded;
+
     // Its neighbours in a ring by age.
     Extent older = this;
     Extent newer = this;

@@ -62,6 +62,7 @@ public final class FileSender implements Flow.Listener {
         if (stopped) {
             return;
         }
+        cache.touch(file, from, end);
         long residentEnd = from + file.residentBytes(from, end);
         DiskRequest read = residentEnd == end ? null : file.requestAt(residentEnd);
         if (read != null && read.flow != null && residentEnd - from <= PROGRESS_BYTES) {

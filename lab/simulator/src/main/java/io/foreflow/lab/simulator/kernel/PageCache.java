@@ -1,6 +1,8 @@
 package io.foreflow.lab.simulator.kernel;
 
 import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.lab.scenario.Cluster;
+import io.foreflow.lab.scenario.LinuxModel;
 import io.foreflow.lab.simulator.clock.Clock;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
 import io.foreflow.lab.simulator.flow.SimulatedDisk;
@@ -8,37 +10,89 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One host's cache. It holds only what an agent has loaded, from the start of the read until the bytes are sent or dropped. */
+/**
+ * One host's cache, which evicts its oldest pages. In a {@link LinuxModel} every read and write goes through it. Otherwise
+ * it holds only what an agent has loaded, from the start of the read until the bytes are sent or dropped.
+ */
 public final class PageCache {
     /** What a load of pages that are all there takes. */
     private static final long CALL_NANOS = 50_000;
+
+    private static final double LOSS_MEMORY_SECONDS = 10;
 
     final Clock clock;
     final SimulatedDisk memory;
     private final DeviceQueue[] queues;
     private final long capacityBytes;
+    private final Writeback writeback;
+
+    /** Present in a {@link LinuxModel}. */
+    private final @Nullable KernelReadAhead readAhead;
 
     /** Closes the ring of the extents that can be evicted, between the newest and the oldest. */
-    private final Extent ring = new Extent(new CachedFile(0), 0, 0);
+    private final Extent ring = new Extent(new CachedFile(0, 0, 0), 0, 0);
 
     private long residentBytes;
     private long queuedBytes;
     private long loadedBytes;
     private long sentBytes;
     private long evictedBytes;
+    private long readBytes;
+    private long writtenBytes;
 
-    public PageCache(Clock clock, FlowNetwork network, int host) {
+    // A fading sum, and its time.
+    private double lostBytes;
+    private double lostSeconds;
+
+    /** @param hasAgent whether Foreflow's agent takes some of the memory */
+    public PageCache(Clock clock, FlowNetwork network, int host, boolean hasAgent) {
         this.clock = clock;
         memory = network.memory(host);
-        capacityBytes = network.cluster().agentMemory().bytes();
-        queues = new DeviceQueue[network.cluster().disksPerHost()];
-        Arrays.setAll(queues, disk -> new DeviceQueue(network.disk(host, disk)));
+        Cluster cluster = network.cluster();
+        LinuxModel linux = cluster.linux().orElse(null);
+        capacityBytes = linux == null
+                ? cluster.agentMemory().bytes()
+                : linux.memory().bytes() - (hasAgent ? linux.agentSize().bytes() : 0);
+        readAhead = linux == null ? null : new KernelReadAhead(linux.readAhead().bytes());
+        writeback = new Writeback(
+                linux == null ? 0 : (long) (linux.dirtyShare() * (double) capacityBytes),
+                cluster.disksPerHost(),
+                this::writeOut);
+        queues = new DeviceQueue[cluster.disksPerHost()];
+        Arrays.setAll(
+                queues,
+                disk -> new DeviceQueue(
+                        clock,
+                        network.disk(host, disk),
+                        linux == null
+                                ? new Arm.InOrder((double) cluster.disk().seek().toNanos() / 1e9)
+                                : new Platter(cluster.disk(), linux)));
+    }
+
+    /** What an agent would find spare. As on a real host, it holds less while it is losing pages. */
+    public long spareBytes() {
+        long bytes = capacityBytes - writeback.dirtyBytes();
+        return lostBytes == 0 ? bytes : bytes - (long) Math.min((double) bytes / 2, latelyLostBytes());
+    }
+
+    /** Reads again what has been evicted of a range that an agent had loaded. */
+    public void refresh(CachedFile file, long start, long end) {
+        long bytes = startLoad(file, start, end);
+        if (bytes > 0 && readAhead != null) {
+            lostBytes = Math.min((double) capacityBytes / 2, latelyLostBytes() + (double) bytes);
+            lostSeconds = clock.nowSeconds();
+        }
+    }
+
+    private double latelyLostBytes() {
+        return lostBytes * Math.exp((lostSeconds - clock.nowSeconds()) / LOSS_MEMORY_SECONDS);
     }
 
     /** Queues what is absent of a range, and answers later, when all of it is there. */
     public void load(CachedFile file, long start, long end, Consumer<Outcome> ended) {
-        long bytes = startReading(file, start, end);
+        long bytes = startLoad(file, start, end);
         Outcome outcome =
                 bytes < 0 ? Outcome.FAILED : 2 * bytes >= end - start ? Outcome.FROM_DISK : Outcome.WAS_CACHED;
         if (bytes <= 0) {
@@ -48,35 +102,64 @@ public final class PageCache {
         }
     }
 
-    /** Queues what is absent of a range. Returns how much that was, or -1 if some found no room. */
-    public long startReading(CachedFile file, long start, long end) {
+    /** Queues what is absent of a range for an agent. Returns how much that was, or -1 if some found no room. */
+    private long startLoad(CachedFile file, long start, long end) {
         long bytes = 0;
-        for (long at = start; at < end; ) {
-            long absentBytes = file.absentBytes(at, end);
-            if (absentBytes == 0) {
-                at = file.extents.get(file.placeAfter(at)).end;
-            } else if (!file.deleted && makeRoom(absentBytes)) {
-                read(new Extent(file, at, at + absentBytes));
-                at += absentBytes;
-                bytes += absentBytes;
-            } else {
+        for (Extent gap = file.firstGap(start, end); gap != null; gap = file.firstGap(gap.end, end)) {
+            if (file.deleted || !makeRoom(gap.sizeBytes())) {
                 return -1;
             }
+            gap.loaded = true;
+            bytes += gap.sizeBytes();
+            read(gap);
         }
         return bytes;
     }
 
+    /** The same for any other program, which is never refused. */
+    void startReading(CachedFile file, long start, long end) {
+        for (Extent gap = file.firstGap(start, end); gap != null; gap = file.firstGap(gap.end, end)) {
+            makeRoom(gap.sizeBytes());
+            read(gap);
+        }
+    }
+
+    /** The range is about to be sent, from its first byte on. */
+    void touch(CachedFile file, long start, long end) {
+        if (readAhead != null && file.absentBytes(start, end) > 0) {
+            readAhead.missed(this, file, start, end);
+        }
+    }
+
+    /** Makes a range dirty as soon as that is allowed, and runs the action later. */
+    void write(CachedFile file, long start, long end, Runnable written) {
+        writeback.admit(() -> {
+            for (Extent gap = file.firstGap(start, end);
+                    gap != null && !file.deleted;
+                    gap = file.firstGap(gap.end, end)) {
+                makeRoom(gap.sizeBytes());
+                gap.dirty = true;
+                file.add(gap);
+                writeback.add(gap);
+            }
+            clock.after(0, written);
+        });
+    }
+
     /** Resident bytes are about to be sent. They take memory until they have gone. */
     void send(CachedFile file, long start, long end) {
-        sentBytes += end - start;
-        drop(file, start, end);
+        sentBytes += file.loadedBytes(start, end);
+        if (readAhead == null) {
+            drop(file, start, end);
+        }
     }
 
     /** The same for bytes of a read that has begun. */
     void sendOnArrival(DiskRequest read, long start, long end) {
-        queuedBytes -= end - start;
+        long freedBytes = readAhead == null ? end - start : 0;
+        queuedBytes -= freedBytes;
         read.waiters.add(1, () -> {
-            queuedBytes += end - start;
+            queuedBytes += freedBytes;
             send(read.file, start, end);
         });
     }
@@ -85,12 +168,15 @@ public final class PageCache {
         return queues[file.disk].disk;
     }
 
-    /** Pages that are on their way stay. */
+    /** Pages that are on their way stay. Dirty ones are written first. */
     public void drop(CachedFile file, long start, long end) {
+        boolean anyIsDirty = false;
         int place = file.placeAfter(start);
         while (place < file.extents.size() && file.extents.get(place).start < end && start < end) {
             Extent extent = file.extents.get(place++);
-            if (extent.request != null) {
+            anyIsDirty |= extent.dirty;
+            extent.unwanted |= extent.dirty && extent.start >= start && extent.end <= end;
+            if (extent.request != null || extent.dirty) {
                 continue;
             }
             residentBytes -= Math.min(end, extent.end) - Math.max(start, extent.start);
@@ -101,11 +187,15 @@ public final class PageCache {
             } else {
                 if (extent.end > end) {
                     Extent rest = new Extent(file, end, extent.end);
+                    rest.loaded = extent.loaded;
                     rest.linkAfter(extent);
                     file.extents.add(place, rest);
                 }
                 extent.end = start;
             }
+        }
+        if (anyIsDirty) {
+            writeback.flush(file);
         }
     }
 
@@ -122,7 +212,7 @@ public final class PageCache {
     }
 
     public long usedBytes() {
-        return residentBytes + queuedBytes + memory.unsentBytes();
+        return residentBytes + queuedBytes + (readAhead == null ? memory.unsentBytes() : writeback.dirtyBytes());
     }
 
     public long loadedBytes() {
@@ -133,11 +223,21 @@ public final class PageCache {
         return loadedBytes - sentBytes;
     }
 
+    public long readBytes() {
+        return readBytes;
+    }
+
+    public long writtenBytes() {
+        return writtenBytes;
+    }
+
+    /** Of what agents have loaded. */
     public long evictedBytes() {
         return evictedBytes;
     }
 
-    private static void awaitAll(CachedFile file, long start, long end, Runnable action) {
+    /** Runs the action once no part of the range is on its way, which may be at once. */
+    static void awaitAll(CachedFile file, long start, long end, Runnable action) {
         for (int place = file.placeAfter(start);
                 place < file.extents.size() && file.extents.get(place).start < end;
                 place++) {
@@ -154,7 +254,7 @@ public final class PageCache {
         CachedFile file = extent.file;
         DiskRequest request = new DiskRequest(file, extent.start, extent.end);
         extent.request = request;
-        file.extents.add(file.placeAfter(extent.start), extent);
+        file.add(extent);
         queuedBytes += extent.sizeBytes();
         request.waiters.add(() -> arrived(extent));
         queues[file.disk].add(request);
@@ -169,11 +269,33 @@ public final class PageCache {
 
     private void arrived(Extent extent) {
         extent.request = null;
-        extent.linkAfter(ring.older);
         queuedBytes -= extent.sizeBytes();
-        residentBytes += extent.sizeBytes();
-        loadedBytes += extent.sizeBytes();
+        readBytes += extent.sizeBytes();
+        loadedBytes += extent.loaded ? extent.sizeBytes() : 0;
+        settle(extent);
+    }
+
+    private void writeOut(Extent extent, Runnable written) {
+        Runnable clean = () -> {
+            extent.dirty = false;
+            settle(extent);
+            written.run();
+        };
         if (extent.file.deleted) {
+            clock.after(0, clean);
+        } else {
+            DiskRequest request = new DiskRequest(extent.file, extent.start, extent.end);
+            request.waiters.add(() -> writtenBytes += request.end - request.start);
+            request.waiters.add(clean);
+            queues[extent.file.disk].add(request);
+        }
+    }
+
+    /** From now on it can be evicted. */
+    private void settle(Extent extent) {
+        extent.linkAfter(ring.older);
+        residentBytes += extent.sizeBytes();
+        if (extent.file.deleted || extent.unwanted) {
             drop(extent.file, extent.start, extent.end);
         }
     }
@@ -188,7 +310,7 @@ public final class PageCache {
             Extent oldest = ring.newer;
             long lostBytes = Math.min(excessBytes, oldest.sizeBytes());
             drop(oldest.file, oldest.start, oldest.start + lostBytes);
-            evictedBytes += lostBytes;
+            evictedBytes += oldest.loaded ? lostBytes : 0;
             excessBytes -= lostBytes;
         }
         return true;

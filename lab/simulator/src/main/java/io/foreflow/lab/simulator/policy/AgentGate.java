@@ -1,5 +1,6 @@
 package io.foreflow.lab.simulator.policy;
 
+import io.foreflow.agent.scheduler.Connection;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.agent.scheduler.HostScheduler;
@@ -45,6 +46,9 @@ final class AgentGate implements Gate {
     private HostScheduler scheduler;
     private SchedulerCounts earlierCounts = SchedulerCounts.ZERO;
     private long progressNanos;
+
+    /** A dead agent's scheduler still hears of events, but is never advanced, and its hands do nothing. */
+    private boolean isAlive = true;
 
     AgentGate(
             Rack rack,
@@ -102,6 +106,9 @@ final class AgentGate implements Gate {
     public void requested(BlockFetch fetch) {
         rack.network().disk(host, fetch.output().disk()).forEachFlow(progressReport);
         scheduler().requested(fetch, clock.nowNanos());
+        if (!isAlive) {
+            rack.start(fetch);
+        }
     }
 
     @Override
@@ -162,12 +169,37 @@ final class AgentGate implements Gate {
     }
 
     @Override
-    public void restarted() {
+    public void died(List<BlockFetch> open) {
+        isAlive = false;
+        for (BlockFetch fetch : open) {
+            rack.steer(fetch, Steering.DEFAULT);
+            rack.start(fetch);
+        }
+    }
+
+    @Override
+    public void restarted(List<Output> outputs, List<BlockFetch> open) {
+        isAlive = true;
         earlierCounts = counts();
         scheduler = schedulers.apply(new Hands());
+        for (Output output : outputs) {
+            outputWritten(output);
+            scheduler.sentEarlier(output.sentBlocks(), clock.nowNanos());
+        }
+        open.forEach(fetch -> fetch.socket().scheduled = new Connection());
+        for (BlockFetch fetch : open) {
+            fetch.reportedBytes = 0;
+            fetch.reportedHeldBack = false;
+            scheduler().requested(fetch, clock.nowNanos());
+            scheduler.started(fetch, clock.nowNanos());
+            heldBackChanged(fetch);
+        }
     }
 
     private void advance() {
+        if (!isAlive) {
+            return;
+        }
         long delayNanos = scheduler.advance(clock.nowNanos());
         // Waking early does no harm, and leaving the timer alone is cheaper than moving it.
         if (delayNanos < wakeUp.remainingNanos()) {
@@ -219,7 +251,9 @@ final class AgentGate implements Gate {
 
         @Override
         public void steer(Fetch fetch, Steering steering) {
-            rack.steer((BlockFetch) fetch, steering);
+            if (isAlive) {
+                rack.steer((BlockFetch) fetch, steering);
+            }
         }
 
         @Override
@@ -242,8 +276,10 @@ final class AgentGate implements Gate {
 
         @Override
         public void refresh(Block range) {
-            rack.cache(host)
-                    .startReading(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
+            if (isAlive) {
+                rack.cache(host)
+                        .refresh(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
+            }
         }
 
         @Override
@@ -253,15 +289,21 @@ final class AgentGate implements Gate {
 
         @Override
         public void drop(Block range) {
-            rack.cache(host).drop(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
+            if (isAlive) {
+                rack.cache(host)
+                        .drop(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
+            }
         }
 
         @Override
         public long memoryBytes() {
-            return memoryBytes;
+            return Math.min(memoryBytes, rack.cache(host).spareBytes());
         }
 
         private void load(Output output, long offset, long bytes, Consumer<Load.Outcome> ended) {
+            if (!isAlive) {
+                return;
+            }
             HostScheduler asker = scheduler;
             rack.cache(host).load(output.file, offset, offset + bytes, outcome -> {
                 if (asker == scheduler) {

@@ -40,7 +40,6 @@ public final class Deployment {
     private final Topology topology;
     private final List<AgentGate> agents = new ArrayList<>();
     private final List<? extends Gate> gates;
-    private final boolean hasAgents;
     private @Nullable CentralPolicy controller;
     private final ResourceManager resourceManager;
 
@@ -51,7 +50,6 @@ public final class Deployment {
         Clock clock = world.hub().clock();
         this.cluster = workload.scenario().cluster();
         this.topology = cluster.topology(1);
-        this.hasAgents = policy != Policy.STOCK;
         Size memory = cluster.agentMemory();
         int knee = cluster.disk().knee();
         gates = switch (policy) {
@@ -90,10 +88,6 @@ public final class Deployment {
 
     public ResourceManager resourceManager() {
         return resourceManager;
-    }
-
-    public boolean hasAgents() {
-        return hasAgents;
     }
 
     public Optional<CentralPolicy> controller() {

@@ -75,9 +75,7 @@ final class Varys {
                             () -> coflowOf(fetch).load.delivered(fetch.output().map(), fetch.reducer()));
                 }
                 queueOf(fetch).remove(fetch);
-                fetch.connection()
-                        .fetches()
-                        .forEach(other -> queueOf(other).serving.request());
+                fetch.socket().fetches().forEach(other -> queueOf(other).serving.request());
             }
 
             @Override
@@ -172,7 +170,7 @@ final class Varys {
             for (int i = 0; i < waiting.size(); i++) {
                 BlockFetch fetch = waiting.get(i);
                 if ((best < 0 || rankOf(fetch) < rankOf(waiting.get(best)))
-                        && !fetch.connection().isBusy()
+                        && !fetch.socket().isBusy()
                         && !fetch.waitsForPrevious()) {
                     best = i;
                 }
