@@ -34,6 +34,8 @@ final class Launches {
     final long begunNanos;
 
     private final BitSet seen;
+    private final BitSet sentEarlier;
+    private final int earlierPartitions;
     private final Mark front = new Mark();
     /** Just behind the last late task. */
     private final Mark lateFront = new Mark();
@@ -46,8 +48,11 @@ final class Launches {
     /** How many partitions had not started when the old front passed them. */
     private int gaps;
 
-    Launches(BitSet seen, long begunNanos) {
+    /** @param sentEarlier the partitions whose reducers ran before this agent came. They count as launched. */
+    Launches(BitSet seen, BitSet sentEarlier, long begunNanos) {
         this.seen = seen;
+        this.sentEarlier = sentEarlier;
+        earlierPartitions = sentEarlier.cardinality();
         this.begunNanos = begunNanos;
     }
 
@@ -72,7 +77,7 @@ final class Launches {
     void age() {
         // An agent that started late has seen nothing of the beginning.
         int from = Math.min(front.young, Math.max(front.old, seen.nextSetBit(0)));
-        gaps += front.young - from - seen.get(from, front.young).cardinality();
+        gaps += front.young - from - launchedIn(from, front.young);
         front.age();
         lateFront.age();
     }
@@ -83,12 +88,12 @@ final class Launches {
 
     /** How many tasks have started besides the first, which alone says nothing of any others. */
     int furtherTasks() {
-        return Math.max(0, tasks - 1);
+        return Math.max(0, tasks + earlierPartitions / taskPartitions - 1);
     }
 
     /** About how many partitions those read. */
     int furtherPartitions() {
-        return Math.max(0, partitions - taskPartitions);
+        return Math.max(0, partitions + earlierPartitions - taskPartitions);
     }
 
     int front() {
@@ -107,7 +112,13 @@ final class Launches {
 
     private boolean isCrowdedBefore(int partition) {
         int from = Math.max(0, partition - SAMPLE_TASKS * taskPartitions);
-        return seen.get(from, partition).cardinality() >= REACHED_SHARE * (partition - from);
+        return launchedIn(from, partition) >= REACHED_SHARE * (partition - from);
+    }
+
+    private int launchedIn(int first, int end) {
+        BitSet launched = seen.get(first, end);
+        launched.or(sentEarlier.get(first, end));
+        return launched.cardinality();
     }
 
     /** Whether enough tasks have started this near before a stray to expect more just after it. */

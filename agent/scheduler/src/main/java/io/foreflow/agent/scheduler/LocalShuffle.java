@@ -57,7 +57,10 @@ final class LocalShuffle {
     /** The partitions whose reducers have started. */
     final BitSet seen = new BitSet(0);
 
-    Launches launches = new Launches(seen, 0);
+    /** Those of which a block was sent before this agent came. */
+    final BitSet sentEarlier = new BitSet(0);
+
+    Launches launches = new Launches(seen, sentEarlier, 0);
     /** It is being read ahead. */
     boolean live;
 

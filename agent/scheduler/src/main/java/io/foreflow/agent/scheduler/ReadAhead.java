@@ -175,6 +175,7 @@ final class ReadAhead {
     /** Its reducer is not marked as started, since it may have ended. One that still runs shows itself again. */
     void sentEarlier(LocalOutput output, Block block) {
         if (enabled && !hasTooManyBlocks(output.shuffle)) {
+            output.shuffle.sentEarlier.set(block.firstPartition(), block.endPartition());
             cache.sent(output, block.firstPartition(), block.endPartition());
         }
     }
@@ -227,7 +228,7 @@ final class ReadAhead {
     /** A reader that missed an index would wait behind the disk's whole queue, once for each file. */
     private void begin(LocalShuffle shuffle, long nowNanos) {
         cache.stopKeeping(shuffle);
-        shuffle.launches = new Launches(shuffle.seen, nowNanos);
+        shuffle.launches = new Launches(shuffle.seen, shuffle.sentEarlier, nowNanos);
         cache.loadIndexes(shuffle);
     }
 
@@ -289,7 +290,8 @@ final class ReadAhead {
         localReducers.forget(shuffle);
         shuffle.repeats = 0;
         shuffle.hasStragglers = true;
-        shuffle.launches = new Launches(shuffle.seen, 0);
+        shuffle.sentEarlier.clear();
+        shuffle.launches = new Launches(shuffle.seen, shuffle.sentEarlier, 0);
         cache.unseeAll(shuffle);
         shuffle.isStartingOver = true;
         Chore walk = Chore.over(shuffle.outputs, (output, nowNanos) -> {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A scheduler that starts in the middle of a shuffle, and is told what has been sent. */
@@ -24,6 +25,16 @@ class RestartTest {
         host.finishLoads();
 
         assertThat(host.loaded).isNotEmpty().allMatch(range -> range.firstPartition() >= 20);
+    }
+
+    @Test
+    void theFirstReducerThatItSeesIsNeitherAStrayNorAlone() {
+        List<MapOutput> outputs = host.find(0, 10, 200, 100_000);
+        IntStream.range(0, 60).forEach(at -> host.scheduler.sentEarlier(blocksOf(outputs, at, at + 1), host.nowNanos));
+
+        host.fetchAll(outputs, 60, 61);
+
+        assertThat(host.loaded.subList(0, 10)).allMatch(range -> range.sizeBytes() >= MB);
     }
 
     @Test
