@@ -34,7 +34,8 @@ def extents_of(path):
     with open(path, "rb", buffering=0) as file:
         fcntl.ioctl(file, FIEMAP, reply)
     found = reply[FIEMAP_HEAD.size:][:FIEMAP_HEAD.unpack_from(reply)[3] * FIEMAP_EXTENT.size]
-    return [(None if flags & EXTENT_HAS_NO_PLACE else at, size) for _, at, size, flags in FIEMAP_EXTENT.iter_unpack(found)]
+    extents = FIEMAP_EXTENT.iter_unpack(found)
+    return [(None if flags & EXTENT_HAS_NO_PLACE else at, size) for _, at, size, flags in extents]
 
 
 class Layout:

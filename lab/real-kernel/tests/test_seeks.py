@@ -10,7 +10,8 @@ class LayoutTest(unittest.TestCase):
         layout.mark("temp_shuffle_7", 8192, 16384)
         layout.mark("blk_17", 8192, 8192)
         layout.mark("blk_17_1001.meta", 65536, 4096)
-        visits = [(8192, 4096, 0, 0.25), (12288, 4096, 0, 0), (16384, 8192, 1, 0.5), (65536, 4096, 0, 1), (0, 4096, 1, 2)]
+        visits = [(8192, 4096, 0, 0.25), (12288, 4096, 0, 0), (16384, 8192, 1, 0.5),
+                  (65536, 4096, 0, 1), (0, 4096, 1, 2)]
         totals = defaultdict(Counter)
 
         layout.charge(b"".join(VISIT.pack(*visit) for visit in visits), totals)
