@@ -76,7 +76,7 @@ final class ReplaceCommand implements Callable<Integer> {
                 }
             }
             out.println("Put that in 'replica.peers' of every controller, and its client port in 'controllers' of"
-                    + " agents and switches. Then drain those agents, and restart the switches' reporters.");
+                    + " agents and switches. Then restart those agents, and the switches' reporters.");
             long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
             boolean allCaughtUp = true;
             for (int place : places) {
