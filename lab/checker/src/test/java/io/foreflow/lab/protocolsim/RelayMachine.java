@@ -4,6 +4,7 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.Excerpt;
 import io.foreflow.wire.FeedFrame;
+import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +112,7 @@ final class RelayMachine extends Node {
                 yield false;
             }
             case SPLICES -> {
-                restamp(line, word.tap().stampOf(frame).orElseThrow());
+                splice(line, word);
                 yield true;
             }
         };
@@ -119,6 +120,18 @@ final class RelayMachine extends Node {
 
     private void later(Runnable action) {
         loop.schedule(action, time.between(Timeline.MS, Faults.SPAN_MAX_NANOS));
+    }
+
+    private void splice(Line line, Line.Word word) {
+        FeedFrame frame = word.message().getFrame();
+        if (world.sabotage == Sabotage.TRUSTED_RELAY) {
+            restamp(line, word.tap().stampOf(frame).orElseThrow());
+        } else if (line.lastFramePassedOn != null) {
+            FeedFrame.Builder spliced =
+                    line.lastFramePassedOn.message().getFrame().toBuilder().setStamp(frame.getStamp());
+            line.fromRelay(line.lastFramePassedOn.saying(
+                    FromController.newBuilder().setFrame(spliced).build()));
+        }
     }
 
     private void restamp(Line line, Stamp stamp) {
