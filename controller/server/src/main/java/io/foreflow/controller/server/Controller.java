@@ -124,7 +124,7 @@ public final class Controller implements StateMachine {
     }
 
     /**
-     * Goes on with a topology that keeps every host's number. Every session starts again. Safe from any thread.
+     * Goes on with a topology that keeps every host's number. Every session goes on. Safe from any thread.
      */
     public void changeTopology(Topology topology, Supplier<Planner> planners) {
         nextParts = new Parts(

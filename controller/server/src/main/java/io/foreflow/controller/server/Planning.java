@@ -87,7 +87,7 @@ final class Planning implements Planner.Output {
         post(
                 takenNanos -> {
                     planners = next.planners();
-                    startAgain();
+                    term.planner.topologyChanged(next.topology(), takenNanos);
                 },
                 nowNanos);
     }
@@ -115,7 +115,9 @@ final class Planning implements Planner.Output {
         } catch (RuntimeException e) {
             meters.plannerFailures.increment();
             LOG.error("The planner failed; every session starts again with a new one", e);
-            startAgain();
+            List.copyOf(sessions.values()).forEach(this::remove);
+            term.planner = planners.get();
+            term.planner.onProgress(this::pulse);
         }
         outbox.flush();
         meters.planning.record(clockNanos.getAsLong() - nowNanos, TimeUnit.NANOSECONDS);
@@ -136,12 +138,6 @@ final class Planning implements Planner.Output {
     @Override
     public void install(int rack, Rules rules) {
         guide(new NodeId(NodeId.Role.LEAF, rack), FromController.newBuilder().setRules(rules));
-    }
-
-    private void startAgain() {
-        List.copyOf(sessions.values()).forEach(this::remove);
-        term.planner = planners.get();
-        term.planner.onProgress(this::pulse);
     }
 
     private void post(LongConsumer task, long nowNanos) {

@@ -54,7 +54,7 @@ class ControllerTest {
     }
 
     @Test
-    void takesANewHostWithinItsTermAndLosesNoTransferOverIt() {
+    void takesANewHostWithinItsTermAndLosesNoTransferAndNoLeaseOverIt() {
         agent.announce(0, 2);
         rig.pass(20);
         rig.committing = false;
@@ -72,6 +72,7 @@ class ControllerTest {
 
         assertThat(agent.leased).isTrue();
         assertThat(agent.receiver.counts().acknowledged()).isEqualTo(5);
+        assertThat(agent.lapses).isZero();
         assertThat(added.isPlacing()).isTrue();
         assertThat(rig.controller.viewPlan().orElseThrow().liveTransfers()).isEqualTo(6);
         assertThat(ledger.size()).isEqualTo(6);

@@ -44,6 +44,17 @@ class LapseTest {
     }
 
     @Test
+    void aNewRackCostsNoLeaseAndNoSession() {
+        long leases = world.tally.leases;
+
+        world.controllers.forEach(ControllerMachine::addRack);
+        world.time.runFor(10 * SECOND);
+
+        assertThat(world.allLeasedAfter(0)).isTrue();
+        assertThat(world.tally.leases).isEqualTo(leases);
+    }
+
+    @Test
     void agentsThatHaveMissedFramesCatchUpByASnapshot() {
         world.relays.forEach(relay -> relay.play(RelayMachine.Trick.DROPS_FRAMES_WITH_ITEMS, SECOND));
         world.agents.forEach(world.jobs::leaveWaiting);
