@@ -393,13 +393,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     }
 
     private void expire(long nowNanos) {
-        if (session == null || remainingNanos(session, nowNanos) > 0) {
-            return;
-        }
-        if (session.received == 0) {
-            // Keys that came now would not show that their sender still leads.
-            end(Lapse.EXPIRED, nowNanos);
-        } else {
+        if (guided && session != null && remainingNanos(session, nowNanos) <= 0) {
             suspend(session.lease.remainingNanos(nowNanos) <= 0 ? Lapse.EXPIRED : Lapse.UNANSWERED, nowNanos);
         }
     }
