@@ -9,6 +9,7 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -111,11 +112,14 @@ record StormClusterFiles(
         Authority authority = Authority.in(directory.resolve("certs"));
         Map<Role, Integer> counts = Map.of(
                 Role.AGENT, topology.hosts().size(), Role.LEAF, topology.countRacks(), Role.SPINE, topology.spines());
-        for (Map.Entry<Role, Integer> count : counts.entrySet()) {
-            for (int index = 0; index < count.getValue(); index++) {
-                authority.issue(new NodeId(count.getKey(), index));
+        // One after another, ten thousand take a minute.
+        counts.forEach((role, count) -> IntStream.range(0, count).parallel().forEach(index -> {
+            try {
+                authority.issue(new NodeId(role, index));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        }
+        }));
     }
 
     private Optional<TlsFiles> certify(Path directory, NodeId node) throws IOException {
