@@ -275,10 +275,11 @@ public final class Gate {
     }
 
     private void endLongWaits() {
-        long nowNanos = book.clockNanos.getAsLong();
-        if (!heldUnder.allowsHolds(nowNanos)) {
-            holds.passAll(Reason.LEASE);
+        // The server may spend long enough on one request for the agent to be back.
+        while (!holds.isEmpty() && !heldUnder.allowsHolds(book.clockNanos.getAsLong())) {
+            holds.passOldest(Reason.LEASE);
         }
+        long nowNanos = book.clockNanos.getAsLong();
         while (!holds.isEmpty() && nowNanos - holds.oldest().sinceNanos >= heldUnder.limitNanos) {
             holds.passOldest(Reason.LIMIT);
         }
@@ -289,6 +290,8 @@ public final class Gate {
             signOfLife.run();
         }
         if (!holds.isEmpty()) {
+            // A lapse has cleared the note, even if it was over before this look.
+            book.noteHolding();
             long afterNanos = book.clockNanos.getAsLong();
             wakeIn(Math.min(
                     heldUnder.limitNanos - (afterNanos - holds.oldest().sinceNanos),

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,7 @@ class GateTest {
         int arrivals;
         int dscp;
         int eventsUntilError = -1;
+        Runnable whileServing = () -> {};
 
         Rig() {
             meetAgent();
@@ -132,6 +134,7 @@ class GateTest {
         void pass(Object passed) {
             Request request = (Request) passed;
             served.add(request);
+            whileServing.run();
             Gate.Answer answer = gate.answering(request.key, request.chunk);
             if (answer != null) {
                 answer.finished(1);
@@ -190,6 +193,32 @@ class GateTest {
         }
 
         assertThat(rig.dscp).isZero();
+    }
+
+    /** A request that misses the cache keeps the connection's thread until the disk has answered. */
+    @Test
+    void aLapseLetsGoOnlyWhatTheServerTakesBeforeTheNextRenewal() {
+        rig.gate.opened(1, 3, new byte[0]);
+        IntStream.range(0, 3).forEach(chunk -> rig.ask(1, chunk, false));
+        rig.whileServing = rig::renew;
+
+        rig.passMillis(Orders.LEASE_MILLIS + 5, false);
+
+        assertThat(rig.served).hasSize(1);
+    }
+
+    @Test
+    void aLapseThatEndedBeforeTheGateCouldLookDoesNotHideTheNext() {
+        rig.gate.opened(1, 1, new byte[0]);
+        rig.ask(1, 0, false);
+        rig.elapsedNanos += MILLISECONDS.toNanos(Orders.LEASE_MILLIS);
+        rig.book.enforceLease();
+        rig.passMillis(5, true);
+        assertThat(rig.served).isEmpty();
+
+        rig.passMillis(Orders.LEASE_MILLIS + 5, false);
+
+        assertThat(rig.served).hasSize(1);
     }
 
     @Test
