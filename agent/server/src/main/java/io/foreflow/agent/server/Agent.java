@@ -381,7 +381,9 @@ final class Agent {
             steered.recordIn(history, term);
             looks.leaseChanged();
             LOG.info("Guided again by the leader of term {}", term);
-            session.guidance().restored(nowNanos);
+            // Sockets are marked at once. Timed by the frame's arrival, that would precede the record of its
+            // acceptance.
+            session.guidance().restored(timers.nanoTime());
         }
     }
 }
