@@ -73,7 +73,7 @@ NIGHT = Work([], SCALED_DOWN | TUNED_NIGHT, rival_read_ahead_kb=None, memory_mb=
 TINY_EXECUTOR = Executor(1, 600)
 
 SMALL_BLOCKS = Work(["repartition:480:200:9600"], TUNED_RDD, "reduce", 512)
-SQL = Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL)
+SQL = Work(["join-aggregate-sort:192:200:9600"], TUNED_SQL | NO_IDLE_SLOTS)
 THREE = ["repartition:160:200:3200"] * 3
 WORKS = {
     "small-blocks": SMALL_BLOCKS,
@@ -81,7 +81,7 @@ WORKS = {
     "large-blocks": Work(["repartition:24:24:17280"], TUNED_RDD, "reduce", 2048),
     "out-of-order": Work(["out-of-order:480:200:9600"], TUNED_RDD, "reduce"),
     "encrypted": replace(SMALL_BLOCKS, settings=TUNED_RDD | ENCRYPTED),
-    "encrypted-sql": replace(SQL, settings=TUNED_SQL | ENCRYPTED),
+    "encrypted-sql": replace(SQL, settings=SQL.settings | ENCRYPTED),
     "no-service": replace(SMALL_BLOCKS, settings=TUNED_RDD | NO_SERVICE),
     "killed": replace(SMALL_BLOCKS, kill_after_s=2),
     "three-at-once": Work(THREE, TUNED_RDD, "reduce", 2048),
@@ -105,5 +105,5 @@ WORKS = {
     "tiny-shuffles": Work(["tiny-shuffles:6:3:1000", "repartition:360:240:8000"], TUNED_RDD, stagger_s=10),
     "short-queries": Work(["session:24:200:100"], NO_IDLE_SLOTS, memory_mb=None),
     "cached": Work(SMALL_BLOCKS.jobs, TUNED_RDD | NO_IDLE_SLOTS, memory_mb=None),
-    "cached-sql": Work(SQL.jobs, TUNED_SQL | NO_IDLE_SLOTS, memory_mb=None),
+    "cached-sql": Work(SQL.jobs, SQL.settings, memory_mb=None),
 }
