@@ -14,4 +14,6 @@ pages that counts: to a third for each 64 MiB, growing back by 2% a reading. The
 
 Falls pass at once, since memory must be given back within a second. Rises pass by a quarter a reading.
 
+That rule went when [the agent began to make its own pages active](each-byte-once.md#active-pages).
+
 **Not measured.** This was tested only on made-up `/proc` files. No host with a large warm cache, and no kernel with MGLRU, was at hand, so the constants are reasoned and not tuned.
