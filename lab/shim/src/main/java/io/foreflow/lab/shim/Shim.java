@@ -30,7 +30,7 @@ public final class Shim {
 
     private Shim() {}
 
-    /** The JVM options that load it into a server of the host that has this address. */
+    /** The JVM options that load it into a server of the host that has this address. A buffer of 0 is left to the kernel. */
     public static List<String> options(Path jar, String address, int disksPort, long sendBufferBytes) {
         return List.of(
                 "-javaagent:" + jar,
@@ -57,9 +57,10 @@ public final class Shim {
 
     public static @Nullable SocketChannel accept(ServerSocketChannel listener) throws IOException {
         SocketChannel socket = listener.accept();
-        return socket == null
-                ? null
-                : socket.setOption(StandardSocketOptions.SO_SNDBUF, Integer.getInteger(SEND_BUFFER));
+        int bufferBytes = Integer.getInteger(SEND_BUFFER, 0);
+        return socket == null || bufferBytes == 0
+                ? socket
+                : socket.setOption(StandardSocketOptions.SO_SNDBUF, bufferBytes);
     }
 
     /** Netty opens a file for each block, and each time asks for all that is left of the block. */

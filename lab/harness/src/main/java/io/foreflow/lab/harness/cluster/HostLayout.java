@@ -40,6 +40,7 @@ public final class HostLayout {
     private final List<Integer> plainPorts;
     private final int mapReducePort;
     private final List<Address> diskReads;
+    private boolean scalesServersBuffers = true;
     private Optional<RouterPlan> routers = Optional.empty();
 
     /**
@@ -79,6 +80,11 @@ public final class HostLayout {
             throw new BadInputException("--fabric kernel works only with standalone Spark");
         }
         routers = Optional.of(plan);
+    }
+
+    /** Lets the kernel size the shuffle servers' send buffers. Call it before anything starts. */
+    public void useFullSendBuffers() {
+        scalesServersBuffers = false;
     }
 
     public Optional<RouterPlan> routers() {
@@ -147,7 +153,11 @@ public final class HostLayout {
 
     /** What a process needs to serve shuffles on this host. */
     public ServerOptions serverOptions(int host) {
-        return new ServerOptions(hooks(host), address(host), diskReads(host).port(), socketBuffer());
+        return new ServerOptions(
+                hooks(host),
+                address(host),
+                diskReads(host).port(),
+                scalesServersBuffers ? socketBuffer() : new Size(0));
     }
 
     /** Where the host's servers ask its emulated disks for bytes. */

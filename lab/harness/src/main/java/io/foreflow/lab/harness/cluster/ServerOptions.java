@@ -15,7 +15,8 @@ public record ServerOptions(
         @Setting("Where it asks the host's emulated disks for bytes, on loopback.")
         int disksPort,
 
-        @Setting("The send buffer of each connection.") Size socketBuffer) {
+        @Setting("The send buffer of each connection, or 0 for the kernel to choose.")
+        Size socketBuffer) {
     public String[] toJvm() {
         Path home = Jvm.home();
         return Stream.concat(

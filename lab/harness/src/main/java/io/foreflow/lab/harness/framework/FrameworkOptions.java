@@ -52,7 +52,12 @@ final class FrameworkOptions {
                     + new Size(hosts * HOST_MEMORY_BYTES).rounded() + " of memory, and this machine has "
                     + new Size(availableBytes).rounded() + " free; use fewer hosts");
         }
-        return framework.layOut(sandbox, scenario);
+        HostLayout layout = framework.layOut(sandbox, scenario);
+        if (Boolean.parseBoolean(settings.get("spark.authenticate.enableSaslEncryption"))) {
+            // Spark's SASL loses a short message that meets a full socket. See journal/lab-on-the-hook.md.
+            layout.useFullSendBuffers();
+        }
+        return layout;
     }
 
     Installation install(Sandbox sandbox, HostLayout layout) {
