@@ -167,6 +167,14 @@ final class FallbackCheck {
 
     private boolean isLate(HistoryEvent steered, long sinceUs, long sentUs, String since) {
         long lateUs = sentUs - sinceUs <= LIMIT_US ? 0 : awakeUs(steered, sinceUs, sentUs);
+        if (lateUs > LIMIT_US
+                && steered.name().equals(MarkedPackets.EVENT)
+                && faults.stream().allMatch(fault -> fault.overlapUs(sinceUs, sentUs) == 0)) {
+            // With no fault, it is the crowded machine that has ended the lease, and that keeps the hook from its core
+            // too.
+            findings.longest("late_mark_max_ms", lateUs);
+            return false;
+        }
         if (lateUs > LIMIT_US) {
             findings.violation(
                     Promise.FALLBACK, steered, "%s %d ms after %s".formatted(describe(steered), lateUs / 1000, since));

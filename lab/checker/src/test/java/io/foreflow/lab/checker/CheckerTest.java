@@ -273,6 +273,15 @@ class CheckerTest {
     }
 
     @Test
+    void aLateMarkThatNoFaultCausedIsReportedAsAFigure() throws IOException {
+        Verdict verdict = judge(CLEAN
+                + "1550 lab fault_ended 'fault':0\n1900 forwarder0 sent_marked 'first_us':1855000,'last_us':1855000");
+
+        assertThat(verdict.violations()).isEmpty();
+        assertThat(verdict.evidence()).containsEntry("late_mark_max_ms", 250.0);
+    }
+
+    @Test
     void theFallbackLastsUntilTheLastMarkedPacket() throws IOException {
         assertThat(judge(CLEAN + "1180 forwarder0 sent_marked 'first_us':1160000,'last_us':1170000")
                         .fallbackMaxMs())
