@@ -32,8 +32,8 @@ class Run:
 
     def settings(self, prefix):
         settings = EVERY_WORK | self.work.settings
-        if self.work.rival_read_ahead_kb and not self.contender.has_agents:
-            settings["queue.read_ahead_kb"] = self.work.rival_read_ahead_kb
+        if not self.contender.has_agents:
+            settings |= {"queue.read_ahead_kb": self.work.rival_read_ahead_kb} | self.work.rival_settings
         return {key: value for key, value in (settings | self.contender.settings).items() if key.startswith(prefix)}
 
 

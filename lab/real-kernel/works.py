@@ -15,7 +15,8 @@ class Work:
     jobs: list[str]  # One application each, as BenchmarkJob.parse takes them.
     settings: dict = field(default_factory=dict)  # For every contender.
     timed: str = "whole"  # Or "reduce": all maps end first, and the figure is the time after that.
-    rival_read_ahead_kb: int | None = 1024  # What is best for direct Spark, if it differs from the others'.
+    rival_read_ahead_kb: int = 1024  # What is best for direct Spark, if it differs from the others'.
+    rival_settings: dict = field(default_factory=dict)  # Likewise.
     stagger_s: float = 0
     memory_mb: int | None = 650  # For the page cache and the contender together. None leaves them all of it.
     executor: Executor = Executor(4, 2800)
@@ -69,7 +70,9 @@ TUNED_NIGHT = TUNED_SQL | NO_IDLE_SLOTS | {
     "spark.shuffle.localDisk.file.output.buffer": "1m",
     "spark.reducer.maxSizeInFlight": "96m",
 }
-NIGHT = Work([], SCALED_DOWN | TUNED_NIGHT, rival_read_ahead_kb=None, memory_mb=800, executor=Executor(3, 1100))
+# What an operator would do about tables with no agent to see to them.
+DROP_BEHIND = {"dfs.datanode.drop.cache.behind.reads": "true", "dfs.datanode.drop.cache.behind.writes": "true"}
+NIGHT = Work([], SCALED_DOWN | TUNED_NIGHT, "whole", 2048, DROP_BEHIND, memory_mb=800, executor=Executor(3, 1100))
 TINY_EXECUTOR = Executor(1, 600)
 
 SMALL_BLOCKS = Work(["repartition:480:200:9600"], TUNED_RDD, "reduce", 512)

@@ -14,9 +14,13 @@ class RacesTest(unittest.TestCase):
         runs = parse_race("small-blocks/direct,foreflow,direct-64,foreflow+queue.read_ahead_kb=32")
         self.assertEqual([int(run.settings("queue.")["queue.read_ahead_kb"]) for run in runs], [512, 128, 64, 32])
 
-    def test_both_sides_of_a_night_have_the_same_settings(self):
+    def test_the_sides_of_a_night_differ_only_in_what_is_tuned_for_the_rival(self):
         direct, foreflow = parse_race("night-1/direct,foreflow")
-        self.assertEqual(direct.settings(""), foreflow.settings(""))
+        self.assertEqual(direct.settings(""), foreflow.settings("") | {
+            "queue.read_ahead_kb": 2048,
+            "dfs.datanode.drop.cache.behind.reads": "true",
+            "dfs.datanode.drop.cache.behind.writes": "true",
+        })
 
     def test_an_agents_settings_become_sections(self):
         run, = parse_race("night-1/foreflow+agent.scheduler.read_ahead=false+agent.scheduler.memory=1GB")
