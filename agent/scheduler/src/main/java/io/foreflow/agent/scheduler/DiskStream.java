@@ -8,8 +8,6 @@ abstract class DiskStream {
 
     /** Its place in the disk's order. Lower goes first. */
     long rank;
-    /** Its own rank, or that of a fetch that it stands in the way of. */
-    long effectiveRank;
     /** It goes only as fast as the network or its reader takes it. */
     boolean heldBack;
 

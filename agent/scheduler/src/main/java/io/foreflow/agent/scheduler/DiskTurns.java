@@ -146,7 +146,8 @@ final class DiskTurns implements DiskGate.Valve {
      */
     private void fillQueue(DiskGate gate, long nowNanos) {
         int disk = gate.disk;
-        while (!cache.budget.isSpent()
+        while (inventory.mayTasksReadFiles()
+                && !cache.budget.isSpent()
                 && gate.takesAnotherLoad()
                 && !gate.loadFailed
                 && !gate.isTight

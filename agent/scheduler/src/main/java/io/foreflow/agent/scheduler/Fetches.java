@@ -168,7 +168,6 @@ final class Fetches {
                 .toList()) {
             if (read.isHeld() && hasExpired(read, nowNanos)) {
                 deadlinesExpired++;
-                read.overdue = true;
                 release(read, nowNanos);
             } else if (read.connection.isOvertaken(read, nowNanos)) {
                 unrouted.add(read);

@@ -130,7 +130,6 @@ final class Guide {
     private static void order(Read read, long rank, int priority, boolean braked) {
         read.rank = rank;
         read.priority = priority;
-        read.effectivePriority = read.silent ? 0 : priority;
         read.braked = braked && read.large;
     }
 

@@ -104,7 +104,11 @@ final class Inventory {
 
     /** Whether tasks may read the file themselves, where they cannot be held. Spark's do, unless it is set not to. */
     boolean isReadByTasks(MapOutput file) {
-        return shufflesFetchedHere == 0 && !file.isFetchedByOwnHost();
+        return mayTasksReadFiles() && !file.isFetchedByOwnHost();
+    }
+
+    boolean mayTasksReadFiles() {
+        return shufflesFetchedHere == 0;
     }
 
     void served(LocalOutput output, long bytes) {

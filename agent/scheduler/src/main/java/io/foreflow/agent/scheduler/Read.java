@@ -64,7 +64,7 @@ final class Read extends DiskStream {
     /** Its shuffle is getting too far ahead of its slowest disk, so it waits a while even at an idle one. */
     boolean braked;
 
-    // What its gate has decided.
+    // What DiskQueue has decided.
     /** It has waited so long that it goes before everything else. */
     boolean overdue;
 
@@ -74,13 +74,11 @@ final class Read extends DiskStream {
     /** The rank by which {@link DiskQueue} has sorted it. */
     long queuedRank;
 
-    // What its turn at the disk takes, as of when it was found to be a miss.
+    /** What its turn at the disk takes, as of when it was found to be a miss. */
     long turnSeeks;
 
-    /** It, or a fetch behind it, has gone without payload for so long that it has the top class. */
-    boolean silent;
-
-    int effectivePriority;
+    /** Its class is at least this urgent, whatever its own. Only {@link Pacing} changes this. */
+    int liftedPriority = Pacing.NOT_LIFTED;
 
     // Where Stalls last looked at it.
     long movedNanos;

@@ -67,7 +67,7 @@ final class Steerer {
             reviseAll(nowNanos);
         }
         for (Read read : sending) {
-            read.effectivePriority = Pacing.priorityOf(read, nowNanos);
+            Pacing.liftIfSilent(read, nowNanos);
             adjust(read);
         }
     }
@@ -118,7 +118,7 @@ final class Steerer {
 
     void adjust(Read read) {
         Steering told = read.steering;
-        int priority = read.basis == Steering.Basis.DEFAULT ? 0 : read.effectivePriority;
+        int priority = read.basis == Steering.Basis.DEFAULT ? 0 : Math.min(read.priority, read.liftedPriority);
         if (told.basis() == read.basis && told.label() == read.label && told.priority() == priority) {
             return;
         }
