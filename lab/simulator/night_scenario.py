@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the jobs of a warehouse night as a scenario's, from the first direct run of one in the results on standard input.
+"""Prints a scenario's jobs, from the first direct run of a warehouse night in the results on standard input.
 
 It takes sizes, processor times and the drivers' own times, and nothing of how long any task waited.
 """

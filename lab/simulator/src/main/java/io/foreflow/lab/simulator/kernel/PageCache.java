@@ -34,6 +34,10 @@ public final class PageCache {
     /** Closes the ring of the extents that can be evicted, between the newest and the oldest. */
     private final Extent ring = new Extent(new CachedFile(0, 0, 0), 0, 0);
 
+    /** The same for those that an agent has loaded, and so made active. They go last while they fill at most half. */
+    private final Extent activeRing = new Extent(new CachedFile(0, 0, 0), 0, 0);
+
+    private long activeBytes;
     private long residentBytes;
     private long queuedBytes;
     private long loadedBytes;
@@ -79,8 +83,9 @@ public final class PageCache {
 
     /** Reads again what has been evicted of a range that an agent had loaded. */
     public void refresh(CachedFile file, long start, long end) {
-        long bytes = startLoad(file, start, end);
-        if (bytes > 0 && readAhead != null) {
+        // The other kind of cache gives bytes up as they are sent, and those must not be read again.
+        long bytes = readAhead == null ? 0 : startLoad(file, start, end);
+        if (bytes > 0) {
             lostBytes = Math.min((double) capacityBytes / 2, latelyLostBytes() + (double) bytes);
             lostSeconds = clock.nowSeconds();
         }
@@ -179,7 +184,9 @@ public final class PageCache {
             if (extent.request != null || extent.dirty) {
                 continue;
             }
-            residentBytes -= Math.min(end, extent.end) - Math.max(start, extent.start);
+            long bytes = Math.min(end, extent.end) - Math.max(start, extent.start);
+            residentBytes -= bytes;
+            activeBytes -= extent.loaded ? bytes : 0;
             if (extent.start >= start && extent.end <= end) {
                 file.extents.remove(--place).unlink();
             } else if (extent.start >= start) {
@@ -206,8 +213,8 @@ public final class PageCache {
 
     /** The machine has lost its power. */
     public void clear() {
-        while (ring.newer != ring) {
-            drop(ring.newer.file, 0, Long.MAX_VALUE);
+        while (residentBytes > 0) {
+            drop(nextToEvict().file, 0, Long.MAX_VALUE);
         }
     }
 
@@ -293,7 +300,8 @@ public final class PageCache {
 
     /** From now on it can be evicted. */
     private void settle(Extent extent) {
-        extent.linkAfter(ring.older);
+        extent.linkAfter((extent.loaded ? activeRing : ring).older);
+        activeBytes += extent.loaded ? extent.sizeBytes() : 0;
         residentBytes += extent.sizeBytes();
         if (extent.file.deleted || extent.unwanted) {
             drop(extent.file, extent.start, extent.end);
@@ -307,12 +315,16 @@ public final class PageCache {
             return false;
         }
         while (excessBytes > 0) {
-            Extent oldest = ring.newer;
+            Extent oldest = nextToEvict();
             long lostBytes = Math.min(excessBytes, oldest.sizeBytes());
             drop(oldest.file, oldest.start, oldest.start + lostBytes);
             evictedBytes += oldest.loaded ? lostBytes : 0;
             excessBytes -= lostBytes;
         }
         return true;
+    }
+
+    private Extent nextToEvict() {
+        return (ring.newer == ring || 2 * activeBytes > capacityBytes ? activeRing : ring).newer;
     }
 }
