@@ -174,7 +174,7 @@ record Explanation(
                 + (shuffle.reducersStarted() > 0
                         ? shuffle.reducersStarted() + " reducers started"
                         : "its files are gone")
-                + ", and no agent saw a fetch. Its shuffle servers have no hook, or its tasks read only their own hosts' files.";
+                + ", and no fetch reached an agent. Its shuffle servers have no hook, or its tasks read only their own hosts' files.";
     }
 
     private String waits(String lead, String caveat) {
