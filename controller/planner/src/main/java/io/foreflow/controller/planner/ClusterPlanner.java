@@ -2,7 +2,20 @@ package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.controller.planner.demand.DiskReadings;
+import io.foreflow.controller.planner.demand.ReducerState;
+import io.foreflow.controller.planner.demand.ShuffleState;
+import io.foreflow.controller.planner.demand.Shuffles;
 import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.controller.planner.order.Backlog;
+import io.foreflow.controller.planner.order.Ordering;
+import io.foreflow.controller.planner.order.PlanWriter;
+import io.foreflow.controller.planner.order.Precedence;
+import io.foreflow.controller.planner.order.RunOrder;
+import io.foreflow.controller.planner.order.Urgency;
+import io.foreflow.controller.planner.paths.FlatTopology;
+import io.foreflow.controller.planner.paths.Routing;
+import io.foreflow.controller.planner.paths.TransferLoad;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Cause;
@@ -180,7 +193,7 @@ public final class ClusterPlanner implements Planner {
         }
         if (nowNanos - sweepNanos >= SWEEP_NANOS) {
             sweepNanos = nowNanos;
-            shuffles.sweep(nowNanos, output, pulse);
+            shuffles.sweep(nowNanos, output::publish, pulse);
         }
         routing.advance(output::install, output::reassign, pulse);
     }
@@ -203,7 +216,7 @@ public final class ClusterPlanner implements Planner {
             Backlog backlog = new Backlog(layout, routing.links(), disks);
             Map<String, Double> spareSeconds = urgency.weigh(active, backlog);
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);
-            Shuffles.stage(active, output);
+            Shuffles.stage(active, output::publish);
             RunOrder.update(active, disks);
             backlogSeconds = backlog.longestSeconds();
             PlanWriter.addOrder(plan, active, spareSeconds);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
+import io.foreflow.controller.planner.paths.FlatTopology;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Rule;

@@ -1,0 +1,94 @@
+package io.foreflow.controller.planner.demand;
+
+import io.foreflow.wire.DiskState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The disks as their agents last described them. It numbers the cluster's disks as it hears of them. */
+public final class DiskReadings {
+    /** The number of a disk that is always idle. */
+    static final int NO_DISK = 0;
+
+    /** Until any disk is measured: a spinning disk beside a 10 Gbit/s link. */
+    private static final double FIRST_GUESS_OF_NIC = 0.125;
+
+    private final List<IntArrayList> numbersByHost = new ArrayList<>();
+    private final List<DiskState> states = new ArrayList<>(List.of(DiskState.getDefaultInstance()));
+
+    // By number. Every round reads these for each shuffle on the disk.
+    private long[] rates = new long[1];
+    private long[] runBytes = new long[1];
+
+    private int mostOfOneHost = 1;
+    private double rateSum;
+    private int measured;
+    private double typicalRate;
+
+    public DiskReadings(double nicBytesPerSecond) {
+        typicalRate = nicBytesPerSecond * FIRST_GUESS_OF_NIC;
+    }
+
+    int numberOf(int host, int disk) {
+        IntList numbers = numbersOf(host);
+        while (numbers.size() <= disk) {
+            numbers.add(states.size());
+            states.add(DiskState.getDefaultInstance());
+            rates = LongArrays.grow(rates, states.size());
+            runBytes = LongArrays.grow(runBytes, states.size());
+        }
+        return numbers.getInt(disk);
+    }
+
+    public IntList numbersOf(int host) {
+        while (numbersByHost.size() <= host) {
+            numbersByHost.add(new IntArrayList());
+        }
+        return numbersByHost.get(host);
+    }
+
+    /** Every disk's number is below this. */
+    public int end() {
+        return states.size();
+    }
+
+    public void observed(int host, List<DiskState> disks) {
+        mostOfOneHost = Math.max(mostOfOneHost, disks.size());
+        for (int disk = 0; disk < Math.max(disks.size(), numbersOf(host).size()); disk++) {
+            int number = numberOf(host, disk);
+            DiskState state = disk < disks.size() ? disks.get(disk) : DiskState.getDefaultInstance();
+            long rate = Math.max(0, state.getBytesPerSecond());
+            rateSum += (double) (rate - rates[number]);
+            measured += Long.signum(rate) - Long.signum(rates[number]);
+            states.set(number, state);
+            rates[number] = rate;
+            runBytes[number] = state.getRunBytes();
+        }
+        if (measured > 0) {
+            typicalRate = Math.max(1, rateSum / measured);
+        }
+    }
+
+    public DiskState state(int number) {
+        return states.get(number);
+    }
+
+    /** Of a host with as many typical disks as any has had. */
+    public double hostRate() {
+        return typicalRate * mostOfOneHost;
+    }
+
+    public double runSeconds(int number) {
+        return (double) runBytes[number] / rate(number);
+    }
+
+    public double typicalRate() {
+        return typicalRate;
+    }
+
+    public double rate(int number) {
+        return rates[number] > 0 ? (double) rates[number] : typicalRate;
+    }
+}

@@ -1,0 +1,42 @@
+package io.foreflow.controller.planner.demand;
+
+/** One reducer's live transfers, added up. */
+public final class ReducerState {
+    public final ShuffleState shuffle;
+    public final int partition;
+    public final int host;
+    /** Its place in the ledger, which is all that a transfer stores of it. */
+    public final int index;
+
+    public int transfers;
+    public long remainingBytes;
+    public long activeNanos;
+    public double slackSeconds;
+
+    /** It has a rank and class of its own, ahead of its shuffle's. */
+    public boolean lifted;
+
+    /** A shuffle on the critical path may be waiting for its slot. */
+    public boolean holdsUpCritical;
+
+    public boolean braked;
+    /** Its hosts should read its blocks ahead, and have been told so. */
+    public boolean critical;
+
+    boolean staged;
+
+    public int ownRank;
+
+    public int ownPriority;
+
+    public ReducerState(ShuffleState shuffle, int partition, int host, int index) {
+        this.shuffle = shuffle;
+        this.partition = partition;
+        this.host = host;
+        this.index = index;
+    }
+
+    public static long idOf(int partition, int host) {
+        return (long) partition << 32 | host;
+    }
+}

@@ -1,0 +1,91 @@
+package io.foreflow.controller.planner.demand;
+
+import io.foreflow.controller.planner.jobs.JobRule;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.OptionalLong;
+
+/** What the planner knows of one shuffle. */
+public final class ShuffleState {
+    public final long key;
+    /** In order of first sight. */
+    public final int serial;
+
+    public String name = "";
+    /** The name without the shuffle's number. */
+    public String job = "";
+    /** See {@link io.foreflow.common.model.Shuffle#keyOfApplication}. */
+    public long jobKey;
+    /** When its job's first output was seen. */
+    public long jobStartNanos;
+
+    public final HeldBytes held = new HeldBytes();
+
+    public long remainingBytes;
+    public long totalBytes;
+    public long activeNanos;
+
+    /** Those that have live transfers, by {@link ReducerState#idOf}. */
+    public final Long2ObjectOpenHashMap<ReducerState> reducers = new Long2ObjectOpenHashMap<>();
+    /** How many have ever been among those. */
+    public int reducersAnnounced;
+    /** The first partition of every reducer that an agent has reported. */
+    public final IntSet hints = new IntOpenHashSet();
+
+    /** The round in which one of its reducers first ran. */
+    public OptionalLong launchedNanos = OptionalLong.empty();
+
+    /** How many hints there were in the last round. */
+    public int hintsSeen;
+
+    // Other threads read these two, to put them in news.
+    final GangWidth gangWidth = new GangWidth();
+    /** What the order of runs has decided for the reducers that start next. */
+    public volatile int runDelayMillis;
+
+    // What Ordering has decided.
+    public JobRule rule = JobRule.DEFAULT;
+    /** Every shuffle of a lower tier goes first, whatever its slack. */
+    public int tier;
+    /** What remained when its tenant was last charged. */
+    public long chargedRemainingBytes;
+
+    /** The longest chain of work that waits for its last fetch, and that with its own time. */
+    public double tailSeconds;
+
+    public double chainSeconds;
+    /** When its last fetch must be over to meet every time of day, or infinity. */
+    public double dueSeconds;
+    /** Within a tier, shuffles go in the order of their remaining bytes over this. */
+    public double weight = 1;
+    /** How long the rest of the night needs, or 0 if history cannot tell. */
+    public double nightSeconds;
+    /** The night will end later if it does. */
+    public boolean isUrgent;
+    /** It is urgent, and much waits for it, so it passes other jobs' lifted reducers too. */
+    public boolean isCritical;
+
+    public double slackSeconds;
+    /** When it would end if only the shuffles ahead of it went first. */
+    public double finishSeconds;
+
+    public int rank;
+    public int priority;
+    /** Its fetches would only lengthen a long queue. */
+    public boolean braked;
+
+    public ShuffleState(long key, int serial) {
+        this.key = key;
+        this.serial = serial;
+    }
+
+    public boolean isInformed() {
+        return nightSeconds > 0;
+    }
+
+    /** Most of its reducers read only blocks too small to be announced. It need not have had a byte yet. */
+    public boolean isMostlySmallBlocks() {
+        return 2 * reducersAnnounced < hints.size();
+    }
+}

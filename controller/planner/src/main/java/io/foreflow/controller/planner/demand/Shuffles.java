@@ -1,0 +1,173 @@
+package io.foreflow.controller.planner.demand;
+
+import io.foreflow.common.model.Shuffle;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Demand;
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/** Keeps each shuffle's demand, and says what hosts should know of its reducers. */
+public final class Shuffles {
+    /**
+     * A reducer or shuffle that stands still this long has been given up, or reads from elsewhere. It is several times
+     * the longest that a gate holds a fetch.
+     */
+    private static final long IDLE_MAX_NANOS = 180_000_000_000L;
+
+    private static final int HINTS_MAX = 1 << 20;
+
+    /** @param shuffles how many of its shuffles are known */
+    private record Job(long startNanos, int shuffles) {}
+
+    private final Long2ObjectLinkedOpenHashMap<ShuffleState> byKey = new Long2ObjectLinkedOpenHashMap<>();
+    /** The same, for the threads that make news. */
+    private final Map<Long, ShuffleState> shared = new ConcurrentHashMap<>();
+
+    private final Map<String, Job> jobs = new HashMap<>();
+
+    /** Those that have ever told of demand. A new planner has nothing to forget of the thousands that join it. */
+    private final BitSet holders = new BitSet();
+
+    private final DiskReadings disks;
+    private int serials;
+
+    public Shuffles(DiskReadings disks) {
+        this.disks = disks;
+    }
+
+    public ShuffleState touch(long key, long nowNanos) {
+        ShuffleState shuffle = byKey.get(key);
+        if (shuffle == null) {
+            shuffle = new ShuffleState(key, serials++);
+            byKey.put(key, shuffle);
+            shared.put(key, shuffle);
+        }
+        shuffle.activeNanos = nowNanos;
+        return shuffle;
+    }
+
+    public void demanded(int host, Demand demand, long nowNanos) {
+        ShuffleState shuffle = touch(demand.getShuffle(), nowNanos);
+        if (shuffle.name.isEmpty() && !demand.getName().isEmpty()) {
+            name(shuffle, demand.getName(), nowNanos);
+        }
+        holders.set(host);
+        shuffle.gangWidth.proposed(host, demand.getGangWidth());
+        shuffle.remainingBytes += shuffle.held.set(host, demand, disks);
+        shuffle.totalBytes = Math.max(shuffle.totalBytes, shuffle.remainingBytes);
+    }
+
+    public void hinted(Reducer reducer, long nowNanos) {
+        ShuffleState shuffle = touch(reducer.getShuffle(), nowNanos);
+        if (shuffle.hints.size() < HINTS_MAX) {
+            shuffle.hints.add(reducer.getFirstPartition());
+        }
+    }
+
+    public void forget(int host) {
+        if (!holders.get(host)) {
+            return;
+        }
+        for (ShuffleState shuffle : byKey.values()) {
+            shuffle.remainingBytes += shuffle.held.set(host, Demand.getDefaultInstance(), disks);
+        }
+    }
+
+    /** Safe from any thread. */
+    public Advice news(List<Reducer> reducers) {
+        Advice.Builder news = Advice.newBuilder();
+        for (Reducer reducer : reducers) {
+            ShuffleState shuffle = shared.get(reducer.getShuffle());
+            news.addReducers(reducer.toBuilder()
+                    .setDelayMillis(shuffle == null ? 0 : shuffle.runDelayMillis)
+                    .setGangWidth(shuffle == null ? 0 : shuffle.gangWidth.choose()));
+        }
+        return news.build();
+    }
+
+    /** Drops finished shuffles, and has the predictions for idle reducers cancelled. */
+    public void sweep(long nowNanos, Consumer<Advice> feed, Runnable pulse) {
+        for (Iterator<ShuffleState> all = byKey.values().iterator(); all.hasNext(); ) {
+            ShuffleState shuffle = all.next();
+            pulse.run();
+            if (shuffle.remainingBytes == 0
+                    && shuffle.reducers.isEmpty()
+                    && nowNanos - shuffle.activeNanos > IDLE_MAX_NANOS) {
+                all.remove();
+                shared.remove(shuffle.key);
+                unname(shuffle);
+            }
+            Advice.Builder gone = Advice.newBuilder();
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                if (nowNanos - reducer.activeNanos > IDLE_MAX_NANOS) {
+                    reducer.activeNanos = nowNanos;
+                    shuffle.hints.remove(reducer.partition);
+                    gone.addGone(Reducer.newBuilder()
+                            .setShuffle(shuffle.key)
+                            .setFirstPartition(reducer.partition)
+                            .setHost(reducer.host));
+                }
+            }
+            if (gone.getGoneCount() > 0) {
+                feed.accept(gone.build());
+            }
+        }
+    }
+
+    /** Has the blocks of reducers that have just become critical read ahead. */
+    public static void stage(List<ShuffleState> active, Consumer<Advice> feed) {
+        for (ShuffleState shuffle : active) {
+            Advice.Builder advice = Advice.newBuilder();
+            for (ReducerState reducer : shuffle.reducers.values()) {
+                if (reducer.critical && !reducer.staged) {
+                    reducer.staged = true;
+                    advice.addStage(Reducer.newBuilder()
+                            .setShuffle(shuffle.key)
+                            .setFirstPartition(reducer.partition)
+                            .setHost(reducer.host));
+                }
+            }
+            if (advice.getStageCount() > 0) {
+                feed.accept(advice.build());
+            }
+        }
+    }
+
+    /** Those with work to do, in order of first sight. */
+    public List<ShuffleState> active(long nowNanos) {
+        List<ShuffleState> active = new ArrayList<>();
+        for (ShuffleState shuffle : byKey.values()) {
+            boolean recent = nowNanos - shuffle.activeNanos <= IDLE_MAX_NANOS;
+            if (!shuffle.reducers.isEmpty() || (recent && shuffle.remainingBytes > 0)) {
+                active.add(shuffle);
+            }
+        }
+        return active;
+    }
+
+    private void name(ShuffleState shuffle, String name, long nowNanos) {
+        String job = name.substring(0, Math.max(0, name.lastIndexOf('/')));
+        shuffle.jobStartNanos = jobs.merge(
+                        job, new Job(nowNanos, 1), (known, first) -> new Job(known.startNanos(), known.shuffles() + 1))
+                .startNanos();
+        shuffle.name = name;
+        shuffle.job = job;
+        shuffle.jobKey = Shuffle.keyOfApplication(job);
+    }
+
+    private void unname(ShuffleState shuffle) {
+        if (!shuffle.name.isEmpty()) {
+            jobs.computeIfPresent(
+                    shuffle.job,
+                    (name, job) -> job.shuffles() == 1 ? null : new Job(job.startNanos(), job.shuffles() - 1));
+        }
+    }
+}

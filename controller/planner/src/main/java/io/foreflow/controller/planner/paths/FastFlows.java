@@ -1,0 +1,106 @@
+package io.foreflow.controller.planner.paths;
+
+import io.foreflow.common.model.Steering;
+import io.foreflow.wire.Assignments;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Chooses a transfer's spine when its host says that it has started, by the transfers that are then on each link. Hosts say
+ * so only of transfers so fast that a few of them fill a link, and which weights therefore spread badly. A move makes TCP
+ * send bytes again, so the choice stands unless a link fails or is repaired. See journal/paths-of-fast-flows.md.
+ */
+public final class FastFlows {
+    /** A path is as slow as its busier link, but a transfer also hinders those on its other one. */
+    private static final double LESS_BUSY_WEIGHT = 0.3;
+
+    private final FlatTopology layout;
+    private final TransferLoad ledger;
+    private Links links;
+    private final Paths paths;
+    private final Int2ObjectMap<Assignments.Builder> unsent = new Int2ObjectLinkedOpenHashMap<>();
+    private long moves;
+
+    FastFlows(FlatTopology layout, TransferLoad ledger, Links links, Paths paths) {
+        this.layout = layout;
+        this.ledger = ledger;
+        this.links = links;
+        this.paths = paths;
+    }
+
+    public void follow(Links next) {
+        links = next;
+    }
+
+    public long moves() {
+        return moves;
+    }
+
+    /** May name a transfer that is not live, or that has started before. */
+    public void started(int host, long sequence) {
+        long row = ledger.row(host, sequence);
+        if (TransferLoad.labelOf(row) != Steering.HASHED && !TransferLoad.hasStarted(row)) {
+            // Even the label that it has is sent, or the transfer would go on following the weights.
+            assign(host, sequence, leastBusy(host, row));
+        }
+    }
+
+    /** For a transfer that has started, once the links' rates have changed. */
+    public void reconsider(int host, long sequence) {
+        long row = ledger.row(host, sequence);
+        int own = TransferLoad.labelOf(row);
+        int best = leastBusy(host, row);
+        int source = layout.rackOf(host);
+        int destination = layout.rackOf(ledger.reducerOf(row).host);
+        if (best != own
+                && (links.hasJustFailed(source, destination, own - 1)
+                        || links.isJustRepaired(source, destination, best - 1))) {
+            assign(host, sequence, best);
+        }
+    }
+
+    public void forget(int host) {
+        unsent.remove(host);
+    }
+
+    void send(BiConsumer<Integer, Assignments> assigner) {
+        unsent.forEach((host, rows) -> assigner.accept(host, rows.build()));
+        unsent.clear();
+    }
+
+    private void assign(int host, long sequence, int label) {
+        moves += label != TransferLoad.labelOf(ledger.row(host, sequence)) ? 1 : 0;
+        ledger.start(host, sequence, label);
+        unsent.computeIfAbsent(host, key -> Assignments.newBuilder())
+                .addSequence(sequence)
+                .addLabel(label);
+    }
+
+    /** Of equals, the transfer's own label, or else the next after it. */
+    private int leastBusy(int host, long row) {
+        int source = layout.rackOf(host);
+        int destination = layout.rackOf(ledger.reducerOf(row).host);
+        int own = TransferLoad.labelOf(row);
+        int best = own;
+        double leastCost = Double.MAX_VALUE;
+        for (int i = 0; i < layout.spines; i++) {
+            int spine = (own - 1 + i) % layout.spines;
+            if (paths.share(layout.pair(source, destination), spine + 1) > 0) {
+                int added = i == 0 && TransferLoad.hasStarted(row) ? 0 : 1;
+                double cost = cost(layout.port(source, spine), layout.port(destination, spine), added);
+                if (cost < leastCost) {
+                    best = spine + 1;
+                    leastCost = cost;
+                }
+            }
+        }
+        return best;
+    }
+
+    private double cost(int upPort, int downPort, int added) {
+        double up = (ledger.up.started[upPort] + added) / links.upRate[upPort];
+        double down = (ledger.down.started[downPort] + added) / links.downRate[downPort];
+        return Math.max(up, down) + LESS_BUSY_WEIGHT * Math.min(up, down);
+    }
+}
