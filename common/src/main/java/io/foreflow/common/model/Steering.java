@@ -5,12 +5,11 @@ package io.foreflow.common.model;
  *
  * @param label the path label: spine + 1, or {@link #HASHED}
  * @param priority the link class, from 0 (most urgent, and the class of unmarked traffic) to {@link #CLASSES} - 1
- * @param rateCapBytesPerSecond 0 for no cap
  */
-public record Steering(Basis basis, int label, int priority, long rateCapBytesPerSecond) {
+public record Steering(Basis basis, int label, int priority) {
     public static final int HASHED = 0;
     public static final int CLASSES = 8;
-    public static final Steering DEFAULT = new Steering(Basis.DEFAULT, HASHED, 0, 0);
+    public static final Steering DEFAULT = new Steering(Basis.DEFAULT, HASHED, 0);
 
     /** On whose word. Anything but {@code DEFAULT} needs a live lease. */
     public enum Basis {

@@ -123,7 +123,7 @@ final class Steerer {
             return;
         }
         moves += told.label() != read.label && read.sentBytes > 0 ? 1 : 0;
-        read.steering = new Steering(read.basis, read.label, priority, 0);
+        read.steering = new Steering(read.basis, read.label, priority);
         actions.steer(read.fetch, read.steering);
     }
 }

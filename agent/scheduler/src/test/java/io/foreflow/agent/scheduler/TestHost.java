@@ -37,11 +37,6 @@ final class TestHost implements HostScheduler.Actions, Reports {
             super(block, destination);
             remainingBytes = block.sizeBytes();
         }
-
-        double wantedRate() {
-            long cap = steering.rateCapBytesPerSecond();
-            return cap == 0 ? networkRate : Math.min((double) cap, networkRate);
-        }
     }
 
     final PredictiveScheduler scheduler;
@@ -119,11 +114,11 @@ final class TestHost implements HostScheduler.Actions, Reports {
         for (long step = 0; step < Math.round(seconds * 1e9 / STEP_NANOS); step++) {
             nowNanos += STEP_NANOS;
             List<Pull> pulls = new ArrayList<>(running);
-            pulls.sort(Comparator.comparingDouble(Pull::wantedRate));
+            pulls.sort(Comparator.comparingDouble(pull -> pull.networkRate));
             double spare = diskRate.applyAsDouble(pulls.size());
             for (int i = 0; i < pulls.size(); i++) {
                 Pull pull = pulls.get(i);
-                double rate = Math.min(pull.wantedRate(), spare / (pulls.size() - i));
+                double rate = Math.min(pull.networkRate, spare / (pulls.size() - i));
                 spare -= rate;
                 deliver(pull, rate);
             }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** What the session tells one connection's source as the server answers. */
 class SteeredAnswersTest implements Source {
-    private static final Steering LOW_CLASS = new Steering(Steering.Basis.ASSIGNMENT, 2, 3, 0);
+    private static final Steering LOW_CLASS = new Steering(Steering.Basis.ASSIGNMENT, 2, 3);
 
     private final HookedHost host = new HookedHost();
     private final ServedConnection connection = host.session.connected(1, this);

@@ -171,7 +171,7 @@ class SocketMarksTest implements SocketMarks.Socket {
     }
 
     private void steer(int label, int priority) {
-        mark.steer(new Steering(Steering.Basis.ASSIGNMENT, label, priority, 0), nowNanos);
+        mark.steer(new Steering(Steering.Basis.ASSIGNMENT, label, priority), nowNanos);
     }
 
     private void pass(long millis) {

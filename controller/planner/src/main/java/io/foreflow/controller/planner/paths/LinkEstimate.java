@@ -98,7 +98,7 @@ public final class LinkEstimate {
      * @param own the ledger's totals at that time
      * @param rack all of the rack's links in this direction
      */
-    public void counted(
+    void counted(
             PortCounters port, long sampledNanos, long nowNanos, LinkTotals.OfPort own, List<LinkEstimate> rack) {
         reportIntervalNanos = heard ? nowNanos - heardNanos : 0;
         heardNanos = nowNanos;

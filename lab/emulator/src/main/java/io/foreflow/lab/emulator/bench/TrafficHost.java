@@ -39,7 +39,7 @@ final class TrafficHost {
     /** Returns the flow's count of acknowledged payload bytes. Each call makes a new flow. */
     AtomicLong send(int destination, int priority) {
         int number = flows.size();
-        Steering steering = new Steering(Steering.Basis.DEFAULT, Steering.HASHED, priority, 0);
+        Steering steering = new Steering(Steering.Basis.DEFAULT, Steering.HASHED, priority);
         Flow flow = new Flow(destination, steering, new AtomicLong());
         flows.put(number, flow);
         for (int i = 0; i < WINDOW_PACKETS; i++) {

@@ -68,7 +68,7 @@ final class ServerSplice extends Splice {
         tunnel.steer(
                 dscp == CodePoints.UNMARKED
                         ? Steering.DEFAULT
-                        : new Steering(Steering.Basis.ASSIGNMENT, 1 + pair % spines, pair / spines, 0),
+                        : new Steering(Steering.Basis.ASSIGNMENT, 1 + pair % spines, pair / spines),
                 large);
     }
 }

@@ -22,7 +22,7 @@ import net.jqwik.api.constraints.Size;
 /** Two racks of two hosts under three spines. */
 class FabricTest {
     private static final int FLOWS = 300;
-    private static final Steering VIA_SPINE_1 = new Steering(Basis.ASSIGNMENT, 2, 0, 0);
+    private static final Steering VIA_SPINE_1 = new Steering(Basis.ASSIGNMENT, 2, 0);
 
     private final EmbeddedFabric fabric = new EmbeddedFabric();
 
@@ -46,7 +46,7 @@ class FabricTest {
         assertThat(send(VIA_SPINE_1)).doesNotContain(0);
         fabric.leaf(0).rules.install(rules(2));
         assertThat(send(VIA_SPINE_1)).containsExactly(0, FLOWS, 0);
-        send(new Steering(Basis.STANDING_PLAN, 1, 0, 0));
+        send(new Steering(Basis.STANDING_PLAN, 1, 0));
         fabric.apply(dead("rack1/spine1"));
         fabric.run(100);
         assertThat(send(VIA_SPINE_1)[1]).isZero();
@@ -81,7 +81,7 @@ class FabricTest {
         fabric.leaf(0).rules.install(rules(3));
         assertThat(fabric.leaf(0).tally().rulesPeak()).isEqualTo(2);
         assertThat(fabric.leaf(0).tally().ruleOverflows()).isEqualTo(1);
-        assertThat(send(new Steering(Basis.ASSIGNMENT, 3, 0, 0))).doesNotContain(0);
+        assertThat(send(new Steering(Basis.ASSIGNMENT, 3, 0))).doesNotContain(0);
     }
 
     @Example

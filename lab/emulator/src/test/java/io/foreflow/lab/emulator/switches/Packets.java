@@ -15,6 +15,6 @@ final class Packets {
     }
 
     static ByteBuf inClass(int flow, int priority, int sizeBytes) {
-        return of(0, 1, flow, new Steering(Steering.Basis.DEFAULT, Steering.HASHED, priority, 0), sizeBytes);
+        return of(0, 1, flow, new Steering(Steering.Basis.DEFAULT, Steering.HASHED, priority), sizeBytes);
     }
 }

@@ -21,7 +21,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class TunnelTest {
-    private static final Steering LOW_CLASS = new Steering(Basis.ASSIGNMENT, 2, 7, 0);
+    private static final Steering LOW_CLASS = new Steering(Basis.ASSIGNMENT, 2, 7);
 
     private final TwoHosts hosts = new TwoHosts(1);
 
@@ -35,7 +35,7 @@ class TunnelTest {
         Peer client = new Peer(net.open(PORT), net.bytes(random.nextInt(20_000))).thenEnd();
         Peer server = new Peer(net.accept(), net.bytes(random.nextInt(100_000))).thenEnd();
         for (int step = 0; step < 200; step++) {
-            server.duplex.steer(new Steering(Basis.ASSIGNMENT, random.nextInt(5), random.nextInt(8), 0), true);
+            server.duplex.steer(new Steering(Basis.ASSIGNMENT, random.nextInt(5), random.nextInt(8)), true);
             client.duplex.setReading(random.nextInt(4) > 0);
             if (random.nextBoolean()) {
                 server.duplex.rehash();
