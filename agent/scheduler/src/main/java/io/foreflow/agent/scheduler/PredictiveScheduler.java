@@ -62,7 +62,7 @@ public final class PredictiveScheduler implements HostScheduler {
         announcements = new Announcements(reports);
         predictor = new Predictor(settings, host, announcements, history, chores);
         guide = new Guide(announcements, topology, host, settings.assignments());
-        news = new ReducerNews(inventory, this::reducerStarted);
+        news = new ReducerNews(inventory, predictor::reducerKnown, this::readAheadFor);
         cache = new BlockCache(actions, inventory, chores);
         probe = new CacheProbe(cache, actions);
         turns = new DiskTurns(settings, (double) topology.nic().bytesPerSecond(), actions, cache, inventory, guide);
@@ -362,8 +362,7 @@ public final class PredictiveScheduler implements HostScheduler {
         return output;
     }
 
-    private void reducerStarted(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
-        predictor.reducerKnown(shuffle, reducer, nowNanos);
+    private void readAheadFor(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
         int first = reducer.getFirstPartition();
         if (settings.assignments() && first >= 0 && first < shuffle.partitions()) {
             readAhead.gangs.assignWidth(shuffle, Math.min(reducer.getGangWidth(), shuffle.partitions()));

@@ -13,32 +13,49 @@ final class ReducerNews {
     /** About 4 MB of heap, and half a minute's news on the largest clusters. Older reducers show by their requests. */
     static final int KEPT_MAX = 65_536;
 
-    private static final int PASSED_ON_PER_CALL_MAX = 64;
+    private static final int PASSED_ON_PER_CALL_MAX = 256;
+
+    /**
+     * Neighbouring reducers start within milliseconds of each other. Read ahead one by one, their blocks would cost a seek
+     * each. See journal/derived-assignments.md.
+     */
+    private static final long GATHER_NANOS = 50_000_000;
 
     interface Listener {
         void started(LocalShuffle shuffle, Reducer reducer, long nowNanos);
     }
 
     private final Inventory inventory;
-    private final Listener listener;
+    private final Listener predictor;
+    private final Listener reader;
+    /** Members of gangs, of whom the reader has yet to hear. */
+    private final Queue<Reducer> gathered = new ArrayDeque<>();
     /** By shuffle, with the one that has been quiet longest first. */
     private final Long2ObjectLinkedOpenHashMap<Queue<Reducer>> kept = new Long2ObjectLinkedOpenHashMap<>();
     /** What was kept of shuffles that have since appeared here. */
     private final Queue<Queue<Reducer>> overdue = new ArrayDeque<>();
 
     private int keptCount;
+    private long gatheredNanos;
 
-    ReducerNews(Inventory inventory, Listener listener) {
+    ReducerNews(Inventory inventory, Listener predictor, Listener reader) {
         this.inventory = inventory;
-        this.listener = listener;
+        this.predictor = predictor;
+        this.reader = reader;
     }
 
     void heard(Reducer reducer, long nowNanos) {
         LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
-        if (shuffle != null) {
-            listener.started(shuffle, reducer, nowNanos);
-        } else {
+        if (shuffle == null) {
             keep(reducer);
+            return;
+        }
+        predictor.started(shuffle, reducer, nowNanos);
+        if (reducer.getGangWidth() > 1) {
+            gatheredNanos = gathered.isEmpty() ? nowNanos : gatheredNanos;
+            gathered.add(reducer);
+        } else {
+            reader.started(shuffle, reducer, nowNanos);
         }
     }
 
@@ -58,7 +75,15 @@ final class ReducerNews {
                 overdue.remove();
             }
         }
-        return overdue.isEmpty() ? Long.MAX_VALUE : 0;
+        long waitNanos = Math.max(0, GATHER_NANOS - (nowNanos - gatheredNanos));
+        for (int i = 0; i < PASSED_ON_PER_CALL_MAX && waitNanos == 0 && !gathered.isEmpty(); i++) {
+            Reducer reducer = gathered.remove();
+            LocalShuffle shuffle = inventory.shuffle(reducer.getShuffle());
+            if (shuffle != null) {
+                reader.started(shuffle, reducer, nowNanos);
+            }
+        }
+        return !overdue.isEmpty() ? 0 : gathered.isEmpty() ? Long.MAX_VALUE : waitNanos;
     }
 
     private void keep(Reducer reducer) {

@@ -88,6 +88,22 @@ class ReadAheadTest {
     }
 
     @Test
+    void newsOfAGangsMembersGathersBeforeAnyIsReadFor() {
+        MapOutput output = host.find(0, 1, 8, 100_000).get(0);
+        for (int partition : new int[] {5, 0, 7, 2}) {
+            host.advise(
+                    Advice.newBuilder().addReducers(reducer(output, partition).setGangWidth(8)));
+            host.nowNanos += 10_000_000;
+        }
+        assertThat(host.scheduler.advance(host.nowNanos)).isLessThanOrEqualTo(10_000_000);
+        assertThat(host.scheduler.cachedBytes()).isZero();
+
+        host.nowNanos += 10_000_000;
+        host.catchUp();
+        assertThat(host.scheduler.cachedBytes()).isPositive();
+    }
+
+    @Test
     void aPartitionThatWouldFillTheMemoryJoinsNoGang() {
         host.measureDisk();
         List<MapOutput> outputs = IntStream.range(0, 20)
