@@ -7,18 +7,43 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnknownFieldSet;
+import com.sun.management.ThreadMXBean;
 import io.foreflow.common.Json;
 import io.foreflow.wire.Forgetting;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.RunLogChange;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class JobSourceTest {
+    @Test
+    void aListingOfAWholeLargeNightIsReadWithoutWhatIsNotUsed(@TempDir Path directory) throws IOException {
+        String unused = IntStream.range(0, 40)
+                .mapToObj(field -> ",\"f" + field + "\":{\"id\":1}")
+                .collect(Collectors.joining());
+        Path file = Files.writeString(
+                directory.resolve("apps.json"),
+                IntStream.range(0, 100_000)
+                        .mapToObj(
+                                id -> "{\"id\":\"application_1_" + id + "\"" + unused + ",\"startedTime\":" + id + "}")
+                        .collect(Collectors.joining(",", "{\"apps\":{\"app\":[", "]}}")));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+        List<JobRun> runs = new JobSource(file.toUri().toString()).list(0, soFar -> {});
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(10 * Files.size(file));
+        assertThat(runs.size()).isEqualTo(100_000);
+        assertThat(runs).allMatch(run -> run.getId().equals("application_1_" + run.getStartMillis()));
+    }
+
     @Test
     void aSavedLogMayHaveAnyNameThatEndsInTxtAndAnotherNameIsExplained(@TempDir Path directory) throws IOException {
         Path misnamed = Files.writeString(directory.resolve("runs.bak"), "runs { id: 'a' }");

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /**
  * Infers which jobs wait for which from start and end times alone. A job waits for one that had ended before it began on
@@ -45,6 +46,9 @@ final class Dependencies {
     /** So that a crowd of jobs that end together costs no more than its size. */
     private static final int CANDIDATES_MAX = 64;
 
+    /** So many jobs tell the typical lag as well as all. */
+    private static final int LAG_SAMPLES = 5000;
+
     private record End(long millis, RecurringJob job) {}
 
     private final Nights nights;
@@ -59,7 +63,8 @@ final class Dependencies {
         }
         endsByNight.values().forEach(ends -> ends.sort(Comparator.comparingLong(End::millis)));
         // Jobs whose start moves from night to night wait for something, and most of them for one job alone.
-        List<Double> lags = jobs.stream()
+        List<Double> lags = IntStream.iterate(0, i -> i < jobs.size(), i -> i + 1 + jobs.size() / LAG_SAMPLES)
+                .mapToObj(jobs::get)
                 .filter(job -> endsByNight.size() == 1 || !isTimed(job, LAG_MIN_SECONDS))
                 .flatMap(job -> candidates(job, LAG_MAX_SECONDS).stream()
                         .map(before -> longestGapSeconds(before, job))

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -69,6 +70,9 @@ public record NightReport(
         }
         List<JobRun> night = byNight.get(back);
         int first = runs.indexOf(night.get(0));
+        // Each of the two routines of a large night takes many seconds.
+        CompletableFuture<Routine> withTonight = CompletableFuture.supplyAsync(
+                () -> new Routine(runs.subList(0, first + night.size()), longLived, rules, nights));
         Routine usual = new Routine(runs.subList(0, first), longLived, rules, nights);
         Map<JobRun, Double> usualSeconds = new HashMap<>();
         usual.identify(night).forEach((identity, run) -> usual.find(identity)
@@ -86,12 +90,11 @@ public record NightReport(
                         .sum(),
                 usualSeconds.getOrDefault(run, 0.0));
         Earlier span = spanOf(night, longLived);
-        Routine withTonight = new Routine(runs.subList(0, first + night.size()), longLived, rules, nights);
         return Optional.of(new NightReport(
                 span.startMillis,
                 span.endMillis,
                 night.stream().map(describe).toList(),
-                criticalPath(night, withTonight).stream().map(describe).toList(),
+                criticalPath(night, withTonight.join()).stream().map(describe).toList(),
                 byNight.stream()
                         .skip(back + 1L)
                         .map(before -> spanOf(before, longLived))

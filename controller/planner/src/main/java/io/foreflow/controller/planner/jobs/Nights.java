@@ -11,8 +11,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** Cuts time into nights, the periods in which a batch of jobs recurs. They are numbered from 1970. */
@@ -30,6 +32,9 @@ public record Nights(
     public static final Nights DAYS = new Nights(new TimeOfDay(LocalTime.MIDNIGHT), "UTC", Duration.ofDays(1));
 
     private static final long HOUR_MILLIS = 3_600_000;
+
+    /** Learning asks for the zone several times for each run, and parsing its name is slow. */
+    private static final Map<String, ZoneId> ZONES = new ConcurrentHashMap<>();
 
     public Nights {
         if (period.toSeconds() < 1) {
@@ -94,7 +99,7 @@ public record Nights(
 
     /** Batches that come every hour or more often go on through a change of the clocks as if there were none. */
     private ZoneId clock() {
-        ZoneId zone = ZoneId.of(timeZone);
+        ZoneId zone = ZONES.computeIfAbsent(timeZone, ZoneId::of);
         return HOUR_MILLIS % period.toMillis() == 0 ? zone.getRules().getStandardOffset(Instant.MAX) : zone;
     }
 

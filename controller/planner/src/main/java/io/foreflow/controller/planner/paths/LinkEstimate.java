@@ -98,8 +98,7 @@ public final class LinkEstimate {
      * @param own the ledger's totals at that time
      * @param rack all of the rack's links in this direction
      */
-    void counted(
-            PortCounters port, long sampledNanos, long nowNanos, LinkTotals.OfPort own, List<LinkEstimate> rack) {
+    void counted(PortCounters port, long sampledNanos, long nowNanos, LinkTotals.OfPort own, List<LinkEstimate> rack) {
         reportIntervalNanos = heard ? nowNanos - heardNanos : 0;
         heardNanos = nowNanos;
         heard = true;
