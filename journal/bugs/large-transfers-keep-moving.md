@@ -44,8 +44,8 @@ These are 100 seeds of a copy of `SteadyLoadTest`'s fabric that can also show a 
 | | Yes | 23 (17), 17 (3) | 29 (35), 27 (6) |
 | 10 of 0.1 to 0.3, beside a weak link | No | 19 (24), 6 (2) | 50 (42), 25 (10) |
 
-**Not fixed.** While a sound link is full, a weak one is still tried, and the transfer that finds it weak moves off again. Nothing else shows a repair. Ever rarer trials were thought
-through and not built: a repaired link would stay unused for as long, which is worse than hashing.
+**What that left.** While a sound link was full, a weak one was still tried, and the transfer that found it weak moved off again. Nothing else shows a repair. Ever rarer trials were thought
+through and not built: a repaired link would stay unused for as long, which is worse than hashing. It ended with [derived assignments](../derived-assignments.md#fast-transfers): the transfer that tries a link now stays on it.
 
 **Cost.** A weak link is found as soon, but with few transfers its capacity is put too high for longer. Where no starts are reported, that fabric carries up to 5% less beside a weak link. Where they are, it carries the same.
 A few long transfers stay where they are when a weak link recovers. They did when a dead one returned too, [which was a mistake](repaired-link-stays-idle.md). The leader keeps about 10 kB more for each uplink. Mean makespans in seconds hardly move.
@@ -64,4 +64,4 @@ A few long transfers stay where they are when a weak link recovers. They did whe
 On kernel routers, seeds 11 to 13 of `routers-weak` took 28.1, 29.3 and 28.2 s before, and 29.8, 26.5 and 27.9 s after. They took turns on 32 cores with a load of about 100.
 
 **Test.** `SteadyLoadTest`, 12 of whose runs with a few large transfers failed before.
-`aFewLargeTransfersBesideAWeakLinkStopMoving` is marked `@ExpectedToFail`.
+`aFewLargeTransfersBesideAWeakLinkStopMoving` failed until that last change.
