@@ -107,8 +107,9 @@ public class Race {
 
     static Void reduce(String server, int reducer) throws IOException {
         List<Integer> maps = IntStream.range(0, MAPS).boxed().collect(Collectors.toList());
-        Collections.shuffle(maps, new Random(reducer));
-        for (int first = 0; first < MAPS; first += 20) {
+        Random random = new Random(reducer);
+        Collections.shuffle(maps, random);
+        for (int first = 0; first < MAPS; ) {
             List<Integer> some = maps.subList(first, Math.min(MAPS, first + 20));
             URL url = new URL(server + "/mapOutput?job=job_" + JOB + "&reduce=" + reducer + "&map="
                     + some.stream().map(Race::name).collect(Collectors.joining(",")));
@@ -121,6 +122,11 @@ public class Race {
             try (DataInputStream in = new DataInputStream(request.getInputStream())) {
                 for (int map : some) {
                     new ShuffleHeader().readFields(in);
+                    // As one does that is short of memory.
+                    if (random.nextInt(100) < Integer.getInteger("abandon", 0)) {
+                        break;
+                    }
+                    first++;
                     byte[] expected = block(map, reducer);
                     byte[] got = new byte[expected.length];
                     in.readFully(got);
