@@ -135,7 +135,7 @@ final class Fetches {
         int end = read.endPartition;
         output.answered(read);
         longReads.close(read);
-        if (wasReleased && !(wasHit && complete)) {
+        if (wasReleased && !(wasHit && (complete || output.file.isAskedAgainIfAbandoned()))) {
             cache.evict(output, first, end, partition -> !output.isAskedFor(partition));
         }
         if (complete && output.shuffle.live && !output.removed) {

@@ -86,6 +86,11 @@ class CacheHost implements HostScheduler.Actions, Reports {
             }
 
             @Override
+            public boolean isAskedAgainIfAbandoned() {
+                return true;
+            }
+
+            @Override
             public boolean isKeptAliveByTrickle() {
                 return true;
             }

@@ -54,6 +54,24 @@ class HadoopRepliesTest {
         assertThat(((PredictiveScheduler) host.scheduler).cache.freeBytes()).isEqualTo(host.memoryBytes);
     }
 
+    @Test
+    void whatWasReadForAnAbandonedReplyIsKeptForTheNextRequest() {
+        List<MapOutput> outputs = IntStream.range(0, 3)
+                .mapToObj(disk -> host.write(CacheHost.hadoopOutput(0, disk, disk, 30, at -> MB)))
+                .toList();
+        Reader reader = host.new Reader(MB);
+        List<Pull> reply = ask(reader, outputs, 0);
+        assertThat(host.runUntil(reply.get(2)::isReleased, 5)).isTrue();
+        assertThat(reply.get(2).wasReadAhead()).isTrue();
+
+        BlockCache cache = ((PredictiveScheduler) host.scheduler).cache;
+        long heldBytes = cache.heldBytes();
+
+        reader.close();
+
+        assertThat(cache.heldBytes()).isEqualTo(heldBytes);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noReplyIsHeldUntilItsReducerWouldTimeOut(boolean readAhead) {
