@@ -10,6 +10,8 @@ import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Joins map outputs, which give sizes, with reducers, which give destinations, into announced transfers. Reducers are
@@ -24,7 +26,7 @@ final class Predictor {
 
     private static final int ANNOUNCEMENT_STEPS = 4;
 
-    /** A transfer of several partitions that is being asked for in pieces. It ends with the last of them. */
+    /** A transfer that is being asked for in pieces, or twice at once. It ends with the last of its fetches. */
     private static final class Pieces {
         long unaskedBytes;
         int running;
@@ -34,6 +36,10 @@ final class Predictor {
     private final Chores chores;
     private final Readers readers;
     private final Long2ObjectMap<Pieces> piecesBySequence = new Long2ObjectOpenHashMap<>();
+
+    /** The latest open fetch of each block that a reducer may give up and ask for again. */
+    private final Map<Block, Read> repeatable = new HashMap<>();
+
     private final Announcements announcements;
     private final History history;
     private final Announce announce;
@@ -137,7 +143,7 @@ final class Predictor {
         int end = block.endPartition();
         boolean matters = isWorthPredicting(read.output.shuffle, first, end);
         if (!(read.output.shuffle.isAdaptive() && claimPiece(read, nowNanos))) {
-            if (read.large) {
+            if (read.large && !claimAgain(read, nowNanos)) {
                 claim(read, nowNanos);
             }
             cancel(read.output, first, end, Cause.MISPREDICTED);
@@ -152,12 +158,13 @@ final class Predictor {
         if (read.sequence == Read.UNANNOUNCED) {
             return;
         }
+        boolean isReplaced = read.output.file.isAskedAgainIfAbandoned() && !repeatable.remove(read.block(), read);
         Pieces pieces = piecesBySequence.get(read.sequence);
         if (pieces == null) {
             announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
         } else {
             pieces.running--;
-            pieces.cause = complete ? pieces.cause : Cause.REDUCER_GONE;
+            pieces.cause = complete || isReplaced ? pieces.cause : Cause.REDUCER_GONE;
             endIfDone(read.sequence, pieces);
         }
         if (history.isKept()) {
@@ -194,7 +201,7 @@ final class Predictor {
     /** Its reducer has given the fetch up, and is expected back for it. */
     void abandoned(Read read, long nowNanos) {
         Block block = read.block();
-        if (announce == Announce.PREDICTIONS && read.sequence != Read.UNANNOUNCED) {
+        if (announce == Announce.PREDICTIONS && read.sequence != Read.UNANNOUNCED && !repeatable.containsKey(block)) {
             read.output.markUnfetched(block.firstPartition(), block.endPartition());
             predict(read.output, block.firstPartition(), block.endPartition(), read.fetch.destination(), nowNanos);
         }
@@ -270,6 +277,18 @@ final class Predictor {
         }
         fetchedBytes += read.sizeBytes;
         assign(read, sequence, nowNanos);
+    }
+
+    /** A server that waits for its disk hears a reducer's new request before it finds the old connection closed. */
+    private boolean claimAgain(Read read, long nowNanos) {
+        Read earlier = read.output.file.isAskedAgainIfAbandoned() ? repeatable.put(read.block(), read) : null;
+        if (earlier == null || earlier.fetch.destination() != read.fetch.destination()) {
+            return false;
+        }
+        Pieces pieces = piecesBySequence.computeIfAbsent(earlier.sequence, sequence -> new Pieces());
+        pieces.running = Math.max(1, pieces.running) + 1;
+        assign(read, earlier.sequence, nowNanos);
+        return true;
     }
 
     /** Spark cuts a task's blocks into requests by size, often in the middle of one map's range. */

@@ -125,12 +125,7 @@ class PredictionTest {
 
     @Test
     void anAbandonedFetchIsPredictedAgainOnlyWhereReducersComeBack() {
-        MapOutput hadoops = new ListedOutput(Shuffle.of("job", 1), 0, 0, 10, partition -> 30 * MB) {
-            @Override
-            public boolean isAskedAgainIfAbandoned() {
-                return true;
-            }
-        };
+        MapOutput hadoops = hadoopsOutput();
         host.scheduler.ended(host.request(output, 5), false, 0);
         host.scheduler.ended(host.request(hadoops, 5), false, 0);
         host.run(1);
@@ -140,6 +135,33 @@ class PredictionTest {
         host.run(1);
         assertThat(sizes()).hasSize(3);
         assertThat(host.scheduler.counts().predictedBytes()).isEqualTo(30 * MB);
+    }
+
+    @Test
+    void aReducerThatComesBackBeforeItWasSeenToLeaveKeepsItsTransfer() {
+        MapOutput hadoops = hadoopsOutput();
+        host.diskRate = streams -> 0;
+        Fetch deserted = host.request(hadoops, 5);
+        host.run(1);
+        Fetch again = host.request(hadoops, 5);
+        host.scheduler.ended(deserted, false, host.nowNanos);
+        host.run(1);
+        assertThat(sizes()).containsExactly(30 * MB);
+        assertThat(host.scheduler.counts().predictedBytes()).isEqualTo(30 * MB);
+        assertThat(host.endings).isEmpty();
+
+        host.scheduler.ended(again, true, host.nowNanos);
+        host.run(1);
+        assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 0));
+    }
+
+    private static MapOutput hadoopsOutput() {
+        return new ListedOutput(Shuffle.of("job", 1), 0, 0, 10, partition -> 30 * MB) {
+            @Override
+            public boolean isAskedAgainIfAbandoned() {
+                return true;
+            }
+        };
     }
 
     @Test
