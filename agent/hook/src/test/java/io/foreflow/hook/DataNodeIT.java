@@ -87,6 +87,19 @@ class DataNodeIT extends OnHost {
         assertThat(read.get()).isEqualTo("right");
     }
 
+    @Test
+    void aShortReadIsLeftAloneUnlessItIsOfAFooter() throws Exception {
+        host.startHdfs("write", "range:100000:165536", "range:" + (FILE_BYTES - 8) + ":" + FILE_BYTES);
+        MockAgent agent = host.agent();
+        agent.holding(false);
+        evict(write(agent));
+
+        assertThat(List.of(step().get(), step().get())).containsOnly("right");
+
+        assertThat(BlockCall.decode(agent.awaitHeard("opened", 1).get(0).call()).start)
+                .isEqualTo(FILE_BYTES - 8);
+    }
+
     private BlockCall write(MockAgent agent) throws Exception {
         assertThat(step().get()).isEqualTo("right");
         return BlockCall.decode(agent.awaitHeard("accepted", 1).get(0).call());

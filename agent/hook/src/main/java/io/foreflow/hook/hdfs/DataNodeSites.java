@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a patched DataNode calls. One thread serves a read from its beginning to its end. No exception leaves this class. */
 public final class DataNodeSites {
+    /** A shorter read, such as HBase's, has nothing to gain unless it is a footer's. Even a look at its pages costs it a tenth. */
+    private static final long LOOK_UP_BYTES = 128 << 10;
+
     private static final ThreadLocal<@Nullable BlockRead> READ = new ThreadLocal<>();
 
     private static volatile @Nullable Book book;
@@ -23,7 +26,8 @@ public final class DataNodeSites {
         readEnds();
         try {
             Book known = requireNonNull(book);
-            if (known.hasAgent() && offset >= 0) {
+            boolean isLookUp = length < LOOK_UP_BYTES && offset + length < Replica.claimedBytes(dataNode, block);
+            if (known.hasAgent() && offset >= 0 && !isLookUp) {
                 BlockRead read = new BlockRead(known, Replica.of(dataNode, block), client, offset, length);
                 READ.set(read);
                 read.reach(offset);

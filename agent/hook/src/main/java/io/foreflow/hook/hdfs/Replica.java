@@ -14,6 +14,7 @@ final class Replica {
     /** The hook is not linked against Hadoop, whose classes may be in any loader. */
     private static final class Methods {
         final Method dataset;
+        final Method length;
         final Method paths;
         final Method blockPath;
         final Method checksumPath;
@@ -23,6 +24,7 @@ final class Replica {
             ClassLoader hadoop = dataNode.getClassLoader();
             dataset = dataNode.getMethod("getFSDataset");
             Class<?> block = hadoop.loadClass("org.apache.hadoop.hdfs.protocol.ExtendedBlock");
+            length = block.getMethod("getNumBytes");
             paths = dataset.getReturnType().getMethod("getBlockLocalPathInfo", block);
             blockPath = paths.getReturnType().getMethod("getBlockPath");
             checksumPath = paths.getReturnType().getMethod("getMetaPath");
@@ -58,6 +60,11 @@ final class Replica {
     static Replica of(Object dataNode, Object block) throws IOException, ReflectiveOperationException {
         Methods methods = METHODS.get(dataNode.getClass());
         return new Replica(methods, methods.paths.invoke(methods.dataset.invoke(dataNode), block));
+    }
+
+    /** How long the client takes the block to be. Unlike {@link #of}, this takes no lock and makes no system call. */
+    static long claimedBytes(Object dataNode, Object block) throws ReflectiveOperationException {
+        return (Long) METHODS.get(dataNode.getClass()).length.invoke(block);
     }
 
     /** Linux tells this only to a file's owner, so the agent cannot ask. No page is touched. */

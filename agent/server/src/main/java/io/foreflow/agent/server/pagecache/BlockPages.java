@@ -25,8 +25,8 @@ public final class BlockPages implements BlockDisk {
     /** Even starting a read waits while the device's queue is full, so short reads do not share one thread. */
     private static final int SHORT_THREADS = 8;
 
-    /** Reading this much more of the checksums is quicker than a second seek. */
-    private static final long CHECKSUMS_WHOLE_BYTES = 512 << 10;
+    /** Checksums are read in steps of this, which cover 32 MB and take a third of a seek's time. */
+    private static final int CHECKSUM_WINDOW_BYTES = 256 << 10;
 
     /** The kernel spares pages that a socket still holds. */
     private static final long DROP_DELAY_MILLIS = 100;
@@ -116,18 +116,14 @@ public final class BlockPages implements BlockDisk {
     private long startReading(BlockFiles files, long start, long end) {
         return with(files.data(), files.uid(), data -> {
             with(files.checksums(), files.uid(), checksums -> {
-                long size = checksums.sizeBytes();
-                if (size <= CHECKSUMS_WHOLE_BYTES) {
-                    return Kernel.startReading(checksums, 0, size, device.pieceBytes());
-                }
                 // A header of a few bytes comes first, and then a checksum for each equal piece of the block.
-                double scale = (double) size / (double) Math.max(end, data.sizeBytes());
-                return Kernel.startReading(checksums, 0, 1, device.pieceBytes())
-                        + Kernel.startReading(
-                                checksums,
-                                (long) (scale * (double) start),
-                                (long) (scale * (double) end) + Kernel.PAGE_BYTES,
-                                device.pieceBytes());
+                double windowsPerByte = (double) checksums.sizeBytes()
+                        / CHECKSUM_WINDOW_BYTES
+                        / (double) Math.max(end, data.sizeBytes());
+                long from = CHECKSUM_WINDOW_BYTES * (long) (windowsPerByte * (double) start);
+                long to = CHECKSUM_WINDOW_BYTES * (long) (windowsPerByte * (double) end + 1);
+                return (from > 0 ? Kernel.startReading(checksums, 0, 1, device.pieceBytes()) : 0)
+                        + Kernel.startReading(checksums, from, to, device.pieceBytes());
             });
             return Kernel.startReading(data, start, end, device.pieceBytes());
         });

@@ -46,7 +46,7 @@ class BlockPagesTest {
         assertThat(DiskFiles.loadedBytes(data, 4 * MIB, 8 * MIB)).isEqualTo(4 * MIB);
         assertThat(DiskFiles.loadedBytes(data, 0, 16 * MIB)).isEqualTo(4 * MIB);
         assertThat(DiskFiles.loadedBytes(checksums, MIB / 4, MIB / 2)).isEqualTo(MIB / 4);
-        assertThat(DiskFiles.loadedBytes(checksums, 0, MIB)).isEqualTo(MIB / 4 + 2 * Kernel.PAGE_BYTES);
+        assertThat(DiskFiles.loadedBytes(checksums, 0, MIB)).isEqualTo(MIB / 2 + Kernel.PAGE_BYTES);
 
         await().atMost(PATIENCE).until(() -> {
             pages.drop(files, 4 * MIB, 8 * MIB);
