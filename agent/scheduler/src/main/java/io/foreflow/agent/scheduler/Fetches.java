@@ -91,6 +91,11 @@ final class Fetches {
     /** The server has begun a fetch that was not released. */
     void started(Read read, long nowNanos) {
         if (read.isHeld()) {
+            if (read.isOlderThanOverdue(nowNanos)
+                    && readAhead.isLong(read)
+                    && stateOf(read) == BlockCache.State.ABSENT) {
+                longReads.adopt(read, nowNanos);
+            }
             letGo(read, nowNanos);
         }
     }

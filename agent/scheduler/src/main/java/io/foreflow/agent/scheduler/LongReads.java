@@ -23,6 +23,8 @@ final class LongReads {
     /** One window takes at most this part of what is left, so that many slow readers leave room for another. */
     private static final int ROOM_DIVISOR = 4;
 
+    private static final int ADOPTED_DIVISOR = 128;
+
     /** With less memory its runs would lose more to seeks than a stream of the server's does. */
     private static final int WINDOW_MIN_SEEKS = 24;
 
@@ -34,13 +36,20 @@ final class LongReads {
 
     /** The part of one long block that is read ahead of its reader. */
     static final class Window {
+        /** Otherwise its fetch has gone already, and it does not grow. */
+        private final boolean hadTurn;
+
         private long sizeBytes;
         private long queuedBytes;
         private int runsInFlight;
         private boolean hasFirstRun;
 
+        private Window(boolean hadTurn) {
+            this.hadTurn = hadTurn;
+        }
+
         BlockCache.State state() {
-            return hasFirstRun ? BlockCache.State.LOADED : BlockCache.State.LOADING;
+            return hasFirstRun || !hadTurn ? BlockCache.State.LOADED : BlockCache.State.LOADING;
         }
     }
 
@@ -76,16 +85,30 @@ final class LongReads {
         if (roomBytes < leastBytes) {
             return false;
         }
-        Window window = new Window();
+        open(
+                read,
+                new Window(true),
+                Math.max(leastBytes, Math.min(wantedBytes(read), roomBytes / ROOM_DIVISOR)),
+                nowNanos);
+        return true;
+    }
+
+    /** The last limit on holds has let the fetch go. Dozens tend to follow, whose own streams would collapse the disk. */
+    void adopt(Read read, long nowNanos) {
+        long bytes =
+                Math.max(RUNS_IN_WINDOW * seekBytes, Math.min(wantedBytes(read), cache.freeBytes() / ADOPTED_DIVISOR));
+        if (bytes <= cache.freeBytes()) {
+            open(read, new Window(false), bytes, nowNanos);
+        }
+    }
+
+    private void open(Read read, Window window, long windowBytes, long nowNanos) {
         read.window = window;
         cache.leaveAlone(read.output, read.firstPartition, read.endPartition);
-        resize(
-                window,
-                Math.min(read.sizeBytes, Math.max(leastBytes, Math.min(wantedBytes(read), roomBytes / ROOM_DIVISOR))));
+        resize(window, Math.min(read.sizeBytes, windowBytes));
         gates.of(read.output.disk).unfinishedLongReads++;
         queue(read, window, Math.min(runBytes(read, window), FIRST_RUN_SEEKS * seekBytes), nowNanos);
         readOn(read, nowNanos);
-        return true;
     }
 
     /** Queues the runs that the fetch's window has room for, if it has one. */
@@ -97,7 +120,7 @@ final class LongReads {
         while (window.queuedBytes < read.sizeBytes && window.runsInFlight < 2) {
             long aheadBytes = Math.max(0, window.queuedBytes - read.sentBytes);
             long grownBytes = Math.min(wantedBytes(read), (window.sizeBytes + roomBytes(SHARE_MAX)) / ROOM_DIVISOR);
-            resize(window, Math.max(window.sizeBytes, grownBytes));
+            resize(window, Math.max(window.sizeBytes, window.hadTurn ? grownBytes : 0));
             long runBytes = runBytes(read, window);
             if (Math.min(read.remainingBytes(), aheadBytes + runBytes) > window.sizeBytes) {
                 break;

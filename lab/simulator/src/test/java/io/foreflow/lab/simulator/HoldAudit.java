@@ -1,6 +1,5 @@
 package io.foreflow.lab.simulator;
 
-import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.simulator.fetch.BlockFetch;
 import io.foreflow.lab.simulator.fetch.Connection;
@@ -25,8 +24,6 @@ final class HoldAudit implements FetchWatcher {
 
     /** So many streams are safe to try on a disk whose knee is not known. */
     private static final int USUAL_KNEE = 4;
-
-    private static final double LONG_BLOCK_SECONDS = 5;
 
     private record Resource(String kind, int number) {}
 
@@ -83,7 +80,7 @@ final class HoldAudit implements FetchWatcher {
                 hold.blockedSeconds += waitsForConnection(fetch) || isFullOfStarvedStreams(fetch) ? 1 : 0);
     }
 
-    /** The server sends one block at a time, and a stream's in order, so a wait for the network, another disk or one long block is not its own disk's doing. */
+    /** The server sends one block at a time, and a stream's in order, so a wait for the network or another disk is not its own disk's doing. */
     private boolean waitsForConnection(BlockFetch fetch) {
         Connection connection = fetch.socket();
         BlockFetch firstOfStream = connection.fetches().stream()
@@ -98,8 +95,6 @@ final class HoldAudit implements FetchWatcher {
         BlockFetch sent = connection.beingSent();
         Flow flow = sent.flow();
         return (flow != null && flow.isHeldBack())
-                || (double) sent.sizeBytes() > cluster.disk().bytesPerSecond(1) * LONG_BLOCK_SECONDS
-                || sent.wasReadAhead()
                 || sent.output().disk() != fetch.output().disk();
     }
 
@@ -127,11 +122,6 @@ final class HoldAudit implements FetchWatcher {
                     fetch.output().host(),
                     seconds,
                     (double) hold.arrivedNanos / 1e9));
-            return;
-        }
-        if (nowNanos - hold.arrivedNanos >= HoldLimit.nanosFor(fetch)) {
-            // The last limit has forced it on to the overloaded disk, which therefore cannot serve its queue yet.
-            workOf(diskOf(fetch)).overMinuteNanos = nowNanos;
         }
     }
 

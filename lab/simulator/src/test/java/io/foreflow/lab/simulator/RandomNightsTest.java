@@ -79,6 +79,11 @@ class RandomNightsTest {
         check(seed, 1, Policy.FOREFLOW);
     }
 
+    @Test
+    void soDoesOneInWhichTheLastLimitCollapsesADisk() {
+        check(10_498, 1, Policy.FOREFLOW);
+    }
+
     /** A baseline that hung would flatter the product. */
     @Test
     void soDoTheBaselinesNights() {
