@@ -97,5 +97,5 @@ The code is in [experiments](../experiments/each-byte-once/README.md).
 | Working ahead with half of the memory | 158, 156, 156. Not taken, since that model evicts loaded pages like any others, and knows nothing of dropped tables |
 | Exact ranges from `MapOutputTrackerWorker`'s log | Not built. In three traced hosts of four, inferred ranges already placed over 94% of what local tasks read, and 88% in the other |
 
-The chain of policies was not replaced. On those nights 85 to 90% of the loads, and 99% of their bytes, came from one rule: lengthen the run of the file that is furthest behind. The others serve hosts whose running reducers
+The chain of policies was not replaced. On those nights about 90% of the loads, and 99% of their bytes, came from one rule: lengthen the run of the file that is furthest behind. The others serve hosts whose running reducers
 do not fit in memory, which only the simulator shows.
