@@ -27,11 +27,6 @@ public interface MapOutput {
         return true;
     }
 
-    /** Whether its fetches are encrypted, so that only logs tell of its reducers. */
-    default boolean isFetchedUnseen() {
-        return false;
-    }
-
     /** Whether a second or more passes between the first sign of a reducer and its first fetch. */
     default boolean hasSlowStartingReducers() {
         return false;

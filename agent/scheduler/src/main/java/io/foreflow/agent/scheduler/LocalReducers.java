@@ -18,16 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class LocalReducers implements ReadPolicy {
     /** A join's reducer may come to its second shuffle only after this long. */
     private static final long LINGER_NANOS = 8_000_000_000L;
-    /** Long blocks, and those of tasks whose ends go unheard, would fill the memory in that time. */
-    private static final long SHORT_LINGER_NANOS = 500_000_000;
     /** Long blocks are read while less than this part of the memory is held. */
     private static final double MEMORY_SHARE = 0.6;
 
     /** For each disk. The tasks read any further ones themselves. */
     private static final int LONG_BLOCKS_MAX = 4096;
 
-    /** @param isHere whether it reads the files itself, and does not fetch them over an encrypted connection */
-    private record Task(LocalShuffle shuffle, int first, int end, boolean isHere) {
+    private record Task(LocalShuffle shuffle, int first, int end) {
         Chore overOutputs(ObjLongConsumer<LocalOutput> visitor) {
             return Chore.over(shuffle.outputs, (output, nowNanos) -> {
                 if (end <= output.file.partitions()) {
@@ -54,8 +51,8 @@ final class LocalReducers implements ReadPolicy {
         this.gangs = gangs;
     }
 
-    void started(LocalShuffle shuffle, int first, int end, boolean isHere, long nowNanos) {
-        Task task = new Task(shuffle, first, end, isHere);
+    void started(LocalShuffle shuffle, int first, int end, long nowNanos) {
+        Task task = new Task(shuffle, first, end);
         if (isRunning(task)) {
             return;
         }
@@ -76,12 +73,12 @@ final class LocalReducers implements ReadPolicy {
 
     /** The task asks for its blocks after all. */
     void fetches(LocalShuffle shuffle, Block block) {
-        remove(new Task(shuffle, block.firstPartition(), block.endPartition(), true));
+        remove(new Task(shuffle, block.firstPartition(), block.endPartition()));
     }
 
     /** Any task on this host may have read some blocks itself, even if it has fetched others. */
     void ended(LocalShuffle shuffle, int first, int end) {
-        Task task = new Task(shuffle, first, end, true);
+        Task task = new Task(shuffle, first, end);
         remove(task);
         cache.chores.add(
                 Kind.END_TASK, shuffle, task, task.overOutputs((output, nowNanos) -> cache.served(output, first, end)));
@@ -134,12 +131,6 @@ final class LocalReducers implements ReadPolicy {
         if (!isRunning(task)) {
             return nowNanos -> false;
         }
-        boolean endsUnheard = shuffle.outputs.first().file.isFetchedUnseen();
-        if (!task.isHere && !endsUnheard) {
-            // A job that logs in looks encrypted until its first request has been read.
-            return Chore.once(nowNanos -> remove(task));
-        }
-        long lingerNanos = endsUnheard ? SHORT_LINGER_NANOS : LINGER_NANOS;
         boolean isLong = !gangs.isInGang(shuffle, task.first);
         Chore look = task.overOutputs((output, nowNanos) -> {
             if (cache.isLoadingAny(output, task.first, task.end)) {
@@ -147,7 +138,7 @@ final class LocalReducers implements ReadPolicy {
             }
         });
         Chore judge = Chore.once(nowNanos -> {
-            if (nowNanos - tasks.getLong(task) > lingerNanos) {
+            if (nowNanos - tasks.getLong(task) > LINGER_NANOS) {
                 remove(task);
             }
         });
@@ -166,16 +157,11 @@ final class LocalReducers implements ReadPolicy {
         return tasks != null && tasks.containsKey(task);
     }
 
-    /** Returns whether it was running. */
-    private boolean remove(Task task) {
-        boolean wasRunning = isRunning(task);
-        if (wasRunning) {
-            waitedNanos.computeIfPresent(task.shuffle, (shuffle, tasks) -> {
-                tasks.removeLong(task);
-                return tasks.isEmpty() ? null : tasks;
-            });
-        }
-        return wasRunning;
+    private void remove(Task task) {
+        waitedNanos.computeIfPresent(task.shuffle, (shuffle, tasks) -> {
+            tasks.removeLong(task);
+            return tasks.isEmpty() ? null : tasks;
+        });
     }
 
     boolean isIdle() {

@@ -134,8 +134,8 @@ final class ReadAhead {
         if (enabled && ours && !hasTooManyBlocks(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
             see(shuffle, first, end, nowNanos);
             // No request will show when such a reducer has had its blocks.
-            if (readsFilesItself || shuffle.outputs.first().file.isFetchedUnseen()) {
-                localReducers.started(shuffle, first, end, readsFilesItself, nowNanos);
+            if (readsFilesItself) {
+                localReducers.started(shuffle, first, end, nowNanos);
             }
         }
     }

@@ -18,7 +18,7 @@ class BoundedWorkTest {
     @ParameterizedTest(name = "seed {0}: {1} outputs of {2} blocks of {3} bytes, {4} reducers, {5}")
     @CsvSource({
         "1, 20000, 3000, 20000, 10000, PLAIN",
-        "2, 20000, 3000, 2000, 4000, ENCRYPTED",
+        "2, 20000, 3000, 2000, 4000, LOCAL",
         "3, 20000, 200000, 1000000, 10000, ADAPTIVE",
         "4, 300, 200000, 500, 10000, PLAIN",
         "5, 300, 200000, 0.3, 10000, ADAPTIVE",

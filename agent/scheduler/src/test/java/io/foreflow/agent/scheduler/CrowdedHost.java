@@ -60,11 +60,6 @@ final class CrowdedHost extends CacheHost {
         }
 
         @Override
-        public boolean isFetchedUnseen() {
-            return trait == Trait.ENCRYPTED;
-        }
-
-        @Override
         public boolean isFetchedByOwnHost() {
             return trait == Trait.HADOOP;
         }
@@ -73,7 +68,8 @@ final class CrowdedHost extends CacheHost {
     enum Trait {
         PLAIN,
         ADAPTIVE,
-        ENCRYPTED,
+        /** Every reducer runs on this host, and reads the files itself. */
+        LOCAL,
         HADOOP
     }
 

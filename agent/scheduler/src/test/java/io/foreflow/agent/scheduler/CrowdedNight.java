@@ -75,10 +75,10 @@ public final class CrowdedNight implements Supplier<Map<String, Long>> {
             int first = strays ? random.nextInt(partitions) : front % partitions;
             int end = Math.min(partitions, first + width);
             front += strays ? 0 : end - first + (random.nextInt(10) == 0 ? 1 : 0);
-            if (random.nextInt(20) == 0) {
+            if (random.nextInt(20) == 0 || trait == Trait.LOCAL) {
                 host.call("reducerSeen", () -> host.scheduler.reducerSeen(shuffle, first, end, host.nowNanos));
                 return;
-            } else if (trait == Trait.ENCRYPTED || random.nextBoolean()) {
+            } else if (random.nextBoolean()) {
                 host.advise(
                         "advised of a reducer",
                         Advice.newBuilder().addReducers(reducer(first, end).setDelayMillis(random.nextInt(100))));
@@ -87,7 +87,7 @@ public final class CrowdedNight implements Supplier<Map<String, Long>> {
                 connections.add(new Connection());
             }
             Connection connection = pick(connections);
-            List<Block> blocks = blocksOf(this, first, end, trait == Trait.ENCRYPTED ? 0 : 3);
+            List<Block> blocks = blocksOf(this, first, end, 3);
             if (trait == Trait.HADOOP) {
                 host.askTogether(blocks);
             } else {

@@ -10,7 +10,6 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Reducer;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -217,24 +216,6 @@ class ReadAheadTest {
         host.idle(10);
 
         assertThat(host.scheduler.cachedBytes()).isEqualTo(21 * MB);
-    }
-
-    @Test
-    void aJobThatOnlyLookedEncryptedKeepsTheBlocksOfItsFirstReducers() {
-        AtomicBoolean unseen = new AtomicBoolean(true);
-        MapOutput output = host.write(new ListedOutput(Shuffle.of("job", 0), 0, 0, 8, partition -> MB) {
-            @Override
-            public boolean isFetchedUnseen() {
-                return unseen.get();
-            }
-        });
-        host.launch(output, 0, 8);
-        unseen.set(false);
-        host.finishLoads();
-
-        host.idle(3);
-
-        assertThat(host.scheduler.cachedBytes()).isEqualTo(8 * MB);
     }
 
     @Test
