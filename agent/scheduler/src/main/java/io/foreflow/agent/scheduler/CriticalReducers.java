@@ -60,7 +60,9 @@ final class CriticalReducers implements ReadPolicy {
         for (Iterator<Wanted> each = wanted.of(disk).iterator(); each.hasNext(); ) {
             Wanted next = each.next();
             Block block = next.block;
-            if (next.output.awaitedAt(block.firstPartition()) == Read.UNANNOUNCED
+            // A deleted file's predictions are cancelled only by a chore.
+            if (next.output.removed
+                    || next.output.awaitedAt(block.firstPartition()) == Read.UNANNOUNCED
                     || cache.holdsAny(next.output, block.firstPartition(), block.endPartition())) {
                 each.remove();
                 count--;
