@@ -42,7 +42,7 @@ class LargeStormIT {
     }
 
     @Test
-    @ExpectedToFail(value = "the leader tells each holder of each reducer", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "the load generator stalls during storms", withExceptions = AssertionError.class)
     void aBusyNightsReducersArePlacedWithinFiftyMilliseconds() throws IOException {
         JsonNode report = storm("--reducers-per-s=480 --repeat=10");
 

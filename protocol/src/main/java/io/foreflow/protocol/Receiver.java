@@ -227,7 +227,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         }
     }
 
-    /** Call just before sending what the leader must answer anyway. Its answer then renews the lease as well. */
+    /** Call just before sending a report, so that the next nonce shares its packet. */
     final void renewEarly(long nowNanos) {
         Session current = session;
         if (current != null && renewals.takeEarly(nowNanos)) {

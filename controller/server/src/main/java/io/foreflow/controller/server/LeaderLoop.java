@@ -157,7 +157,7 @@ final class LeaderLoop {
 
     /**
      * An agent's join goes through the log even if it changes nothing. Once it is applied, so is every report of the
-     * agent's earlier sessions, and the book that is replayed for it is whole.
+     * agent's earlier sessions, and the book that it resumes with is whole.
      */
     private void join(PeerEvent.Joined joined, long nowNanos) {
         Session session = joined.session();
