@@ -3,7 +3,7 @@
 ## The problem
 
 On [the warehouse night](warehouse-night.md) the controller added nothing, and the disks idled 15% of the time. The aim was 10% from two nights of history, and some gain without.
-**On this night a model finds only 2%, and none without history.** No full-size run has checked that yet.
+**On this night a model finds only 2%, and none without history.** The simulator finds none at all, and no full-size run has checked either.
 
 ## The critical path
 
@@ -35,18 +35,22 @@ Mean makespans in seconds, with the tiny jobs always first:
 One application cannot fill six disks, so any order that leaves one running alone loses. Equal shares already keep three running for most of the night. A search of 64 fixed weightings gained 1 to 2%.
 Without the job `attribution`, `ads` is lighter and the chain matters: the longest chain first then gains 7% when strict and 9% when half of the disks go by no order, and 2% and 8% on the faster disks.
 
+The simulator's `sim-warehouse` orders only shuffles, and lists each job as an application. Over six seeds it takes 144.4 s with agents alone, 143.7 s with a controller, and 144.3 s with two nights of history.
+
 ## What was built
 
-The plan names the large applications that history says can wait, and is silent about all others. It is meant as a lesser share of a disk, and not as a strict order. Without history it names none.
+**A rank for each application was built, and taken out again.** The plan named the large applications that history says can wait, so that disks could give their scans a lesser share. But a DataNode knows a reader only by its HDFS client's name,
+which for Spark does not tell the application. So nothing could use the ranks, and they are [a patch](../experiments/order-of-applications). They are worth about 8% on a night with a real chain, by the model, once a scan can be traced to its application.
+For a local reader, the socket's owner would tell.
 
 **History misread real applications.** A job's steps were its shuffles in order of first sight, each ending before the next. `ads` runs several jobs at once, and one shuffle that is seen at 12 s is fetched from 92 to 144 s.
 So from the 12th second the application seemed to have about 13 s left, and would have gone last: the table's second row. Steps now go by their first fetches, and each ends when the next begins.
 
 **A small real night found two more faults** (two workers, a sixteenth of the data, one night of history). Shuffles that were only read locally counted as steps that never came, so the analysts' session always had 85 s or more left.
-And tonight counted as unlike history for the first 8 of its 23 s. I put that down to another shuffle having come first, which now counts as usual. The run did show that `marts` is learnt to wait for `sales`, and that rows for `ads` and `clicks` reach the
+And tonight counted as unlike history for the first 8 of its 23 s. I put that down to another shuffle having come first, which now counts as usual. In a later run, on history that the mended code had recorded, neither showed. The first run did show that rows for applications reach the
 agents. Its times mean nothing, since everything was cached and the machine was overloaded.
 
-**A dependency that never decided a start is invisible.** `marts` also waits for `sales`, which ends early, and so seems to have 90 s to spare where it has 40. An application's slack therefore allows for every job that usually starts after its end.
+**A dependency that never decided a start is invisible.** `marts` also waits for `sales`, which ends early, and so seems to have 90 s to spare where it has 40. An application's slack in the patch therefore allows for every job that usually starts after its end.
 I tried the same caution for shuffles' ranks, on six simulated nights (300 to 305 of `experiments/foresight`, two nights of history):
 
 | Means, in seconds | Makespan | Mean job |

@@ -20,11 +20,6 @@ public record Shuffle(long key, String name) {
         return id.startsWith("job_") ? "application_" + id.substring("job_".length()) : id;
     }
 
-    /** Names a whole application in a plan, among the keys of shuffles. */
-    public static long keyOfApplication(String application) {
-        return of(listedId(application), -1).key();
-    }
-
     public static Shuffle of(String application, int number) {
         String name = Names.printable(application) + "/" + number;
         return new Shuffle(

@@ -1,6 +1,5 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.model.Steering.Basis;
 import io.foreflow.common.model.Topology;
@@ -69,17 +68,10 @@ final class Guide {
     /** What a fetch of this reducer's would have. */
     long rankOf(LocalShuffle shuffle, int firstPartition) {
         StandingPlan plan = planInForce();
-        return plan == null ? ownRankOf(shuffle) : rankIn(plan, shuffle.id.key(), firstPartition);
-    }
-
-    /** See {@link HostScheduler#rankOfApplication}. */
-    long rankOfApplication(String application) {
-        StandingPlan plan = planInForce();
-        return plan == null ? 0 : rankIn(plan, Shuffle.keyOfApplication(application), -1);
-    }
-
-    private static long rankIn(StandingPlan plan, long key, int firstPartition) {
-        long row = StandingPlans.rowOf(plan, key, firstPartition);
+        if (plan == null) {
+            return ownRankOf(shuffle);
+        }
+        long row = StandingPlans.rowOf(plan, shuffle.id.key(), firstPartition);
         return row == StandingPlans.ABSENT ? 0 : StandingPlans.rankOf(row);
     }
 

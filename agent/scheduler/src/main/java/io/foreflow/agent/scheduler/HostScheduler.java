@@ -115,15 +115,6 @@ public interface HostScheduler extends Observer, Guidance {
      */
     long advance(long nowNanos);
 
-    /**
-     * The controller's place for an application's other reads. The bits from {@link
-     * io.foreflow.common.plan.StandingPlans#TIER_SHIFT} up are its tier. Those below are 0, unless earlier nights show that
-     * it is large and can wait.
-     */
-    default long rankOfApplication(String application) {
-        return 0;
-    }
-
     /** Hosts have been added or retired. Those that it knew keep their numbers and racks. */
     void topologyChanged(Topology topology);
 

@@ -303,11 +303,6 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
-    public long rankOfApplication(String application) {
-        return guide.rankOfApplication(application);
-    }
-
-    @Override
     public void topologyChanged(Topology topology) {
         hosts = topology.hosts().size();
         guide.topologyChanged(topology);

@@ -105,11 +105,6 @@ public final class GuardedScheduler implements HostScheduler {
     }
 
     @Override
-    public long rankOfApplication(String application) {
-        return hasFailed ? 0 : scheduler.rankOfApplication(application);
-    }
-
-    @Override
     public void restored(long nowNanos) {
         tell(() -> scheduler.restored(nowNanos));
     }

@@ -214,12 +214,12 @@ public final class ClusterPlanner implements Planner {
         if (settings.order()) {
             List<ShuffleState> active = pulsed(shuffles.active(nowNanos));
             Backlog backlog = new Backlog(layout, routing.links(), disks);
-            Map<String, Double> spareSeconds = urgency.weigh(active, backlog);
+            urgency.weigh(active, backlog);
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);
             Shuffles.stage(active, output::publish);
             RunOrder.update(active, disks);
             backlogSeconds = backlog.longestSeconds();
-            PlanWriter.addOrder(plan, active, spareSeconds);
+            PlanWriter.addOrder(plan, active);
         }
         pulse.run();
         StandingPlan next = plan.build();

@@ -6,7 +6,6 @@ import static io.foreflow.controller.planner.TestCluster.TONIGHT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.controller.planner.jobs.JobRule;
@@ -16,9 +15,7 @@ import io.foreflow.wire.JobRun;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.RunLogChange;
-import io.foreflow.wire.ShuffleStep;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -321,41 +318,6 @@ class OrderTest {
 
         cluster.run(55);
         assertThat(rank(1, 0)).isLessThan(rank(2, 0));
-    }
-
-    @Test
-    void onlyALargeApplicationThatNoJobMayBeWaitingForIsToldThatItCanWait() {
-        learnThatALongJobWaitsForJob1();
-        long lastNight = TONIGHT_MILLIS - DAY_MILLIS;
-        RunLogChange.Builder others = RunLogChange.newBuilder();
-        for (String name : List.of("spare", "small", "early")) {
-            others.addRuns(run(name, lastNight)
-                            .setEndMillis(lastNight + (name.equals("early") ? 50_000 : 200_000))
-                            .addShuffles(ShuffleStep.newBuilder().setBytes(name.equals("small") ? MB : 90_000 * MB)))
-                    .addRuns(run(name, TONIGHT_MILLIS).setId(name));
-        }
-        cluster.runs.apply(others.build());
-        cluster.run(1);
-
-        assertThat(Stream.of("job1", "spare", "small", "early", "unknown")
-                        .filter(id -> rowOf(id) != StandingPlans.ABSENT))
-                .containsExactly("spare");
-        assertThat(StandingPlans.rankOf(rowOf("spare"))).isStrictlyBetween(0L, 1L << StandingPlans.TIER_SHIFT);
-    }
-
-    @Test
-    void anApplicationHasTheTierOfItsShuffles() {
-        cluster.demand(0, 1, 9000 * MB);
-        cluster.demand(1, 2, 100 * MB);
-        cluster.jobRules = List.of(rule("{match: 'job1', priority: 5}"));
-        cluster.run(1);
-
-        assertThat(rowOf("job1")).isEqualTo(StandingPlans.ABSENT);
-        assertThat(StandingPlans.rankOf(rowOf("job2"))).isEqualTo(1L << StandingPlans.TIER_SHIFT);
-    }
-
-    private long rowOf(String application) {
-        return StandingPlans.rowOf(cluster.plan, Shuffle.keyOfApplication(application), -1);
     }
 
     private void learnThatALongJobWaitsForJob1() {

@@ -15,8 +15,6 @@ public final class ShuffleState {
     public String name = "";
     /** The name without the shuffle's number. */
     public String job = "";
-    /** See {@link io.foreflow.common.model.Shuffle#keyOfApplication}. */
-    public long jobKey;
     /** When its job's first output was seen. */
     public long jobStartNanos;
 

@@ -1,6 +1,5 @@
 package io.foreflow.controller.planner.demand;
 
-import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.Reducer;
@@ -160,7 +159,6 @@ public final class Shuffles {
                 .startNanos();
         shuffle.name = name;
         shuffle.job = job;
-        shuffle.jobKey = Shuffle.keyOfApplication(job);
     }
 
     private void unname(ShuffleState shuffle) {

@@ -109,7 +109,6 @@ public final class Foresight {
                 active.stream()
                         .map(shuffle -> prospectOf(shuffle, tonight, nowMillis))
                         .toList(),
-                tonight.running,
                 tonight.resemblesRoutine(),
                 tonight.chainSeconds,
                 tonight.comingBytes);

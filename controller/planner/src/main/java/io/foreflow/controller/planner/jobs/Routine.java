@@ -49,9 +49,6 @@ final class Routine {
     /** Each after its predecessors. */
     final List<RecurringJob> jobs;
 
-    /** By their usual starts. */
-    final List<RecurringJob> latestFirst;
-
     final double lagSeconds;
     final int nightCount;
     /** From the first start to the last end. */
@@ -126,9 +123,6 @@ final class Routine {
             job.predecessors.removeIf(before -> isOtherRun(before, job));
         }
         jobs = inOrder(all);
-        latestFirst = all.stream()
-                .sorted(Comparator.comparingDouble(job -> -job.startSeconds))
-                .toList();
         jobs.forEach(dependencies::timeStart);
         jobs.forEach(this::boundStart);
     }

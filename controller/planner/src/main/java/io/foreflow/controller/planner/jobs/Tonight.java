@@ -4,7 +4,6 @@ import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
 import java.time.Duration;
 import java.time.LocalTime;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -104,9 +103,6 @@ final class Tonight {
     /** Of the shuffles that have not been seen yet. */
     long comingBytes;
 
-    /** The jobs that are running, and that earlier nights describe. */
-    final List<Outlook.Application> running = new ArrayList<>();
-
     final Routine routine;
     final long nowMillis;
     private final Nights nights;
@@ -156,7 +152,6 @@ final class Tonight {
         for (int i = parts.size() - 1; i >= 0; i--) {
             addUpChain(parts.get(i));
         }
-        listRunning();
         resemblesRoutine = !parts.isEmpty() && isFaithful(Math.max(0, unknown.size() - routine.oneOffCount));
     }
 
@@ -329,27 +324,6 @@ final class Tonight {
         if (part.state != State.ENDED) {
             double waitSeconds = part.isToCome() ? Math.max(0, releaseSeconds(part)) : 0;
             chainSeconds = Math.max(chainSeconds, waitSeconds + part.needSeconds + part.chainSeconds);
-        }
-    }
-
-    /**
-     * A dependency that has never decided a start cannot be seen, and would show itself if the job were put off. So any job
-     * that usually starts after another's end may be waiting for it.
-     */
-    private void listRunning() {
-        double laterSeconds = 0;
-        int next = 0;
-        for (Part part : parts.stream()
-                .filter(each -> each.state == State.RUNNING)
-                .sorted(Comparator.comparingDouble(each -> -each.job.freesSeconds))
-                .toList()) {
-            for (; next < parts.size() && routine.latestFirst.get(next).startSeconds >= part.job.freesSeconds; next++) {
-                Part later = parts.get(routine.latestFirst.get(next).index);
-                laterSeconds = Math.max(laterSeconds, later.isToCome() ? later.needSeconds + later.chainSeconds : 0);
-            }
-            double afterSeconds = Math.max(part.chainSeconds, laterSeconds);
-            running.add(new Outlook.Application(
-                    part.sample().getId(), part.job.bytesAfter(0), part.needSeconds + afterSeconds));
         }
     }
 

@@ -70,7 +70,7 @@ record Ranks(int[] classLimits) {
                 StandingPlans.tieBreakOf(reducer.shuffle.key, reducer.partition));
     }
 
-    static int stepOf(double slackSeconds) {
+    private static int stepOf(double slackSeconds) {
         return (int) (STEPS_PER_NEPER * Math.log1p(1000 * slackSeconds));
     }
 }

@@ -9,9 +9,7 @@ import io.foreflow.controller.planner.jobs.Pressure;
 import io.foreflow.controller.planner.jobs.ShuffleProgress;
 import io.foreflow.controller.planner.jobs.Work;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Weighs each shuffle by how near it is to ending the night. A shuffle's chain is its own time and all that waits for
@@ -29,9 +27,6 @@ public final class Urgency {
     /** With less of the night after it, the lift for its long reducers is enough. */
     private static final double CRITICAL_TAIL = 0.1;
 
-    /** An application whose shuffles need less of the whole cluster is small, and gains others nothing by waiting. */
-    private static final double SMALL_SECONDS = 1;
-
     private final Foresight foresight;
 
     public Urgency(Foresight foresight) {
@@ -39,11 +34,8 @@ public final class Urgency {
         foresight.watchAfresh();
     }
 
-    /**
-     * Also gives each shuffle its rule and its due time. The backlog is empty, and stays so. Returns the seconds that large
-     * applications have to spare, by their ids, but for those that are urgent.
-     */
-    public Map<String, Double> weigh(List<ShuffleState> shuffles, Backlog backlog) {
+    /** Also gives each shuffle its rule and its due time. The backlog is empty, and stays so. */
+    public void weigh(List<ShuffleState> shuffles, Backlog backlog) {
         boolean timed = foresight.knowsJobs();
         Backlog atBest = timed ? backlog.atBestRates() : backlog;
         List<ShuffleProgress> progress = shuffles.stream()
@@ -62,9 +54,8 @@ public final class Urgency {
             shuffle.nightSeconds = 0;
             shuffle.isUrgent = shuffle.isCritical = false;
         }
-        Map<String, Double> spareSeconds = new HashMap<>();
         if (!timed) {
-            return spareSeconds;
+            return;
         }
         double nightSeconds = nightSeconds(shuffles, outlook, atBest);
         if (outlook.isInformed() && nightSeconds > 0) {
@@ -74,15 +65,7 @@ public final class Urgency {
                 shuffle.isUrgent = shuffle.chainSeconds > URGENT_CHAIN * nightSeconds;
                 shuffle.isCritical = shuffle.isUrgent && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
             }
-            double secondsPerByte = backlog.secondsIfSpread(1);
-            for (Outlook.Application application : outlook.applications()) {
-                if (application.chainSeconds() <= URGENT_CHAIN * nightSeconds
-                        && secondsPerByte * (double) application.usualBytes() >= SMALL_SECONDS) {
-                    spareSeconds.put(application.id(), nightSeconds - application.chainSeconds());
-                }
-            }
         }
-        return spareSeconds;
     }
 
     private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, Backlog atBest, boolean timed) {

@@ -366,7 +366,7 @@ class ForesightTest {
                         new ShuffleProgress(
                                 second / 100, "ads" + nightMillis, second % 100 >= 80, 100 - second % 100, 0, 0)));
                 if (second % 300 == 50) {
-                    outlook.applications().forEach(application -> chains.add(application.chainSeconds()));
+                    chains.add(outlook.chainSeconds());
                 }
             }
             end("ads", 0, 1000);
