@@ -160,7 +160,12 @@ final class Predictor {
         }
         boolean isReplaced = read.output.file.isAskedAgainIfAbandoned() && !repeatable.remove(read.block(), read);
         Pieces pieces = piecesBySequence.get(read.sequence);
-        if (pieces == null) {
+        if (!complete && !isReplaced && isExpectedBack(read) && (pieces == null || pieces.running == 1)) {
+            // It may be back before a new announcement could leave.
+            piecesBySequence.remove(read.sequence);
+            read.output.await(read.firstPartition, read.sequence);
+            fetchedBytes -= read.sizeBytes;
+        } else if (pieces == null) {
             announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
         } else {
             pieces.running--;
@@ -277,6 +282,13 @@ final class Predictor {
         }
         fetchedBytes += read.sizeBytes;
         assign(read, sequence, nowNanos);
+    }
+
+    private boolean isExpectedBack(Read read) {
+        return announce == Announce.PREDICTIONS
+                && read.output.file.isAskedAgainIfAbandoned()
+                && !read.output.removed
+                && read.output.awaitedAt(read.firstPartition) == Read.UNANNOUNCED;
     }
 
     /** A server that waits for its disk hears a reducer's new request before it finds the old connection closed. */

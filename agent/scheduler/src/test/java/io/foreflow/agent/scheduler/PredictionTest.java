@@ -129,11 +129,12 @@ class PredictionTest {
         host.scheduler.ended(host.request(output, 5), false, 0);
         host.scheduler.ended(host.request(hadoops, 5), false, 0);
         host.run(1);
-        assertThat(sizes()).containsExactly(10 * MB, 30 * MB, 30 * MB);
+        assertThat(sizes()).containsExactly(10 * MB, 30 * MB);
+        assertThat(host.endings).containsExactly(ending(Cause.REDUCER_GONE, 0));
 
         host.request(hadoops, 5);
         host.run(1);
-        assertThat(sizes()).hasSize(3);
+        assertThat(sizes()).hasSize(2);
         assertThat(host.scheduler.counts().predictedBytes()).isEqualTo(30 * MB);
     }
 
