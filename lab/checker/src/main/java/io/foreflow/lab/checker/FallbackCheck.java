@@ -16,8 +16,6 @@ final class FallbackCheck {
             "steered a chunk",
             MarkedPackets.EVENT,
             "had a marked packet leave",
-            "capped",
-            "capped a fetch's rate",
             "ordered",
             "ordered fetches by a plan"));
 

@@ -139,7 +139,6 @@ class CheckerTest {
             lab job_finished | lab something_else | fallback: job j never ended
             lab job_finished | lab job_failed | fallback: job j failed, and no machine or link was out
             lab job_finished | lab job_failed | evidence: every job failed
-            steered 'term':1,'first_us':1100000,'last_us':1140000 | capped 'term':1,'first_us':1100000,'last_us':1201000 | fallback: agent0 capped a fetch's rate 201 ms after fault 0
             steered 'term':1,'first_us':1100000,'last_us':1140000 | ordered 'term':1,'first_us':1100000,'last_us':1201000 | fallback: agent0 ordered fetches by a plan 201 ms after fault 0
             """)
     void eachFlawIsFound(String good, String bad, String violation) throws IOException {
