@@ -41,6 +41,8 @@ public final class JobWatch implements AutoCloseable {
     private static final int REST_FACTOR = 8;
 
     private static final Duration REST_MAX = Duration.ofSeconds(20);
+    /** From fewer runs than this, a forecast is quick enough to be made for each question. */
+    private static final int MANY_RUNS = 10_000;
 
     /** The replicated log, as far as this needs it. */
     public interface Leader {
@@ -156,6 +158,7 @@ public final class JobWatch implements AutoCloseable {
         long beganNanos = System.nanoTime();
         Made last = made.get();
         if (last != null
+                && foresight.storedRuns() >= MANY_RUNS
                 && last.warnings.equals(warnings)
                 && (last.staleNanos - beganNanos > 0
                         || !made.compareAndSet(

@@ -91,6 +91,10 @@ public final class Foresight {
         return !log.runs().isEmpty();
     }
 
+    public int storedRuns() {
+        return log.runs().size();
+    }
+
     /** Works out how far tonight has got, and learns from any night that has ended. */
     public void survey() {
         survey.renew(times, wallMillis);
