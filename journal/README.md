@@ -39,6 +39,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Job rules](job-rules.md) | Make priorities and tenants tiers that no heuristic crosses | A job beside another tenant's burst ended at 56 s instead of 129 s |
 | [Paths](paths.md) | Split traffic by estimated capacity, with rules for whole racks | Reacting to queues ended 30% later. A rule for each announced transfer took 652 s against 307 s |
 | [Paths of fast flows](paths-of-fast-flows.md) | Choose a fast transfer's spine again when it starts | Simulated nights of few, fast flows end 5 to 6% sooner. Choosing by live bytes at the announcement gained nothing |
+| [Derived assignments](derived-assignments.md) | Let a transfer's path follow from the plan, and drop rate caps | A round of planning on 2,400 hosts: from 71 ms to 14. One simulated night lost 12% |
+| [The order of applications](order-of-applications.md) | Rank shuffles, and not yet applications | Found that no order tried gains over 2% on the warehouse night |
 | [Steering real TCP](steering-real-tcp.md) | Choose the spine with a DSCP mark | A real Spark stage over weak uplinks: from 48.5 s to 26.6 s in the prototype |
 
 ## Seeing fetches coming
@@ -61,11 +63,15 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 |---|---|---|
 | [The hook](hook.md) | Delay requests inside Spark's server, and carry no byte | No retried fetch in 2,837 real jobs under 400 faults of the agent |
 | [One session](one-session.md) | Keep one book of requests, with the hook and the proxy as its sources | A killed agent costs a real stage 2 s |
+| [Hadoop's hook](hadoop-hook.md) | Hold each map's write, and trickle its header | Encrypted MapReduce is scheduled, and no fault of an agent fails a fetch |
+| [Deleting the proxy](deleting-the-proxy.md) | Remove it, with the supervisor and drains | 16,000 lines and eleven known issues fewer |
+| [No jar](no-jar.md) | Take completions from the service's log | 10.7 s on a spindle, where the hook takes 10.0 |
 | [Shared connections](shared-connections.md) | Schedule each request on an executor's connection, and pin the demo's maps | Real Spark: from 24.7 s to 11.4 s, for both changes together |
 | [Data path speed](data-path-speed.md) | Pool buffers, and turn the optimising compiler off | A real fetch's p99: from 4.2-5.1 ms to 0.8-1.0 ms |
 | [Splicing](splicing.md) | Pass large blocks on inside the kernel | Real 8 MB blocks: from 2.50 to 3.32 GB/s |
 | [A short path](short-path.md) | Let cached streams of small blocks go past the scheduler | A small fetch: from 32 to 11 µs of processor time |
 | [Awkward clients](awkward-clients.md) | Bound memory in every mode, and refuse nothing on a guess | Crowds no longer kill an agent. Encrypted fetches had taken 20.2 s against 2.0 s direct |
+| [One verdict on settings](one-verdict-on-settings.md) | Judge a supervised agent's settings in one place | |
 | [Supervising](supervising.md) | Load a replacement while a silent agent is still being judged | A hung agent is back in 1.2-1.5 s instead of 1.8-2.1 s |
 | [Holding the ports](holding-the-ports.md) | The supervisor owns the listening sockets | Maps rerun in ten restarts under real Spark: from 16 to none |
 | [Outliving the supervisor](outliving-the-supervisor.md) | The agent, its standby and systemd hold the ports too | Clients refused in 55 restarts under Spark at its defaults: from about 400 to none |
@@ -87,6 +93,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Timing from the reducer's start](true-storm-benchmark.md) | Play storms amid a night, and give news and plans an account each | Shows a real p99 of 6.4 s on 2,400 hosts, which the mend barely moves |
 | [Roll call](roll-call.md) | Call a ledger complete only once its agents have confirmed it | A ledger that has gone back is reported, and is whole again in 2 to 4 s on real processes |
 | [One release back](one-release-back.md) | Work beside one earlier release, and open the state of all | Three known issues fewer |
+| [One feed](one-feed.md) | Say each piece of news once, let relays copy it, and let leases resume | The leader's work grows with racks and reducers, not with hosts times reducers |
 
 ## Operating it
 
@@ -110,6 +117,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Simulating the framework](simulating-the-framework.md) | Share connections and charge timeouts, and play random nights | No policy can hold a fetch for minutes at no cost |
 | [Emulated fabric](emulated-fabric.md) | Let a late link catch up, and an idle one earn nothing | Links and disks keep their rates on a busy machine |
 | [Tunnel](tunnel.md) | Prove a loss with a probe on the same route | A flow that waits 45 s sends no byte twice |
+| [The lab on the hook](lab-on-the-hook.md) | Put the disk's model under the server, and read marks from its sockets | The lab's agents are a real host's. Found two faults of prediction |
 | [Replay](replay.md) | Use Spark's own server and client | Found that rate caps were fragile: 181.5 s became 95.1 s on a crowded machine |
 | [Replay against simulation](replay-against-simulation.md) | Leave no block's last bytes in a low class | A link-bound night on real processes: from 75.8 s to 68.2 s, where the simulator gives 69.3 s |
 | [Leaving nothing behind](leaving-nothing-behind.md) | A janitor finds a run's processes by their environment | Nothing survives even `kill -9` of the launcher |
