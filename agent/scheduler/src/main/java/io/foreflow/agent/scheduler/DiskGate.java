@@ -9,9 +9,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one disk takes another stream. It keeps as few streams flowing as will keep the
- * disk busy, so that the most urgent get it, and opens more only for a more urgent fetch or while the network holds the
- * others back.
+ * Decides when one disk takes another load or stream. It gives the disk only as much as will keep it busy, so that the
+ * most urgent get it, and more only for a more urgent fetch or while the network holds its streams back.
  */
 final class DiskGate {
     /** Carries out the gate's decisions. */
@@ -22,7 +21,7 @@ final class DiskGate {
         /** The disk can take another stream. Returns whether the fetch was released, for the server to read. */
         boolean stream(Read waiter, long nowNanos);
 
-        /** The fetch's effective priority, or whether it yields, may have changed. */
+        /** The fetch's class may have changed. */
         void adjust(Read read);
     }
 
@@ -45,7 +44,6 @@ final class DiskGate {
     private static final long KEEP_ALIVE_RANK = -2;
 
     final DiskQueue queue;
-    /** Most urgent first, as of the last decision. */
     private final List<DiskStream> running = new ArrayList<>();
 
     final DiskProfile profile;

@@ -23,6 +23,7 @@ final class LongReads {
     /** One window takes at most this part of what is left, so that many slow readers leave room for another. */
     private static final int ROOM_DIVISOR = 4;
 
+    /** The same for one of the crowd that the last limit lets go. */
     private static final int ADOPTED_DIVISOR = 128;
 
     /** With less memory its runs would lose more to seeks than a stream of the server's does. */
