@@ -72,7 +72,7 @@ public final class AgentClient implements Reports, AutoCloseable {
 
     @Override
     public void announce(Transfers transfers) {
-        receiver().announce(transfers);
+        receiver().announce(transfers, System.nanoTime());
         connections.flushSoon();
     }
 

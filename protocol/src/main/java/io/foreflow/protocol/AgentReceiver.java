@@ -64,7 +64,7 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     private LongConsumer acknowledgements = end -> {};
 
-    private boolean announcedSinceFlush;
+    private boolean hasUntimedTransfers;
 
     /** Transfers below this may be live though {@link #live} lacks them. */
     private long forgottenEnd;
@@ -96,9 +96,15 @@ public final class AgentReceiver extends Receiver implements Reports {
         enqueue(transfers);
     }
 
+    /** The same, for a caller whose flush may be a long turn of its loop away. The wait is timed from now. */
+    void announce(Transfers transfers, long nowNanos) {
+        announce(transfers);
+        startWaiting(nowNanos);
+    }
+
     private void enqueue(Transfers transfers) {
         backlog.add(transfers);
-        announcedSinceFlush = true;
+        hasUntimedTransfers = true;
         long first = transfers.getFirstSequence();
         recordRuns("announced", List.of(List.of(first, first + transfers.getSizeBytesCount())));
     }
@@ -141,14 +147,8 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     /** Offers what has been announced, if the leader is free to take it. */
     public void flush(long nowNanos) {
-        if (!isResumed()) {
-            return;
-        }
-        if (announcedSinceFlush) {
-            announcedSinceFlush = false;
-            waiting.announced(backlog.transfers().nextSequence(), nowNanos);
-        }
-        if (mayAnnounce(nowNanos)) {
+        startWaiting(nowNanos);
+        if (isResumed() && mayAnnounce(nowNanos)) {
             renewEarly(nowNanos);
             offer(nowNanos);
         }
@@ -198,7 +198,7 @@ public final class AgentReceiver extends Receiver implements Reports {
         acknowledgeBelow(resume.getNextSequence());
         endLeftovers(resume);
         // Whatever is left waits for this leader from now.
-        announcedSinceFlush = true;
+        hasUntimedTransfers = true;
         guidance.resumed(nowNanos);
         flush(nowNanos);
     }
@@ -293,6 +293,13 @@ public final class AgentReceiver extends Receiver implements Reports {
             }
         }
         backlog.add(over.build());
+    }
+
+    private void startWaiting(long nowNanos) {
+        if (hasUntimedTransfers && isResumed()) {
+            hasUntimedTransfers = false;
+            waiting.announced(backlog.transfers().nextSequence(), nowNanos);
+        }
     }
 
     private boolean mayAnnounce(long nowNanos) {

@@ -44,14 +44,7 @@ class RefusalTest implements ControllerLinks, Guidance {
     @Test
     void aRefusedAnnouncementSuspendsGuidanceFromALeaseAfterItWasMadeUntilItIsAcknowledged() {
         agent.connected(0, nowNanos);
-        agent.received(
-                0,
-                FromController.newBuilder()
-                        .setStanding(Standing.newBuilder().setLeadingTerm(1))
-                        .build(),
-                nowNanos);
-        tell(FromController.newBuilder().setKeys(PlayedLeader.KEYS));
-        tell(FromController.newBuilder().setResume(Resume.newBuilder()));
+        beginSession();
         List<Integer> zeros = List.of(0, 0);
         agent.announce(Transfers.newBuilder()
                 .addShuffles(1)
@@ -82,6 +75,19 @@ class RefusalTest implements ControllerLinks, Guidance {
     }
 
     @Test
+    void anAnnouncementIsTimedFromWhenItWasMadeThoughItsFlushIsLate() {
+        beginSession();
+        agent.announce(Batches.of(0, 1), nowNanos);
+        nowNanos += MILLISECONDS.toNanos(100);
+        agent.flush(nowNanos);
+
+        pass(59);
+        assertThat(lapses).isZero();
+        pass(1);
+        assertThat(lapses).isOne();
+    }
+
+    @Test
     void aControllerThatLeadsOnlyAMinorityOfTheListIsNotFollowed() {
         AgentReceiver ofThree = new AgentReceiver(
                 0,
@@ -107,14 +113,7 @@ class RefusalTest implements ControllerLinks, Guidance {
 
     @Test
     void anObservationTooLargeForAFrameGoesInSeveral() {
-        agent.received(
-                0,
-                FromController.newBuilder()
-                        .setStanding(Standing.newBuilder().setLeadingTerm(1))
-                        .build(),
-                nowNanos);
-        tell(FromController.newBuilder().setKeys(PlayedLeader.KEYS));
-        tell(FromController.newBuilder().setResume(Resume.newBuilder()));
+        beginSession();
         List<Demand> demands = LongStream.range(0, 30_000)
                 .mapToObj(key -> Demand.newBuilder()
                         .setShuffle(key)
@@ -129,6 +128,17 @@ class RefusalTest implements ControllerLinks, Guidance {
                         .flatMap(sent -> sent.getDemandsList().stream())
                         .toList())
                 .isEqualTo(demands);
+    }
+
+    private void beginSession() {
+        agent.received(
+                0,
+                FromController.newBuilder()
+                        .setStanding(Standing.newBuilder().setLeadingTerm(1))
+                        .build(),
+                nowNanos);
+        tell(FromController.newBuilder().setKeys(PlayedLeader.KEYS));
+        tell(FromController.newBuilder().setResume(Resume.newBuilder()));
     }
 
     private void pass(int millis) {
