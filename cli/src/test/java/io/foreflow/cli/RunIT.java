@@ -84,6 +84,9 @@ class RunIT {
         JsonNode run = run(scenario, "foreflow").get(0);
         assertThat(run.path("faults").asInt()).isEqualTo(4);
         assertThat(run.path("tasks_restarted").asInt()).isPositive();
+        assertThat(lab.history("foreflow", "sent_marked"))
+                .as("packets for the checker to judge")
+                .isNotEmpty();
         Ended check = lab.foreflow("check", lab.directory());
         assertThat(check.status()).as(check.output()).isZero();
     }
@@ -118,8 +121,11 @@ class RunIT {
         arguments.addAll(List.of(more));
         Ended run = lab.foreflow(arguments.toArray());
         assertThat(run.status()).as(run.output()).isZero();
-        return Json.MAPPER
+        JsonNode runs = Json.MAPPER
                 .readTree(lab.directory().resolve("report.json").toFile())
                 .path("runs");
+        // The checker excuses these for the sake of crowded machines, and these tests run on a quiet one.
+        assertThat(runs.findValues("late_mark_max_ms")).as("late marks, in ms").isEmpty();
+        return runs;
     }
 }

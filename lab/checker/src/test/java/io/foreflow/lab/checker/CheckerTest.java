@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Spoils a clean history in one place at a time. */
 class CheckerTest {
@@ -273,11 +274,30 @@ class CheckerTest {
 
     @Test
     void aLateMarkThatNoFaultCausedIsReportedAsAFigure() throws IOException {
-        Verdict verdict = judge(CLEAN
-                + "1550 lab fault_ended 'fault':0\n1900 forwarder0 sent_marked 'first_us':1855000,'last_us':1855000");
+        Verdict verdict = judgeMarkWithNoFault(250);
 
         assertThat(verdict.violations()).isEmpty();
         assertThat(verdict.evidence()).containsEntry("late_mark_max_ms", 250.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, false", "1001, true", "60000, true"})
+    void aMarkThatIsLeftOnBreaksThePromiseWithNoFaultToo(int afterMs, boolean broken) throws IOException {
+        assertThat(judgeMarkWithNoFault(afterMs).breaks(Promise.FALLBACK)).isEqualTo(broken);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no history shows whether the hook had a core", withExceptions = AssertionError.class)
+    void aHookThatIsMerelySlowBreaksThePromiseWithNoFaultToo() throws IOException {
+        assertThat(judgeMarkWithNoFault(201).breaks(Promise.FALLBACK)).isTrue();
+    }
+
+    /** The packet leaves so long after the agent's last answered nonce. */
+    private Verdict judgeMarkWithNoFault(int afterMs) throws IOException {
+        return judge(CLEAN + """
+                1550 lab fault_ended 'fault':0
+                %1$d forwarder0 sent_marked 'first_us':%1$d000,'last_us':%1$d000
+                """.formatted(1605 + afterMs));
     }
 
     @Test
