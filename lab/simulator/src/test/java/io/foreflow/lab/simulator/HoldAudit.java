@@ -1,5 +1,6 @@
 package io.foreflow.lab.simulator;
 
+import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.lab.scenario.Cluster;
 import io.foreflow.lab.simulator.fetch.BlockFetch;
 import io.foreflow.lab.simulator.fetch.Connection;
@@ -25,17 +26,22 @@ final class HoldAudit implements FetchWatcher {
     /** So many streams are safe to try on a disk whose knee is not known. */
     private static final int USUAL_KNEE = 4;
 
+    /** With this much work waiting at a disk, no order is sure to serve Hadoop's requests before their last limit. */
+    private static final double HADOOP_EXPIRY_SECONDS = 160;
+
     private record Resource(String kind, int number) {}
 
     /** The time that one resource needs, at its best rate, for the fetches that are open. */
     private static final class Work {
         double seconds;
         long overMinuteNanos = -1;
+        long overExpiryNanos = -1;
 
         void add(double moreSeconds, long nowNanos) {
             double most = Math.max(seconds, seconds + moreSeconds);
             seconds += moreSeconds;
             overMinuteNanos = most >= EFFICIENCY * MINUTE ? nowNanos : overMinuteNanos;
+            overExpiryNanos = most >= HADOOP_EXPIRY_SECONDS ? nowNanos : overExpiryNanos;
         }
     }
 
@@ -52,6 +58,8 @@ final class HoldAudit implements FetchWatcher {
     private final Map<Resource, Work> work = new HashMap<>();
     private final Map<BlockFetch, Hold> holds = new HashMap<>();
     private final List<String> tooLong = new ArrayList<>();
+    private int hadoopExpiries;
+    private int unavoidableExpiries;
 
     HoldAudit(Cluster cluster) {
         this.cluster = cluster;
@@ -60,6 +68,16 @@ final class HoldAudit implements FetchWatcher {
     /** The holds that lasted a minute at a disk that could serve its queue. */
     List<String> tooLong() {
         return tooLong;
+    }
+
+    /** How many of Hadoop's blocks were held until the last limit, for whatever cause. The scheduler does not count those. */
+    int hadoopExpiries() {
+        return hadoopExpiries;
+    }
+
+    /** How many of those were at a disk that could not have served them in time. */
+    int unavoidableExpiries() {
+        return unavoidableExpiries;
     }
 
     @Override
@@ -110,6 +128,11 @@ final class HoldAudit implements FetchWatcher {
     public void released(BlockFetch fetch, long nowNanos) {
         Hold hold = holds.remove(fetch);
         double seconds = (double) (nowNanos - hold.arrivedNanos) / 1e9;
+        if (nowNanos - hold.arrivedNanos >= HoldLimit.nanosFor(fetch)
+                && fetch.output().isKeptAliveByTrickle()) {
+            hadoopExpiries++;
+            unavoidableExpiries += workOf(diskOf(fetch)).overExpiryNanos >= hold.arrivedNanos ? 1 : 0;
+        }
         if (seconds - hold.blockedSeconds < MINUTE) {
             return;
         }

@@ -25,6 +25,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomNightsTest {
     private static final int FAILURES_SHOWN = 3;
 
+    /** What a night may have. */
+    private enum Allowance {
+        NOTHING,
+        /** No order serves Hadoop's requests in time at a disk that is asked for more than 160 s of work at once. */
+        UNAVOIDABLE_EXPIRIES
+    }
+
     @Test
     void everyNightEndsAndLeavesNothingBehind() {
         check(1, 250, Policy.FOREFLOW);
@@ -44,7 +51,7 @@ class RandomNightsTest {
 
     @Test
     void soDoesOneWhoseMapWritesTensOfGigabytes() {
-        check(641_177_411_905L, 1, Policy.FOREFLOW);
+        check(641_177_411_905L, 1, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
     }
 
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
@@ -111,13 +118,17 @@ class RandomNightsTest {
         long first = Long.getLong("nights.first", ThreadLocalRandom.current().nextLong(1_000_000_000_000L));
         int count = Integer.getInteger("nights", 2_000);
         System.out.println("Random nights: -Dnights.first=" + first + " -Dnights=" + count);
-        check(first, count, Policy.FOREFLOW);
+        check(first, count, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
     }
 
     private static void check(long firstSeed, int count, Policy policy) {
+        check(firstSeed, count, policy, Allowance.NOTHING);
+    }
+
+    private static void check(long firstSeed, int count, Policy policy, Allowance allowed) {
         List<Failure> failures = LongStream.range(firstSeed, firstSeed + count)
                 .parallel()
-                .mapToObj(seed -> play(seed, policy))
+                .mapToObj(seed -> play(seed, policy, allowed))
                 .flatMap(Optional::stream)
                 .toList();
         failures.forEach(failure -> System.out.println(policy + ", seed " + failure.seed + ": " + failure.summary()));
@@ -126,17 +137,17 @@ class RandomNightsTest {
                 .isEmpty();
     }
 
-    private static Optional<Failure> play(long seed, Policy policy) {
+    private static Optional<Failure> play(long seed, Policy policy, Allowance allowed) {
         RandomNight night = new RandomNight(seed);
         try {
-            play(night, policy);
+            play(night, policy, allowed);
             return Optional.empty();
         } catch (AssertionError | RuntimeException cause) {
             return Optional.of(new Failure(seed, night, cause));
         }
     }
 
-    private static void play(RandomNight night, Policy policy) {
+    private static void play(RandomNight night, Policy policy, Allowance allowed) {
         Scenario scenario = night.scenario();
         Simulation simulation = new Simulation(scenario, policy, Tuning.DEFAULT);
         HoldAudit holds = new HoldAudit(scenario.cluster());
@@ -161,6 +172,9 @@ class RandomNightsTest {
         assertThat(report.counts().getOrDefault("deadlines_expired", 0L).longValue())
                 .as("deadlines expired")
                 .isZero();
+        assertThat(holds.hadoopExpiries())
+                .as("Hadoop's holds that reached the last limit")
+                .isLessThanOrEqualTo(allowed == Allowance.UNAVOIDABLE_EXPIRIES ? holds.unavoidableExpiries() : 0);
         assertThat(holds.tooLong()).as("holds of a minute").isEmpty();
     }
 
