@@ -103,6 +103,21 @@ class HadoopRepliesTest {
         }
     }
 
+    @Test
+    void aLimitThatWasSetHoldsPastTheDeadline() {
+        host = new RunningHost(SchedulerSettings.local(TestHost.MEMORY, 1));
+        host.disks.of(0).hung = true;
+        List<MapOutput> outputs = write(0);
+        List<Pull> firsts = IntStream.range(0, 10)
+                .mapToObj(
+                        reducer -> ask(host.new Reader(FAST), outputs, reducer).get(0))
+                .toList();
+
+        host.run(169);
+
+        assertThat(firsts).filteredOn(Pull::isReleased).hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"true, 0", "true, 1000000", "false, 0", "false, 1000000"})
     void slowReadersKeepNeitherMemoryNorPlacesFromAnotherJob(boolean readAhead, long bytesPerSecond) {

@@ -229,16 +229,21 @@ class UselessLeaderTest {
         assertThat(leader.controller.ledger().size()).isEqualTo(shuffles);
     }
 
-    @Test
-    void keepsOfficeAndTheTransfersOfAHostThatIsTooFarForALease() {
+    /** With the shorter delays, a lease comes and goes. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "160, false"})
+    void keepsOfficeAndTheTransfersOfAHostThatIsTooFarForALease(long delayMinMillis, boolean mayHaveALease) {
         begin(3);
         AgentMachine far = world.agents.get(0);
 
         world.weather.cast(
-                new Spell((from, to) -> from == leader && to == far, 0, 0, 1, 160 * MS, 900 * MS), 2 * TROUBLE_NANOS);
+                new Spell((from, to) -> from == leader && to == far, 0, 0, 1, delayMinMillis * MS, 900 * MS),
+                2 * TROUBLE_NANOS);
         world.time.runFor(TROUBLE_NANOS);
 
-        assertThat(far.receiver.isLeased(world.time.now())).isFalse();
+        if (!mayHaveALease) {
+            assertThat(far.receiver.isLeased(world.time.now())).isFalse();
+        }
         assertThat(world.promises.latestTerm()).isEqualTo(term);
         assertThat(leader.controller.ledger().size()).isEqualTo(shuffles);
     }
