@@ -84,11 +84,25 @@ class RunIT {
         JsonNode run = run(scenario, "foreflow").get(0);
         assertThat(run.path("faults").asInt()).isEqualTo(4);
         assertThat(run.path("tasks_restarted").asInt()).isPositive();
+        Ended check = lab.foreflow("check", lab.directory());
+        assertThat(check.status()).as(check.output()).isZero();
+    }
+
+    /** A leader's successor can take office within the 200 ms, so its loss does not show that marks come off. */
+    @Test
+    void marksComeOffWhileNoControllerAnswers() throws IOException {
+        Path scenario = lab.scenario(TWO_HOSTS + """
+                jobs:
+                  - {name: a, maps: 8, reducers: 8, shuffle: 3GB, map_time: 200ms, reduce_time: 0s}
+                events:
+                  - {at: 3s, for: 2s, pause: controllers}
+                """);
+
+        run(scenario, "foreflow");
+
         assertThat(lab.history("foreflow", "sent_marked"))
                 .as("packets for the checker to judge")
                 .isNotEmpty();
-        Ended check = lab.foreflow("check", lab.directory());
-        assertThat(check.status()).as(check.output()).isZero();
     }
 
     @Test
