@@ -56,3 +56,48 @@ is its expected failure. The `long` test draws new seeds, so it can meet another
 
 Reading found two more gaps in the first rewrite of `RandomNightsTest`, and both are closed. Its expected failure would have excused a failed job or a leak,
 and the allowance for expiries covered seeds that did not need it.
+
+## After the proxy's deletion, one scheduler mode and the feed
+
+Another model that wrote none of the changes read the diff of tests and of the checker from 30ce6a3e to 02d4c6f0. Every test that the manual names still exists.
+
+### Eased, and made strict again
+
+| Test | What had come to pass | Now |
+|---|---|---|
+| The checker, on marked packets | With no fault in force, a mark could stay on for any time. The checker of 30ce6a3e held the emulated lab's packets to 200 ms, whatever the cause | Over 1 s breaks the promise. Crowded machines have shown 205 to 281 ms. `RunIT`, which has a quiet machine, allows nothing over 200 ms. **Elsewhere it is still weaker,** which is an expected failure in `CheckerTest` |
+| `RunIT` | A hook that was altered never to take a mark off passed its test of a lost leader. A successor can be in office within the 200 ms | `marksComeOffWhileNoControllerAnswers` fails with that hook and passes with the real one. It also requires that forwarders recorded marks, which nothing did |
+| `RandomNightsTest`, expired holds | It seemed to excuse no seed. But Hadoop's holds at a working disk now end at the agent's last limit, which `deadlines_expired` does not count. Seed 641177411905 had 15 such blocks, and passed | The audit counts them itself, at 170 s where the scheduler's limit was 160. As at 30ce6a3e, only that seed and those drawn anew may have any, and only at a disk with over 160 s of work. The fixed seeds and 600 new ones pass |
+| `UselessLeaderTest`, a host that is too far | Its delays began at 160 ms and no longer at 1, so no lease came and went | It has both |
+| `BundlesTest.aLimitThatWasSetHoldsPastTheDeadline` | It was deleted, though its promise stands | It is in `HadoopRepliesTest`, and passes |
+
+### Weaker, because the mechanism has gone
+
+| Test | What it no longer shows |
+|---|---|
+| The checker, on epochs | That no packet leaves on a deposed leader's word. A mark bears no epoch, so only the agent's deeds are judged by it, and packets by the fallback's limit |
+| `QuietConnectionsTest`, 100 MB behind an urgent job's 12 MB blocks | 6 s became 30. The test fails at 24 s and passes at 26, so that block really is later. Long blocks used to go around the gate's order, and now follow [its rule](../docs/planning.md#no-connection-stays-quiet) |
+| `CrowdIT`, deleted | That 2,000 slow readers are all served by a real service, beside an agent with the shipped heap, and that frozen ones delay another job by 5 s at most. The agent holds none of their bytes now, but still schedules them. Crowds are left only in the scheduler's own tests, so **this one deserves a port** |
+| `KernelQueueTest`, long blocks | The kernel may lead a reader by 96 MB, where it was 48. A stopped reader may delay the next by 2 s, where it was none, and memory is bounded in return |
+| `SimulationTest` and `ReadAheadTest`, on flash | That little is loaded. Each block now is, once. The limit of 3% on the makespan stands |
+| `ReadAheadTest`, `FetchesTest`, `PendingDropsTest` | Several measure the disk first, and drop only when memory is short. A local reducer's blocks are freed after 10 s, where it was 3. A long block no longer counts as read ahead. Drops are repeated fewer times |
+| `PathsTest`, a small table | That every label has a rule. Agents label by themselves, and a leaf hashes what it has no rule for |
+| `HungDiskIT` | That a successor has the status port. It is an expected failure |
+| `ExplainIT` | That an encrypted job's waits match Spark's. Its bytes must now match exactly |
+
+### As strict, or stricter
+
+| Tests | Change |
+|---|---|
+| `RandomNightsTest`, holds of a minute | No seed is excused, and three kinds of excuse have gone. Time behind the network, behind another disk on the same connection or behind starved streams still does not count. Nights with faults are still not audited |
+| The protocol simulation, `BrokenMechanismTest`, `RefusalTest` | A refusal no longer restarts a wait. There are more faults, checks and broken mechanisms. The seeds are the same, but play other stories |
+| `ControllerTest`, `LargeLedgerTest`, `ReceiverTest`, `RelayTest`, `FastFlowsTest`, `OrderTest`, `PredictionTest`, `TallyTest` | They ask for a lease and a plan, where they asked for assignments |
+| `SteadyLoadTest` | Its expected failure passes, with the same limits and seeds |
+| `GateTest`, `PromptnessIT`, `LoadingIT`, `PageCacheTest` | Only additions |
+| `RollingRestartIT`, `SparkIT`, `HadoopIT`, `UpIT` | Agents are killed and not drained, no fetch may be retried, and encrypted fetches must be seen |
+
+### Not read
+
+Deleted classes were judged by their names and their authors' reasons, and `BundlesTest`, `CrowdIT` and `SharedConnectionTest` by their tests' names too.
+Only the tests' names were compared in `DoctorTest`, `CommandsTest`, `HookChecksTest`, `ArchiveIT` and the two adapters' tests. Most new classes were not read.
+`RunIT`'s long tests were not run with the restored limit.
