@@ -272,11 +272,11 @@ public final class Events implements AutoCloseable {
 
     /** A controller that cannot write ends itself. Its operator frees the disk and starts it again. */
     private Runnable fill(List<Child> children, List<NodeId> nodes) {
-        Runnable revive = processes.condemn(children);
+        Runnable revive = processes.endanger(children, "No space left");
         nodes.forEach(disks::fill);
         return () -> {
             nodes.forEach(disks::free);
-            timeline.after(Duration.ofSeconds(1), revive);
+            revive.run();
         };
     }
 

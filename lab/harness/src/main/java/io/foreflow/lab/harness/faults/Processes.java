@@ -1,25 +1,33 @@
 package io.foreflow.lab.harness.faults;
 
 import io.foreflow.lab.harness.launch.Child;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Kills and freezes a run's processes, and knows which of them are down by design. Each action returns its undoing. */
 final class Processes {
     private final Holds<Child> down = new Holds<>();
     private final Holds<ProcessHandle> frozen = new Holds<>();
 
-    /** They may end from now on, and are started again afterwards if they did. */
-    synchronized Runnable condemn(List<Child> children) {
+    /** Lives that a past fault may still end, each with what it would then log. */
+    private final Map<Process, String> endangered = new HashMap<>();
+
+    /**
+     * They may end from now on, and are started again afterwards if they did. A busy process can take any time to end,
+     * so one that outlives the fault is still excused if it ends having logged {@code complaint}.
+     */
+    synchronized Runnable endanger(List<Child> children, String complaint) {
         down.take(children);
-        return () -> revive(children);
+        return () -> relieve(children, complaint);
     }
 
     /** {@code family} lists their processes. Finding those takes milliseconds, which a fault's timing cannot spare. */
     synchronized Runnable kill(List<Child> children, List<ProcessHandle> family) {
-        Runnable revive = condemn(children);
+        down.take(children);
         family.forEach(ProcessHandle::destroyForcibly);
         Child.killAll(children);
-        return revive;
+        return () -> revive(children);
     }
 
     Runnable freeze(List<ProcessHandle> processes) {
@@ -28,14 +36,23 @@ final class Processes {
         return () -> Child.signal("CONT", frozen.release(processes));
     }
 
-    /** Throws if a process has ended that no fault accounts for. */
+    /** Throws if a process has ended that no fault accounts for. Starts again those that a past fault has ended. */
     synchronized void requireAlive(List<Child> children) {
         for (Child child : children) {
             if (!child.isAlive() && !down.has(child)) {
-                throw child.failure(
-                        "ended by itself with status " + child.process().exitValue());
+                String complaint = endangered.remove(child.process());
+                if (complaint == null || !child.readPresentLog().contains(complaint)) {
+                    throw child.failure(
+                            "ended by itself with status " + child.process().exitValue());
+                }
+                child.restart();
             }
         }
+    }
+
+    private synchronized void relieve(List<Child> children, String complaint) {
+        children.forEach(child -> endangered.put(child.process(), complaint));
+        revive(children);
     }
 
     private synchronized void revive(List<Child> children) {

@@ -3,6 +3,7 @@ package io.foreflow.lab.harness.launch;
 import io.foreflow.common.Processes;
 import io.foreflow.common.settings.Address;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,7 @@ public final class Child {
     private final ProcessBuilder builder;
     private final Path log;
     private volatile Process process;
+    private long earlierLogBytes;
 
     Child(Sandbox sandbox, String name, ProcessBuilder builder, Path log) {
         this.sandbox = sandbox;
@@ -73,6 +75,7 @@ public final class Child {
     /** Starts it again with the same command, unless it is running. */
     public synchronized void restart() {
         if (!process.isAlive()) {
+            earlierLogBytes = log.toFile().length();
             process = sandbox.spawn(builder);
         }
     }
@@ -129,8 +132,18 @@ public final class Child {
     }
 
     public String readLog() {
-        try {
-            return new String(Files.readAllBytes(log), StandardCharsets.UTF_8);
+        return readLogFrom(0);
+    }
+
+    /** What it has logged since it was last started. */
+    public synchronized String readPresentLog() {
+        return readLogFrom(earlierLogBytes);
+    }
+
+    private String readLogFrom(long offset) {
+        try (InputStream in = Files.newInputStream(log)) {
+            in.skipNBytes(offset);
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             return "(" + e + ")";
         }
