@@ -71,3 +71,6 @@ For the last we first let fetches pass a disk that had collapsed already. Holds 
 
 The audit of holds no longer excuses any seed or expiry, a long block or a hit on the fetch's connection, or a disk that the last limit has flooded. It still excuses time in which a disk is
 full of streams that the network starves, which one night in 8,000 needed, and a queue of over 54 s.
+
+**What is left.** Some 33,000 nights were audited, the last 13,000 with all of these changes. One of those still fails, and is an expected failure. In 810000009681 an agent of 28 MB has no windows for most of the fetches that
+the last limit lets go, so the disk collapses and later fetches wait up to 100 s. The old audit's allowance for a flooded disk was meant for such nights.

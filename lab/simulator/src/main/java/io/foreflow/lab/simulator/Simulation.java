@@ -118,10 +118,11 @@ public final class Simulation {
                 loads.loads());
     }
 
-    /** Call after {@link #run}. Lets reads that were under way end, and then says what each host still holds, if anything. */
+    /** Call after {@link #run}. Lets faults and then reads end, and then says what each host still holds, if anything. */
     Map<Integer, Map<String, Long>> heldAfter(Duration rest) {
+        world.runWhile(() -> !mishaps.areOver(), 1);
         long endNanos = clock.nowNanos() + rest.toNanos();
-        world.runWhile(() -> clock.nowNanos() < endNanos || !mishaps.areOver(), 1);
+        world.runWhile(() -> clock.nowNanos() < endNanos, 1);
         Map<Integer, Map<String, Long>> held = new TreeMap<>();
         for (int host = 0; host < servers.size(); host++) {
             held.put(host, servers.get(host).held());

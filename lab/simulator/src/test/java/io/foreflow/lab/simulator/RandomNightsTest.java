@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production scheduler and planner through whole random nights. To repeat one, run the long test with
@@ -87,8 +88,21 @@ class RandomNightsTest {
     }
 
     @Test
-    void soDoesOneInWhichTheLastLimitCollapsesADisk() {
+    void soDoesOneInWhichTheLastLimitFloodsADisk() {
         check(10_498, 1, Policy.FOREFLOW);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "28 MB cannot read on for all that the last limit lets go",
+            withExceptions = AssertionError.class)
+    void soDoesSuchANightWithVeryLittleMemory() {
+        check(810_000_009_681L, 1, Policy.FOREFLOW);
+    }
+
+    @Test
+    void soDoesOneWhoseDiskHangsForMinutes() {
+        check(810_000_007_899L, 1, Policy.FOREFLOW);
     }
 
     /** A baseline that hung would flatter the product. */
