@@ -56,6 +56,9 @@ lifted other jobs' reducers above the critical shuffle. It no longer guesses whi
 **Still worse than the old mode.** The mean job of `lab-degraded` is 10% longer over five seeds, but it is also 7% longer with read-ahead off, and the planner changed meanwhile. The
 six `waves` nights end from 1% sooner to 3% later, and `sim-storm` 3% later. The simulator needs about twice the time for nights of long blocks.
 
+**Harrow misses its aim.** One run took 3,916 / 730, which is 1.31 times its bound, where the aim is 1.15. The old mode took 3,719 / 686 at commit 6be98e72, before keep-alives, and was not run again. So we do not
+know how much of the 5% is the mode's. [A tighter bound](../experiments/tighter-bound/README.md) is only 1% higher.
+
 ## Hadoop's replies
 
 The hook holds each map's write, so a reply is an ordered stream like Spark's, and 390 lines that admitted whole requests are gone. `hadoop-mix` went from 50.1 s to 51.0, and
@@ -69,8 +72,9 @@ The hook holds each map's write, so a reply is an ordered stream like Spark's, a
 
 For the last we first let fetches pass a disk that had collapsed already. Holds fell only to 69 s, and with a looser rule the disk had 77 streams and they were 100 s again.
 
-The audit of holds no longer excuses any seed or expiry, a long block or a hit on the fetch's connection, or a disk that the last limit has flooded. It still excuses time in which a disk is
-full of streams that the network starves, which one night in 8,000 needed, and a queue of over 54 s.
+The audit of holds no longer excuses any seed, a long block or a hit on the fetch's connection, or a disk that the last limit has flooded. It still excuses time in which a disk is
+full of streams that the network starves, which one night in 8,000 needed, and a queue of over 54 s. Hadoop's holds no longer expire at 160 s, but that only moved them to
+the last limit of 170 s, where the audit counts them with the same allowance as before.
 
 **What is left.** Some 33,000 nights were audited, the last 13,000 with all of these changes. One of those still fails, and is an expected failure. In 810000009681 an agent of 28 MB has no windows for most of the fetches that
 the last limit lets go, so the disk collapses and later fetches wait up to 100 s. The old audit's allowance for a flooded disk was meant for such nights.
