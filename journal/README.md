@@ -71,7 +71,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Splicing](splicing.md) | Pass large blocks on inside the kernel | Real 8 MB blocks: from 2.50 to 3.32 GB/s |
 | [A short path](short-path.md) | Let cached streams of small blocks go past the scheduler | A small fetch: from 32 to 11 µs of processor time |
 | [Awkward clients](awkward-clients.md) | Bound memory in every mode, and refuse nothing on a guess | Crowds no longer kill an agent. Encrypted fetches had taken 20.2 s against 2.0 s direct |
-| [One verdict on settings](one-verdict-on-settings.md) | Judge a supervised agent's settings in one place | |
+| [One verdict on settings](one-verdict-on-settings.md) | Judge a supervised agent's settings in one place | One rule in place of a special case for each bug |
 | [Supervising](supervising.md) | Load a replacement while a silent agent is still being judged | A hung agent is back in 1.2-1.5 s instead of 1.8-2.1 s |
 | [Holding the ports](holding-the-ports.md) | The supervisor owns the listening sockets | Maps rerun in ten restarts under real Spark: from 16 to none |
 | [Outliving the supervisor](outliving-the-supervisor.md) | The agent, its standby and systemd hold the ports too | Clients refused in 55 restarts under Spark at its defaults: from about 400 to none |
