@@ -5,7 +5,7 @@ direct Spark's 508, and the skewed join 455 against 486. With `spark.shuffle.sor
 Maps that spill lost 13 to 30 s to the kernel's short reads.
 
 The work below was done on single workers of that rig, each with a sixth of a job, because a full run takes ten minutes. The figures are
-single runs in seconds, and runs of one design differ by a fifth. [The manual](../docs/performance/real-kernel.md#the-map-stage) has the
+single runs in seconds, and runs of one design differ by a fifth. [Another page](earlier-figures/real-kernel.md#the-map-stage) has the
 full rig's.
 
 ## Where the disk's operations go

@@ -2,7 +2,7 @@
 
 Real Spark was read in [passes](page-cache.md), and everything else in [gangs](block-cache.md). So no simulated figure said anything of
 the code that real jobs ran, and the controller's word on gangs never reached a real disk. Times below are seconds. Real runs are single
-ones on [the usual rig](../docs/performance/real-kernel.md#the-rig), each from the build of its moment, so only large differences count.
+ones on [the usual rig](earlier-figures/real-kernel.md#the-rig), each from the build of its moment, so only large differences count.
 
 ## Each in the other's place
 
@@ -141,7 +141,7 @@ These were the medians of three at 461718b7, with passes and `spark.shuffle.read
 | Spindle, reduce stage | 46.8 | 15.5 |
 | Three spindles, reduce stage | 28.9 | 12.8 |
 
-[The table after it](../docs/performance/real-kernel.md#results) is worse in three rows. Blocks of 2.8 MB took 17.9, though the new policy had
+[The table after it](earlier-figures/real-kernel.md#results) is worse in three rows. Blocks of 2.8 MB took 17.9, though the new policy had
 taken 14.2 on the same machines an hour earlier. In between, gangs were narrowed from 30% of the memory to 20%, the rules for kept and lost
 memory came in, and one worker's processors became slower. We did not separate these. The staggered jobs took 32.2, on the machines with the
 fragmented worker, and one spindle took 16 to 17.
