@@ -44,7 +44,8 @@ that have looked idle for a minute. We infer the rest: blocks were dropped three
 | That, with `holes.patch` and `stagger.patch` | 82.8 | 25 |
 | That, with active pages | 39.7 | 21 |
 
-The runs depend on when DAMON strikes, so the middle rows rank nothing for sure. In the last, no host lost a page.
+The runs depend on when DAMON strikes, so the middle rows rank nothing for sure. In the last, no host lost a page. **The cure is not whole:** the finished build took 40.7, 59.7 and 38.2,
+and in the slow run all disks again gave almost nothing for 10 s.
 
 ## Active pages
 
@@ -65,7 +66,7 @@ the two disks read 11.5 and 11.3 GB where tasks need 13.2, against 12.0 in a run
 ## A restarted agent
 
 On capped disks, killing every agent cost 10 s (23.3 and 23.5 against 13.0), of which 4 to 5 passed before the new agents read. They then took their first reducers for strays in a stage of one task, and
-read 130 to 900 kB at a time for another 3 s. Partitions that were sent earlier now count as launched.
+read 130 to 900 kB at a time for another 3 s. Partitions that were sent earlier now count as launched. The stage then took 21.6 and 19.8 on other machines, so most of the cost remains. On spindles it is 1 s.
 
 One trap is left. If the index files are not cached and the disk is thrashing, a new agent's lookups time out, and the streams that are open stay unmanaged to their end. That took 16 s on a rig that evicted index files however
 often they were used. Under Linux's own reclaim it was not seen.
@@ -78,11 +79,14 @@ about 100 MB. A class-data archive would only move the classes into the page cac
 With tiny blocks, dropping took 35% of the processor time and refreshing 10%, and most of both was opening files: a stretch was dropped every 20 ms, and then six times more. What is left on a night is spread thin. The
 kernel's own work of reading and freeing pages is a quarter, watching files a seventh, and the scheduler 5%.
 
+A cached job that keeps every core busy is still 9% slower, where the aim was 3%. Its newly started agent takes 2.2 s of each host's 45, and a profile gave a third of that to compiling and collecting. In the mode `pass-through` the job took as long
+(12.8, 12.4, 12.3 against direct's 10.6, 10.4, 11.4), and with no controller 11.3, 11.6, 12.6. So the cost lies in watching, and not in holding or reading. An agent that has run for hours was not tried.
+
 ## Spark's default writer
 
 The aim was a quarter of direct Spark's time, and it is missed. [A map escapes the disk](map-stage.md) only if its 34 MB of scratch files fit under the kernel's threshold. The smaller agent raised that from 33 to 40 MB, of which
 80% can be used, and one worker's maps still took 136 s. That is the floor of one write and one discard for each file. Even with `vm.dirty_background_ratio=50` they took 63, in bursts between which the tasks
-waited for the disk. Nothing that an unprivileged process can do holds a map back, so the cure is Spark's other writer.
+waited for the disk. I found no way for an unprivileged process to hold a map back, so the cure is Spark's other writer.
 
 ## What lost
 
@@ -91,6 +95,7 @@ The code is in [experiments](../experiments/each-byte-once/README.md).
 | Tried | Result |
 |---|---|
 | Reading a piece with holes again as a whole | 82.8 against 44.0 above. With a few holes in every piece, it saves no operations |
+| The same when a run is first loaded (`whole.patch`) | 94.1, 44.1, 41.8 against 40.7, 59.7, 38.2. With every agent killed, 29.9 against 21.6 and 19.8 |
 | Staggered runs, half as long again | In [the rough model](../experiments/passes/README.md), tiny blocks on a spindle took 15.4 against 20.3, and 28 works 1.7% less. On real spindles 17.8 against 18.5, and 16.3 against 15.0 for 100 kB. Four simulated nights moved by -3% to 2% |
 | Guessing to the end of a wave of `take` | The simulated warehouse night, three seeds: 167, 164, 166 against 166, 167, 166 |
 | Taking a file's last MB into the run before | 167, 169, 166 |
