@@ -27,6 +27,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The queue in seconds](queue-in-seconds.md) | Give the kernel one second of each disk's measured rate | Another application's wait at a slow disk: from 67 s to 1.1 s, on real processes |
 | [Quiet connections](quiet-connections.md) | Serve a quiet connection's shortest block out of turn | Short timeouts are kept, for up to 4% of most mean job times |
 | [Spare memory](spare-memory.md) | Count a warm page cache as spare | Such a host had 2 GiB or nothing for reading ahead |
+| [Each byte once](each-byte-once.md) | Make loaded pages active, drop in batches, and keep small shuffles cached | Found that the agent dropped what it had read ahead of tiny blocks: from 117 s to 41 |
 
 ## Order and paths
 
