@@ -276,6 +276,9 @@ public final class Events implements AutoCloseable {
         nodes.forEach(disks::fill);
         return () -> {
             nodes.forEach(disks::free);
+            for (Child child : children) {
+                child.process().onExit().thenRun(() -> timeline.after(Duration.ZERO, () -> processes.excuse(child)));
+            }
             revive.run();
         };
     }

@@ -36,18 +36,27 @@ final class Processes {
         return () -> Child.signal("CONT", frozen.release(processes));
     }
 
-    /** Throws if a process has ended that no fault accounts for. Starts again those that a past fault has ended. */
+    /** Throws if a process has ended that no fault accounts for. */
     synchronized void requireAlive(List<Child> children) {
         for (Child child : children) {
-            if (!child.isAlive() && !down.has(child)) {
-                String complaint = endangered.remove(child.process());
-                if (complaint == null || !child.readPresentLog().contains(complaint)) {
-                    throw child.failure(
-                            "ended by itself with status " + child.process().exitValue());
-                }
-                child.restart();
+            if (!child.isAlive() && !excuse(child)) {
+                throw child.failure(
+                        "ended by itself with status " + child.process().exitValue());
             }
         }
+    }
+
+    /** Whether a fault accounts for the child's end. If that fault is over, the child is started again. */
+    synchronized boolean excuse(Child child) {
+        if (down.has(child)) {
+            return true;
+        }
+        String complaint = endangered.get(child.process());
+        if (complaint == null || !child.readPresentLog().contains(complaint)) {
+            return false;
+        }
+        child.restart();
+        return true;
     }
 
     private synchronized void relieve(List<Child> children, String complaint) {
