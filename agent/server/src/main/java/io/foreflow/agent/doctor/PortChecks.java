@@ -74,7 +74,7 @@ final class PortChecks {
                 .forEach(objection -> findings.add(
                         Level.FAIL,
                         "a controller objects: " + objection,
-                        "make this host's topology file and 'controllers' agree with the controllers'"));
+                        "make this host's release, topology file and 'controllers' agree with the controllers'"));
     }
 
     private void checkFree(Address status) {
