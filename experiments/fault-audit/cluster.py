@@ -223,14 +223,18 @@ class Cluster:
             time.sleep(0.2)
 
     def sniff(self):
-        """Records, for each host, a packet with a DSCP mark every 20 ms."""
+        """Records, for each host's port, a packet with a DSCP mark every 20 ms."""
         wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(3))
         wire.setsockopt(socket.SOL_SOCKET, 35, 1)  # SO_TIMESTAMPNS
         last = {}
         while True:
-            packet, stamps, _, (port, protocol, direction, *_) = wire.recvmsg(16, 64)
+            packet, stamps, _, (port, protocol, direction, *_) = wire.recvmsg(48, 64)
             if port in HOSTS and protocol == 0x800 and direction != socket.PACKET_OUTGOING and packet[15] >> 2 & 1:
                 seconds, nanos = struct.unpack("qq", stamps[0][2])
-                if (at := seconds * 10**6 + nanos // 1000) > last.get(port, 0) + 20_000:
-                    last[port] = at
-                    self.note("marked", host=port, sent_us=at)
+                source = int.from_bytes(packet[34:36], "big")
+                if packet[47] & 4 and source >= 32768:
+                    # A client's kernel resets a closed connection with the mark of the packet that it answers.
+                    self.note("echoed_mark", host=port, port=source)
+                elif (at := seconds * 10**6 + nanos // 1000) > last.get((port, source), 0) + 20_000:
+                    last[port, source] = at
+                    self.note("marked", host=port, port=source, sent_us=at)

@@ -75,8 +75,12 @@ public class Server {
     }
 
     static void note(String event, String fields, Object... values) {
+        noteAt(now(), event, fields, values);
+    }
+
+    static void noteAt(long at, String event, String fields, Object... values) {
         record.print("{'at_us':%d,'node':'%s','event':'%s',%s}%n"
-                .formatted(now(), node, event, fields.formatted(values))
+                .formatted(at, node, event, fields.formatted(values))
                 .replace('\'', '"'));
     }
 
@@ -88,6 +92,8 @@ public class Server {
         /** Of the request that Spark is answering, which it does before its handler returns. */
         private boolean wasHeld;
 
+        private String file = "";
+        private boolean isFetching;
         private long tick;
 
         /** The last tick but one. The thread then went through all its tasks, so no disk had it stuck. */
@@ -99,8 +105,11 @@ public class Server {
             channel.pipeline().addAfter("decoder", "came", new ChannelDuplexHandler() {
                 @Override
                 public void write(ChannelHandlerContext context, Object reply, ChannelPromise promise) {
-                    if (wasHeld && ((Message) reply).body() instanceof FileSegmentManagedBuffer block && !block.getFile().exists()) {
-                        note("answer_without_file", "'file':'%s'", block.getFile());
+                    if (wasHeld && ((Message) reply).body() instanceof FileSegmentManagedBuffer block) {
+                        file = block.getFile().getPath();
+                        if (!block.getFile().exists()) {
+                            note("answer_without_file", "'file':'%s'", file);
+                        }
                     }
                     context.write(reply, promise).addListener(sent -> {
                         if (sent.cause() instanceof FileNotFoundException) {
@@ -113,6 +122,10 @@ public class Server {
                 public void channelRead(ChannelHandlerContext context, Object message) {
                     if (message instanceof ChunkFetchRequest || message instanceof StreamRequest) {
                         came.put(message, now());
+                        if (!isFetching) {
+                            isFetching = true;
+                            note("fetching", "'client':'%s'", channel.remoteAddress());
+                        }
                     }
                     inHand = message;
                     context.fireChannelRead(message);
@@ -124,15 +137,20 @@ public class Server {
                 public void channelRead(ChannelHandlerContext context, Object message) {
                     Long since = came.remove(message);
                     wasHeld = since != null && message != inHand;
-                    if (wasHeld) {
-                        note("held", "'from_us':%d,'awake_us':%d", since, awake);
-                    }
+                    file = "";
+                    long went = now();
                     context.fireChannelRead(message);
+                    if (wasHeld) {
+                        noteAt(went, "held", "'from_us':%d,'awake_us':%d,'file':'%s','thread':%d", since, awake, file, hashCode());
+                    }
                 }
             });
         }
 
         private void tick() {
+            if (awake > 0 && now() - awake > 40_000) {
+                note("late_tick", "'from_us':%d,'awake_us':%d,'thread':%d", tick, awake, hashCode());
+            }
             awake = tick;
             tick = now();
         }

@@ -117,7 +117,7 @@ class Hooked(Cluster):
             if status := self.status(n):
                 self.note("agent_status", host=f"worker{n}", **{key: status[key] for key in (
                     "problem", "hooks", "held_requests", "holds_expired", "traffic", "cached_bytes")},
-                    let_go=status["hook"]["let_go"], refused=status["hook"]["refused_streams"],
+                    servers=len(status["hook"]["servers"]), let_go=status["hook"]["let_go"], refused=status["hook"]["refused_streams"],
                     aside=[aside for server in status["hook"]["servers"] for aside in server["stood_aside"]],
                     queued=sum(disk["streams"] + disk["waiting"] for disk in status["disks"]))
             time.sleep(0.5)

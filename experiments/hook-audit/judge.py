@@ -6,6 +6,7 @@ import bisect
 import collections
 import copy
 import json
+import re
 import sys
 from pathlib import Path
 
@@ -62,16 +63,34 @@ class Judge(Audit):
                 self.figures["failed_deleted"] += 1
             elif any(node == server_of(fetch) and fetch["at_us"] > start and fetch["from_us"] < end for node, start, end in deaths):
                 self.figures["failed_server_died"] += 1
-            elif any(close["node"] == server_of(fetch) and abs(close["at_us"] - fetch["at_us"]) < 2 * S for close in self.events["closed_for_file"]):
+            elif any(self.cut(fetch, close, deletions) for close in self.events["closed_for_file"]):
                 # Spark closes a connection if a file is gone when its answer's turn comes. The hook answers only for what it holds.
                 self.figures["failed_beside_deleted"] += 1
             else:
                 self.figures["failed_otherwise"] += 1
                 self.require(False, f"fetch: {server_of(fetch)} failed others at {fetch['at_us'] // S}: {fetch['why'][:70]}")
 
+    def cut(self, fetch, close, deletions):
+        """Whether the fetch ended with a connection that Spark closed for a file which the rig had deleted.
+        A client has one connection to a server at a time, so a fetch that began after the next one was not on it."""
+        if close["node"] != server_of(fetch) or abs(close["at_us"] - fetch["at_us"]) >= 2 * S:
+            return False
+        shuffle = int(re.search(r"shuffle_(\d+)_", close["why"])[1])
+        reopened = min((each["at_us"] for each in self.events["fetching"]
+                        if each["node"] == close["node"] and each["at_us"] > close["at_us"]), default=FOREVER)
+        return (fetch["from_us"] < reopened and re.search("(?i)closed|reset|Failed to send", fetch["why"])
+                and any(fault["nodes"] == [fetch["host"]] and shuffle in fault["shuffles"]
+                        and fault["from_us"] <= close["at_us"] for fault in deletions))
+
+    def holding(self, server, disk, at):
+        """A hold whose answer named no file counts for both disks."""
+        return any(hold["node"] == server and hold["from_us"] < at < hold["awake_us"]
+                   and f"/{server[6]}{1 - disk}/mnt/" not in hold["file"] for hold in self.events["held"])
+
     def progress(self):
         """No client waits 5 s at an idle disk, unless its connection is not free: its server or network is out, or
-        requests for the other disk went unscheduled or met a hang. Those waits, which plain Spark has too, are only a figure."""
+        requests for the other disk went unscheduled or met a hang. Those waits, which plain Spark has too, are only a figure,
+        but never while a request for the idle disk is held."""
         samples = collections.defaultdict(list)
         for sample in self.events["disk"]:
             samples[sample["host"], sample["disk"]].append(sample)
@@ -89,10 +108,12 @@ class Judge(Audit):
                     continue
                 idle_since = idle_since or at
                 since = max([idle_since] + [end for _, end in spans if end < at])
-                beside = self.during(since, at, ["hang"], host) or self.during(since - 15 * S, at, ["cut_clients"], server)
+                beside = self.during(since, at, ["hang"], host)
                 beside = beside or "plain" in self.options or not other["idle"] and self.during(
                     min(start for (_, _, each), all_spans in waits.items() if each == server for start, end in all_spans if end >= at),
                     at, ["kill", "term", "pause", "mode"], "agent" + host[-1])
+                beside = beside and not self.holding(server, disk, at)
+                beside = beside or self.during(since - 15 * S, at, ["cut_clients"], server)
                 self.worst("idle_wait_excused_ms" if beside else "idle_wait_ms", at - since)
                 self.require(beside or at - since < 5 * S, f"stall: {server} waited at idle disk {disk} from {since // S}")
 
@@ -120,8 +141,8 @@ class Judge(Audit):
 
     def marks(self):
         """On the wire, with 50 ms for packets that the shaper already had. A paused server cannot take its marks off."""
-        paused = lambda host, at: any(self.during(at - 200 * MS, at, ["pause"], f"server{host[-1]}:{port}") for port in (7337, 7338))
-        self.events["marked"] = [mark for mark in self.events["marked"] if not paused(mark["host"], mark["sent_us"])]
+        self.events["marked"] = [mark for mark in self.events["marked"] if not self.during(
+            mark["sent_us"] - 200 * MS, mark["sent_us"], ["pause"], f"server{mark['host'][-1]}:{mark['port']}")]
         sent = {host: [mark["sent_us"] for mark in marks] for host, marks in grouped(self.events["marked"], "host").items()}
         for fault in self.faults:
             if fault["nodes"][0].startswith("agent") and fault["kind"] in ("kill", "pause", "isolate"):
@@ -209,7 +230,7 @@ def plant(events):
         "a wait at an idle disk": lambda e: (e["got"][9].update(at_us=FOREVER), e["got"].__delitem__(slice(10, None)), [d.update(idle=True) for d in e["disk"]]),
         "a hold past the lease": lambda e: e["held"].append({"node": f"server{n}:7337", "from_us": at - S, "at_us": at + S, "awake_us": at + 201 * MS}),
         "a hold past the limit": lambda e: e["held"][0].update(from_us=e["held"][0]["awake_us"] - 103 * S),
-        "a mark past the lease": lambda e: e.update(marked=[{"host": f"worker{n}", "sent_us": at + 251 * MS}]),
+        "a mark past the lease": lambda e: e.update(marked=[{"host": f"worker{n}", "port": 7337, "sent_us": at + 251 * MS}]),
         "empty ledgers": lambda e: [leader.update(books=[]) for leader in e["leader_knows"]],
         "a false alarm": lambda e: e["controller_status"][0]["status"].update(ledger_went_back=1),
         "a loss that nobody reports": lambda e: ([leader.update(books=[]) for leader in e["leader_knows"]], [s["status"].update(ledger_went_back=0) for s in e["controller_status"]]),

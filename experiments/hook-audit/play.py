@@ -159,12 +159,12 @@ class Play:
         deleted = subprocess.getoutput(f"find {' '.join(agents)} -lname '*shuffle_*(deleted)'").count("/proc/") if agents else 0
         failed = [path for n in range(2) for path in self.cluster.disks(n) if subprocess.call(f"touch {path}/test && sync {path}/test", shell=True)]
         self.cluster.note("idle", failed_disks=failed, deleted_files_open=deleted, stuck=sum(line.is_alive() for line in lines),
-                          servers=0 if "executors" in self.options else 1 if self.real else 2,
+                          servers=0 if "executors" in self.options else 1 if self.real or "load" in self.options else 2,
                           dead=[name for name, process in self.running.items() if process.poll() is not None and not name.startswith(("driver", "fetchers"))])
         time.sleep(2)
 
 
-if __name__ == "__main__":
+def main(cluster_type, play_type):
     if os.getpid() != 1:
         with tempfile.TemporaryDirectory() as disk:
             sys.exit(subprocess.call("unshare --net --pid --fork --mount-proc".split() + [sys.executable, *sys.argv], env={**os.environ, "AUDIT_DISK": disk}))
@@ -174,10 +174,14 @@ if __name__ == "__main__":
     sh("awk '$1 ~ /loop|spindle/ || $2 ~ /fuse$/ {print $2}' /proc/mounts | xargs -r umount --lazy")
     sh(f"mkdir -p {out} {disk}/memory && mount -t tmpfs -o mode=755 none {disk}/memory")
     os.chdir(f"{disk}/memory")
-    cluster = Hooked(archive, disk, dict(argument.partition("=")[::2] for argument in sys.argv[3:]))
+    cluster = cluster_type(archive, disk, dict(argument.partition("=")[::2] for argument in sys.argv[3:]))
     try:
         cluster.begin()
-        Play(cluster).run()
+        play_type(cluster).run()
     finally:
         subprocess.call(f"cp -r history records logs {out}; cat spark?/work/*/*/stderr 2>&1 | grep -E 'WARN|ERROR|Retrying|foreflow' >{out}/logs/executors.log", shell=True)
         cluster.end()
+
+
+if __name__ == "__main__":
+    main(Hooked, Play)
