@@ -88,7 +88,7 @@ so the run was set aside and played again with the same options, and passed. The
 ## A second reading
 
 A reviewer who wrote neither the hook nor the judge read the four changes, and judged the last ten runs' records again with excuses taken out. No run was played again.
-Three excuses are wider than their promises, but none hid a break in those records.
+Three excuses are wider than their promises, but none hid a break in those records. [The next audit](auditing-three-hooks.md#that-the-judge-can-fail) narrowed them.
 
 | Change | Verdict | In the records |
 |---|---|---|

@@ -3,6 +3,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelOutputShutdownException;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -112,8 +113,10 @@ public class Server {
                         }
                     }
                     context.write(reply, promise).addListener(sent -> {
-                        if (sent.cause() instanceof FileNotFoundException) {
-                            note("closed_for_file", "'why':'%s'", sent.cause());
+                        // A marked socket is shut down before it is closed, and Netty then wraps the cause.
+                        Throwable why = sent.cause() instanceof ChannelOutputShutdownException down ? down.getCause() : sent.cause();
+                        if (why instanceof FileNotFoundException) {
+                            note("closed_for_file", "'why':'%s'", why);
                         }
                     });
                 }
@@ -141,7 +144,7 @@ public class Server {
                     long went = now();
                     context.fireChannelRead(message);
                     if (wasHeld) {
-                        noteAt(went, "held", "'from_us':%d,'awake_us':%d,'file':'%s','thread':%d", since, awake, file, hashCode());
+                        noteAt(went, "held", "'from_us':%d,'awake_us':%d,'file':'%s','thread':%d", since, awake, file, Witness.this.hashCode());
                     }
                 }
             });

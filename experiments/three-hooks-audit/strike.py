@@ -32,9 +32,10 @@ class Strike(Play):
             self.strike_agent(n, dice)
         elif kind.endswith("_relay"):
             self.strike_relay(n, kind.split("_")[0], dice.uniform(0.5, 6))
-        elif kind == "isolate":
+        elif kind.startswith("isolate"):
             # An agent that only cannot reach the controllers would go round by its neighbour's relay.
-            self.cut(kind, f"agent{n}", "output", "{ 7600, 7613 } drop", dice.uniform(0.5, 4))
+            seconds = float(kind.partition(":")[2] or dice.uniform(0.5, 4))
+            self.cut("isolate", f"agent{n}", "output", "{ 7600, 7613 } drop", seconds)
         elif kind == "reset":
             # A control, which the judge must fail.
             until(lambda: holding(n, False), 240)
