@@ -132,6 +132,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [A third audit](a-third-audit.md) | Check the shipped set-up in front of real Spark, from outside | Found that a supervisor's restart could fail a job |
 | [A fourth audit](a-fourth-audit.md) | Check Spark's defaults, scarce memory and MapReduce from outside | Found no broken promise, and two claims about time that busy machines miss |
 | [Auditing the hook](auditing-the-hook.md) | Strike hooked Spark while requests are held, and judge what clients got | Found that a removed directory left a host unmanaged |
+| [Auditing three hooks and the feed](auditing-three-hooks.md) | Strike real Spark, MapReduce, HDFS, relays and controllers | No failed fetch in 780 faults of agents. Found steering 343 ms after an unanswered announcement |
 | [A second reading of the tests](second-reading-of-tests.md) | Have changed tests judged by someone who did not change them | A verdict on each |
 | [The warehouse night](warehouse-night.md) | Race on a night whose tables share the shuffles' disks, against a rival whose settings were searched | Shows that such a night gains little yet |
 | [The tests' time](test-suite-time.md) | Build two modules at a time | From 15:43 to 13:23 on two cores, with more tests |
