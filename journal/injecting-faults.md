@@ -42,6 +42,11 @@ The same run found a real gap. After an overloaded leader refused a report, the 
 slow report of endings, and that wait was not timed. Agents steered up to 232 ms after the offer was due. The clock now
 starts when the retry is due (`RefusalTest`). Starving the machine was useful: no quiet run had shown it.
 
+A later soak broke off because the lab gave a controller one second to end after its full disk was freed. This one met the
+full disk as it started, and reported it only after warming up, 2.25 s after the disk was freed. Waiting for its end would
+hang on a controller that never wrote during the fault, and killing it would hide one that fails to end. So the lab restarts
+that life whenever it ends, if it has logged `No space left` (`ProcessesIT`). The same seed then ran through.
+
 ## What only a power loss found
 
 `kill -9` keeps the page cache. On separate machines whose unsynced writes could be dropped, the controllers came through
