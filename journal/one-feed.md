@@ -67,6 +67,7 @@ At that cost 10,000 hosts need 65 cores. They now all get a lease with TLS, afte
 from the cheaper lapses. But no storm had settled when the run was stopped 90 s later. At 5,000 hosts the generator lagged by 600 ms, there were 109,000 lapses, and everything was still placed with no election: lapses no longer feed each other.
 
 [Playing each rack in memory](../experiments/feed-trials/README.md) took the generator from 3.6 cores to 2.1, with 800 hosts and 2,000 reducers a second, in one run each on a busy machine. At 10,000 hosts it was not enough, even with 35 ms between an agent's reports.
+At 2,400 hosts, with beats of 10 ms and a night in the warm-up as well, the generator took 5.2 cores and the leader 2.5. That machine was busy too (p50 21 ms, p99 501), so this is the run to repeat on an idle one.
 
 ## What is left for the leader
 
