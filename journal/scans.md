@@ -93,7 +93,7 @@ At first the hook also took reads of 64 kB, which made cold ones a fifth slower 
 
 ## The roofline, and what is left
 
-On `night-1` a disk now transfers for 82 s, seeks for 33 and idles for 25. The rival's best run took 160 s, so **half of its time is less than the transfers alone.** The
+On `night-1` a disk now transfers for 82 s, seeks for 33 and idles for 25. The rival takes 152 to 160 s at best, so **half of its time is less than the transfers alone.** The
 cores are busy for 92 to 99 s, counting HDFS, the collectors and the kernel, which is a second floor.
 
 - The last 35 s are two dependent jobs, with three slots on each worker. In them the disks idle for 15 s, and the cores or the slots set the pace.

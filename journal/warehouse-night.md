@@ -81,3 +81,14 @@ its time ran out. So compare only runs of one rig, and confirm a gain on the oth
 
 Only the job used to ask for encryption, and fell back to plain text. Now the master and the service have the setting too, and the fallback is forbidden. To be sure, each worker
 counts the marks with which LZ4 begins a block in what its servers send during the warm-up. Plain works showed about 350 in 8 MB, and `encrypted` none in 8 MB.
+
+## The first baseline
+
+These are the runs of `night-1` on separate machines, in seconds, before [tables were scheduled](scans.md). All had 1 MB of read-ahead, and no DataNode dropped pages behind.
+
+| | Direct | The proxy, at 94778937 | The hook, at a5b262d9 |
+|---|---|---|---|
+| Makespan | 192, 199, 177 | 209, 198, 184 | 189, 180, 181 |
+| Mean job | 47, 51, 43 | 52, 50, 43 | 49, 44, 44 |
+| Tiny jobs | 6.0, 6.2, 5.2 | 7.0, 5.9, 5.6 | 6.2, 7.0, 5.8 |
+| Read, and a disk's seeking, by the medians | 42.1 GB, 83 s | 50.9 GB, 72 s | 48.4 GB, 61 s |
