@@ -81,7 +81,7 @@ Each was played again only after a change to the rig, with the same options and 
 | 10 | A hold outlasted a pause | The raw server's witness gave ticks and holds different numbers for their thread | One number |
 
 The first trials changed two more things. Two marked packets from clients' ports seemed to outlive an agent. A client's kernel echoes the mark when it resets a connection, so such resets are now recorded apart.
-And `hooks` in the status leaves DataNodes out, so the judge counts servers too. Nobody else has yet checked these changes.
+And `hooks` in the status leaves DataNodes out, so the judge counts servers too. [A second reading](second-reading-of-tests.md#the-audits-judge) checked these changes.
 
 ## That the judge can fail
 

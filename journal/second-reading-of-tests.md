@@ -59,7 +59,7 @@ and the allowance for expiries covered seeds that did not need it.
 
 ## After the proxy's deletion, one scheduler mode and the feed
 
-Another model that wrote none of the changes read the diff of tests and of the checker from 30ce6a3e to 02d4c6f0. Every test that the manual names still exists.
+Another model that wrote none of the changes read the diff of tests and of the checker from 30ce6a3e to 16444a5b. Every test that the manual names still exists.
 
 ### Eased, and made strict again
 
@@ -83,21 +83,35 @@ Another model that wrote none of the changes read the diff of tests and of the c
 | `ReadAheadTest`, `FetchesTest`, `PendingDropsTest` | Several measure the disk first, and drop only when memory is short. A local reducer's blocks are freed after 10 s, where it was 3. A long block no longer counts as read ahead. Drops are repeated fewer times |
 | `PathsTest`, a small table | That every label has a rule. Agents label by themselves, and a leaf hashes what it has no rule for |
 | `HungDiskIT` | That a successor has the status port. It is an expected failure |
+| The lab's full disks | That a controller ends within 1 s of its disk being freed, which was never promised. It may end at any later time, if that life logged `No space left` |
+| `test_races.py` | That both sides of a night have the same settings. They must differ in exactly the rival's three tuned ones |
 | `ExplainIT` | That an encrypted job's waits match Spark's. Its bytes must now match exactly |
 
 ### As strict, or stricter
 
 | Tests | Change |
 |---|---|
-| `RandomNightsTest`, holds of a minute | No seed is excused, and three kinds of excuse have gone. Time behind the network, behind another disk on the same connection or behind starved streams still does not count. Nights with faults are still not audited |
+| `RandomNightsTest`, holds of a minute | Three kinds of excuse have gone. No seed is excused but a new one, 810000009681, which is an expected failure. Time behind the network, behind another disk on the same connection or behind starved streams still does not count. Nights with faults are still not audited |
 | The protocol simulation, `BrokenMechanismTest`, `RefusalTest` | A refusal no longer restarts a wait. There are more faults, checks and broken mechanisms. The seeds are the same, but play other stories |
 | `ControllerTest`, `LargeLedgerTest`, `ReceiverTest`, `RelayTest`, `FastFlowsTest`, `OrderTest`, `PredictionTest`, `TallyTest` | They ask for a lease and a plan, where they asked for assignments |
 | `SteadyLoadTest` | Its expected failure passes, with the same limits and seeds |
 | `GateTest`, `PromptnessIT`, `LoadingIT`, `PageCacheTest` | Only additions |
 | `RollingRestartIT`, `SparkIT`, `HadoopIT`, `UpIT` | Agents are killed and not drained, no fetch may be retried, and encrypted fetches must be seen |
 
+### The audit's judge
+
+[The audit of three hooks](auditing-three-hooks.md#the-runs-that-failed) changed its rig after runs that failed. No limit in the shared judge moved.
+
+| Change | Verdict |
+|---|---|
+| The last free moment within the fault | Right by the promise, which excepts a thread that waits for a disk. **But it would also excuse a hook that blocked its own thread** until the agent woke. The records do not suggest that: of 27 threads that were silent throughout a pause of over 1 s, only 3 came back within 100 ms of its end |
+| The cut covers relays | Right, and a harder fault |
+| The wrapped exception, the thread's number, the count of servers | They mend the witness. The excuse for a deletion is narrower than before, as are the other two |
+| Echoed resets | Right where servers have fixed ports. It would also hide the marked resets of an executor that serves from an ephemeral one |
+| A paused agent's late frame | Nothing changed, so run 3 passed that check only by not meeting the case. It remains a failure, with a likely cause |
+
 ### Not read
 
 Deleted classes were judged by their names and their authors' reasons, and `BundlesTest`, `CrowdIT` and `SharedConnectionTest` by their tests' names too.
-Only the tests' names were compared in `DoctorTest`, `CommandsTest`, `HookChecksTest`, `ArchiveIT` and the two adapters' tests. Most new classes were not read.
+Only the tests' names were compared in `DoctorTest`, `CommandsTest`, `HookChecksTest`, `ArchiveIT` and the two adapters' tests. Most new classes were not read, nor was the audit's `warehouse.py`.
 `RunIT`'s long tests were not run with the restored limit.
