@@ -28,6 +28,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Quiet connections](quiet-connections.md) | Serve a quiet connection's shortest block out of turn | Short timeouts are kept, for up to 4% of most mean job times |
 | [Spare memory](spare-memory.md) | Count a warm page cache as spare | Such a host had 2 GiB or nothing for reading ahead |
 | [Each byte once](each-byte-once.md) | Make loaded pages active, drop in batches, and keep small shuffles cached | Found that the agent dropped what it had read ahead of tiny blocks: from 117 s to 41 |
+| [Scheduling tables](scans.md) | Hook the DataNode, read exact ranges in long runs, and drop behind | Dropping is worth as much as long runs |
 
 ## Order and paths
 
