@@ -43,3 +43,16 @@ that on one host with TLS and no Spark, here twice on eight cores:
 | The agent is killed | 1.7 to 1.9 | 4.9 to 5.1 |
 | The agent hangs | 2.3 | 4.6 to 5.2 |
 | The agent is drained | 0.5 | 0.9 to 1.0 |
+
+## A job whose data is all cached
+
+The agent has nothing to gain here, and takes processor time from the job. These are the `cached` and `short-queries` works of
+[the real-kernel benchmark](../../lab/real-kernel/README.md), on six workers of 4 cores whose disks were not capped. Both sides have `spark.locality.wait=0`,
+so that no slot idles. Each agent was freshly started. Times are medians and ranges in seconds, of runs in turn.
+
+| | Runs of each | Direct | Foreflow | Slower by | An agent's processor time |
+|---|---|---|---|---|---|
+| A shuffle of 9.6 GB in 100 kB blocks | 8 | 13.1 (12.3 to 15.9) | 14.3 (13.8 to 14.7) | 9% | 3.5, or 7% of its worker's |
+| A session of 25 short queries | 4 | 32.9 (30.2 to 36.1) | 34.4 (32.7 to 35.9) | 5% | 5.7, or 8% |
+
+A worker read under 1 MB from its disk, with or without Foreflow. In `pass-through` an agent still used 2.5 s for the shuffle.

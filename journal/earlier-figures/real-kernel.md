@@ -33,7 +33,7 @@ These runs are of commit b07fd215. The contenders took turns three times. Times 
 | Spindle, 100 kB blocks | Reduce stage | 1 MB | 46.1, 44.0, 45.0 | 17.4, 31.5, 17.0 | **2.6** | 16.3 | 11.0 | 55.2 / 28.5 |
 | Three spindles, agent as another user | Reduce stage | 512 kB | 30.4, 27.8, 26.4 | 10.5, 18.3, 20.0 | **1.5** | 13.2 | 3.8 | 35.0 / 26.2 |
 | The same, on other machines | Reduce stage | 512 kB | 24.8, 22.0, 27.1 | 11.0, 10.5, 12.2 | **2.3** | | 3.7 | 32.1 / 18.7 |
-| Everything cached, [eight runs each](../../docs/performance/datapath.md#a-job-whose-data-is-all-cached) | Whole | 128 kB | 13.1 (12.3 to 15.9) | 14.3 (13.8 to 14.7) | 0.92 | | | |
+| Everything cached, [eight runs each](proxy.md#a-job-whose-data-is-all-cached) | Whole | 128 kB | 13.1 (12.3 to 15.9) | 14.3 (13.8 to 14.7) | 0.92 | | | |
 
 - **The SQL jobs vary most.** On six hosts, one often has a fifth of some reducers' input by chance. Spark then holds those reducers back for
   it, and launches them out of order. Against direct Spark's best run, the skewed join gains 1.7 times. About 20 s of each SQL job go into its maps.
@@ -87,4 +87,4 @@ could end the reduce stage in 19.3 s. But one connection between two workers car
 **Spills, if the agent runs as another user.** It then [cannot follow a merge](../../docs/map-stage.md#spills). With no help at a read-ahead of 128 kB,
 the maps of 720 MB took 74 s instead of 67, or 96 s instead of 68 with the poorer firmware.
 
-**Everything cached.** The agent causes no disk read, but it [takes processor time from the job](../../docs/performance/datapath.md#a-job-whose-data-is-all-cached).
+**Everything cached.** The agent causes no disk read, but it [takes processor time from the job](proxy.md#a-job-whose-data-is-all-cached).
