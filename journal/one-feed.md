@@ -67,7 +67,17 @@ At that cost 10,000 hosts need 65 cores. They now all get a lease with TLS, afte
 from the cheaper lapses. But no storm had settled when the run was stopped 90 s later. At 5,000 hosts the generator lagged by 600 ms, there were 109,000 lapses, and everything was still placed with no election: lapses no longer feed each other.
 
 [Playing each rack in memory](../experiments/feed-trials/README.md) took the generator from 3.6 cores to 2.1, with 800 hosts and 2,000 reducers a second, in one run each on a busy machine. At 10,000 hosts it was not enough, even with 35 ms between an agent's reports.
-At 2,400 hosts, with beats of 10 ms and a night in the warm-up as well, the generator took 5.2 cores and the leader 2.5. That machine was busy too (p50 21 ms, p99 501), so this is the run to repeat on an idle one.
+At 2,400 hosts, with beats of 10 ms and a night in the warm-up as well, the generator took 5.2 cores and the leader 2.5. That machine was busy too (p50 21 ms, p99 501).
+
+The same patch then ran on a52c3175, on 30 cores of a machine whose other two ran tests. The two beats took turns, with ten storms a run. Times are the 99th percentile of each run, in ms.
+
+| Racks in memory, with | A reducer is placed | Acknowledged | A storm is acknowledged | Lapses | The leader's cores | The generator's lag |
+|---|---|---|---|---|---|---|
+| The product's beat | 26, 27, 78 | 48, 62, 85 | 63, 51, 72 | 481, 0, 6,838 | 3.8 to 3.9 | 7, 9, 21 |
+| Beats of 10 ms | 32, 29, 26 | 61, 59, 55 | 51, 56, 56 | 0, 0, 0 | 3.0 to 3.4 | 5, 6, 6 |
+
+So much of the published tail is probably the generator's, though this was another machine, and the patch also warms up longer. The longer beat costs 2 ms at the median, and ended no lease.
+These runs leave out the socket between a relay and its agents, and neither change is in the product yet.
 
 ## What is left for the leader
 
