@@ -375,7 +375,8 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         held = epoch;
         if (history.isKept() && current.lease.remainingNanos(nowNanos) > 0) {
             long ageMicros = current.lease.ageNanos(nowNanos) / 1000;
-            recordEpoch("epoch_accepted", current.controller, epoch, kind, "nonce_age_us", ageMicros);
+            history.recordAt(
+                    nowNanos, "epoch_accepted", fields(current.controller, epoch, kind, "nonce_age_us", ageMicros));
         }
     }
 
@@ -425,14 +426,14 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
 
     private void refuse(int controller, Epoch epoch, BodyCase kind, String cause) {
         epochsRefused++;
-        recordEpoch("epoch_refused", controller, epoch, kind, "cause", cause);
+        history.record("epoch_refused", fields(controller, epoch, kind, "cause", cause));
     }
 
-    private void recordEpoch(String event, int controller, Epoch epoch, BodyCase body, String name, Object value) {
+    private static Object[] fields(int controller, Epoch epoch, BodyCase body, String name, Object value) {
         String kind = lowerCase(body);
         long term = epoch.term();
         long sequence = epoch.sequence();
-        history.record(event, "controller", controller, "term", term, "sequence", sequence, "kind", kind, name, value);
+        return new Object[] {"controller", controller, "term", term, "sequence", sequence, "kind", kind, name, value};
     }
 
     static String lowerCase(Enum<?> value) {

@@ -32,13 +32,25 @@ class ReceiverTest implements ControllerLinks {
     private final List<Integer> reconnected = new ArrayList<>();
     private final List<Rules> tables = new ArrayList<>();
 
+    private final List<Long> decidedNanos = new ArrayList<>();
+    private final History history = new History() {
+        @Override
+        public void record(String event, Object... fields) {
+            assertThat(event).isNotEqualTo("epoch_accepted");
+        }
+
+        @Override
+        public void recordAt(long atNanos, String event, Object... fields) {
+            decidedNanos.add(atNanos);
+        }
+    };
+
     // Close to where the clock wraps.
     private long nowNanos = Long.MAX_VALUE - MILLISECONDS.toNanos(100);
     private final Receiver leaf = new SwitchReceiver(
             new NodeId(NodeId.Role.LEAF, 0),
             tables::add,
-            new ReceiverIo(
-                    3, this, new Random(1), History.NONE, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
+            new ReceiverIo(3, this, new Random(1), history, Safeguards.STANDARD, TopologySummary.getDefaultInstance()),
             nowNanos);
     private long index;
 
@@ -62,6 +74,13 @@ class ReceiverTest implements ControllerLinks {
         leaf.received(0, message(5, 11).setResume(Resume.newBuilder()).build(), nowNanos);
         leaf.received(0, message(5, 12).setRules(RULES).build(), nowNanos);
         assertThat(tables).containsExactly(RULES);
+    }
+
+    @Test
+    void anAcceptanceIsRecordedWithTheTimeOfItsDecision() {
+        pass(20);
+        leaf.received(0, frame(13, 1), nowNanos);
+        assertThat(decidedNanos).last().isEqualTo(nowNanos);
     }
 
     @Test

@@ -11,6 +11,14 @@ public interface History {
     /** Takes the fields as alternating names and values. Safe from any thread. */
     void record(String event, Object... fields);
 
+    /**
+     * Records a decision under the time at which it was made, since the process may have been paused since. A history on a
+     * simulated clock has no need to tell the two apart.
+     */
+    default void recordAt(long decidedNanos, String event, Object... fields) {
+        record(event, fields);
+    }
+
     /** Whether fields are worth computing. */
     default boolean isKept() {
         return this != NONE;

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class HistoryFiles {
     /** How far a disk may fall behind. */
     private static final int SPOOL_BYTES = 16 << 20;
+
+    private static final long CLOCKS_APART_NANOS_MAX = 100_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFiles.class);
 
@@ -50,6 +53,17 @@ public final class HistoryFiles {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minusNanos(nanos));
     }
 
+    /** The same, of a reading of {@link System#nanoTime}. A pause between reading the two clocks would shift it, so that is retried. */
+    public static long wallMicrosOf(long nanos) {
+        while (true) {
+            long beforeNanos = System.nanoTime();
+            long micros = wallMicrosAgo(beforeNanos - nanos);
+            if (System.nanoTime() - beforeNanos < CLOCKS_APART_NANOS_MAX) {
+                return micros;
+            }
+        }
+    }
+
     private static History open(Optional<Path> directory, String node, boolean mustNotWait) {
         if (directory.isEmpty()) {
             return History.NONE;
@@ -60,24 +74,15 @@ public final class HistoryFiles {
             OutputStream direct = new FileOutputStream(file.toFile(), true);
             boolean spooled = mustNotWait && !Files.getFileStore(file).type().equals("tmpfs");
             OutputStream out = spooled ? Spool.before(direct, "history", SPOOL_BYTES) : direct;
-            return (event, fields) -> {
-                try {
-                    append(out, node, event, fields);
-                } catch (UncheckedIOException e) {
-                    if (!mustNotWait) {
-                        throw e;
-                    }
-                    LOG.debug("A line of history is lost: {}", e.getMessage());
-                }
-            };
+            return new Lines(out, node, mustNotWait);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static void append(OutputStream out, String node, String event, Object[] fields) {
+    private static void append(OutputStream out, long atMicros, String node, String event, Object[] fields) {
         Map<Object, Object> line = new LinkedHashMap<>();
-        line.put("at_us", wallMicrosAgo(0));
+        line.put("at_us", atMicros);
         line.put("node", node);
         line.put("event", event);
         for (int i = 0; i < fields.length; i += 2) {
@@ -87,6 +92,43 @@ public final class HistoryFiles {
             out.write((Json.MAPPER.writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class Lines implements History {
+        private final OutputStream out;
+        private final String node;
+        private final boolean mayLoseLines;
+
+        /** Converting between the clocks jitters, which must not swap two decisions of one instant. */
+        private final AtomicLong lastDecisionMicros = new AtomicLong();
+
+        Lines(OutputStream out, String node, boolean mayLoseLines) {
+            this.out = out;
+            this.node = node;
+            this.mayLoseLines = mayLoseLines;
+        }
+
+        @Override
+        public void record(String event, Object... fields) {
+            write(wallMicrosAgo(0), event, fields);
+        }
+
+        @Override
+        public void recordAt(long decidedNanos, String event, Object... fields) {
+            long micros = wallMicrosOf(decidedNanos);
+            write(lastDecisionMicros.updateAndGet(last -> Math.max(last + 1, micros)), event, fields);
+        }
+
+        private void write(long atMicros, String event, Object[] fields) {
+            try {
+                append(out, atMicros, node, event, fields);
+            } catch (UncheckedIOException e) {
+                if (!mayLoseLines) {
+                    throw e;
+                }
+                LOG.debug("A line of history is lost: {}", e.getMessage());
+            }
         }
     }
 }

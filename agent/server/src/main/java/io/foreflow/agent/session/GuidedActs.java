@@ -32,9 +32,9 @@ public final class GuidedActs {
                     "term",
                     term,
                     "first_us",
-                    HistoryFiles.wallMicrosAgo(System.nanoTime() - firstNanos),
+                    HistoryFiles.wallMicrosOf(firstNanos),
                     "last_us",
-                    HistoryFiles.wallMicrosAgo(System.nanoTime() - lastNanos),
+                    HistoryFiles.wallMicrosOf(lastNanos),
                     "chunks",
                     count);
             count = 0;
