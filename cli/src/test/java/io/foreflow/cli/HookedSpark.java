@@ -1,5 +1,7 @@
 package io.foreflow.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -9,6 +11,7 @@ import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Jvm;
 import io.foreflow.lab.harness.launch.Sandbox;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
@@ -142,13 +145,22 @@ final class HookedSpark implements AutoCloseable {
     /** The agent's, or a missing node while it does not answer. */
     JsonNode status() {
         try {
-            URLConnection status = URI.create("http://127.0.0.1:" + statusPort + "/api/status")
-                    .toURL()
-                    .openConnection(Proxy.NO_PROXY);
-            status.setReadTimeout(10_000);
-            return new ObjectMapper().readTree(status.getInputStream());
+            return new ObjectMapper().readTree(get("/api/status"));
         } catch (IOException e) {
             return MissingNode.getInstance();
+        }
+    }
+
+    String metrics() throws IOException {
+        return get("/metrics");
+    }
+
+    private String get(String path) throws IOException {
+        URLConnection page =
+                URI.create("http://127.0.0.1:" + statusPort + path).toURL().openConnection(Proxy.NO_PROXY);
+        page.setReadTimeout(10_000);
+        try (InputStream body = page.getInputStream()) {
+            return new String(body.readAllBytes(), UTF_8);
         }
     }
 

@@ -27,6 +27,13 @@ class ServiceLogIT {
             assertThat(status.path("hooks").asInt()).isZero();
             assertThat(status.at("/traffic/managed_bytes").asLong())
                     .isGreaterThan(status.at("/traffic/unlabelled_bytes").asLong());
+            assertThat(status.at("/waits/untimed_bytes").asLong())
+                    .isEqualTo(status.at("/traffic/managed_bytes").asLong());
+            assertThat(spark.metrics())
+                    .contains(
+                            "foreflow_agent_untimed_bytes_total",
+                            "foreflow_agent_fetch_seconds_count{connection=\"parsed\"} 0")
+                    .doesNotContain("reducer_wait_seconds");
             assertThat(log.resolveSibling("sent.log.1")).exists();
             assertThat(driver.readLog())
                     .contains("round right with 0 extra tasks")

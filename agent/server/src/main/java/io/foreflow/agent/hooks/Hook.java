@@ -152,6 +152,9 @@ final class Hook implements HookListener {
                     () -> hooks.paths.tcpInfo(server, client),
                     hooks.timers::nanoTime);
             HookedConnection hooked = new HookedConnection(session, hooks.paths, hooks.paths.hostOf(client), socket);
+            if (server.equals(ServiceLog.NO_SOCKET)) {
+                hooked.served.meter().untimed();
+            }
             clients.put(connection, new Client(calls.get(), hooked));
         }
     }

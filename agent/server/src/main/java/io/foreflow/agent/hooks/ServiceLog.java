@@ -31,7 +31,7 @@ public final class ServiceLog {
     /** For lines whose files are being looked for, and about 30,000 of those from before the agent's start. */
     private static final long HEAP_BYTES = 8_000_000;
 
-    private static final InetSocketAddress NO_SOCKET = new InetSocketAddress(0);
+    static final InetSocketAddress NO_SOCKET = new InetSocketAddress(0);
 
     /** {@code blocks} are those that the file has named since the agent started. */
     public record Status(String file, long blocks) {}

@@ -10,6 +10,7 @@ public final class ConnectionMeter {
     record ReducerId(long shuffle, int partition) {}
 
     final FetchMeter host;
+    boolean isTimed = true;
 
     private final Map<ReducerId, WaitingReducer> reducers = new HashMap<>();
     private Wait pace = Wait.READING;
@@ -48,6 +49,11 @@ public final class ConnectionMeter {
                 reducer.update(nowNanos);
             }
         }
+    }
+
+    /** Its source hears of a fetch only when that is over, so it takes no time here, and must not count as one that took none. */
+    public void untimed() {
+        isTimed = false;
     }
 
     /** Call it after every fetch has ended. */

@@ -1,5 +1,6 @@
 package io.foreflow.agent.measure;
 
+import io.micrometer.core.instrument.Timer;
 import java.util.concurrent.TimeUnit;
 
 /** One fetch, from its arrival to its end. */
@@ -24,7 +25,7 @@ public final class FetchTiming {
         if (!sent && !ended) {
             sent = true;
             FetchMeter host = reducer.connection.host;
-            host.histograms.hold().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
+            record(host.histograms.hold(), nowNanos - arrivedNanos);
             host.held(nowNanos - arrivedNanos);
             reducer.sent(nowNanos);
         }
@@ -32,7 +33,7 @@ public final class FetchTiming {
 
     /** Another fetch has ended, which arrived and was sent together with this one, and has no timing of its own. */
     public void companionEnded(long bytes, long nowNanos) {
-        reducer.connection.host.histograms.hold().record(0, TimeUnit.NANOSECONDS);
+        record(reducer.connection.host.histograms.hold(), 0);
         count(bytes, false, nowNanos);
     }
 
@@ -45,8 +46,18 @@ public final class FetchTiming {
 
     private void count(long bytes, boolean readAhead, long nowNanos) {
         FetchMeter host = reducer.connection.host;
-        host.histograms.fetch().record(nowNanos - arrivedNanos, TimeUnit.NANOSECONDS);
+        record(host.histograms.fetch(), nowNanos - arrivedNanos);
+        if (!reducer.connection.isTimed) {
+            host.totals.untimedBytes += bytes;
+            reducer.account.totals.untimedBytes += bytes;
+        }
         host.totals.fetched(bytes, managed, readAhead);
         reducer.account.totals.fetched(bytes, managed, readAhead);
+    }
+
+    private void record(Timer histogram, long nanos) {
+        if (reducer.connection.isTimed) {
+            histogram.record(nanos, TimeUnit.NANOSECONDS);
+        }
     }
 }

@@ -11,6 +11,7 @@ final class Totals {
     long passThroughBytes;
     long unlabelledBytes;
     long readAheadBytes;
+    long untimedBytes;
 
     void fetched(long bytes, boolean managed, boolean readAhead) {
         managedBytes += managed ? bytes : 0;
@@ -29,6 +30,7 @@ final class Totals {
 
     WaitTimes waits() {
         return WaitTimes.newBuilder()
+                .setUntimedBytes(untimedBytes)
                 .setHeldMicros(waitNanos[Wait.HELD.ordinal()] / 1000)
                 .setReadingMicros(waitNanos[Wait.READING.ordinal()] / 1000)
                 .setSendingMicros(waitNanos[Wait.SENDING.ordinal()] / 1000)

@@ -25,6 +25,9 @@ final class AgentMetrics {
     private final MultiGauge limits;
     private volatile AgentStatus latest;
 
+    /** Not while there is only the service's log, since a wait of zero would pass for a measurement. */
+    private boolean showsWaits;
+
     AgentMetrics(MeterRegistry registry, int disks, AgentStatus first) {
         this.registry = registry;
         this.latest = first;
@@ -86,9 +89,10 @@ final class AgentMetrics {
         traffic("observed", Traffic::observedBytes);
         traffic("pass_through", Traffic::passThroughBytes);
         traffic("unlabelled", Traffic::unlabelledBytes);
-        waits("held", Waits::heldS);
-        waits("reading", Waits::readingS);
-        waits("sending", Waits::sendingS);
+        counter(
+                "untimed_bytes",
+                "Bytes known only from the service's log, which shows no waits.",
+                status -> status.waits().untimedBytes());
         gauge("map_outputs", "Map outputs on this host.", status -> status.sight()
                 .outputs());
         for (int disk = 0; disk < disks; disk++) {
@@ -105,10 +109,17 @@ final class AgentMetrics {
                     "Time without a read while fetches waited.",
                     each -> each.idleWithWorkNanos() / 1e9);
         }
+        update(first);
     }
 
     void update(AgentStatus status) {
         latest = status;
+        if (!showsWaits && (status.serviceLog() == null || status.waits().totalS() > 0)) {
+            showsWaits = true;
+            waits("held", Waits::heldS);
+            waits("reading", Waits::readingS);
+            waits("sending", Waits::sendingS);
+        }
         show(
                 asides,
                 status.hook().servers().stream()

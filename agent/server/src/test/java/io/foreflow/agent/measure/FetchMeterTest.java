@@ -57,7 +57,7 @@ class FetchMeterTest {
         second.ended(100, false, 8 * S);
 
         ShuffleReport report = meter.takeUnreported(10, 10 * S).get(0);
-        assertThat(Waits.of(report.getWaits())).isEqualTo(new Waits(2, 5, 1));
+        assertThat(Waits.of(report.getWaits())).isEqualTo(new Waits(2, 5, 1, 0));
         assertThat(Traffic.of(report.getTraffic())).isEqualTo(new Traffic(200, 0, 0, 0, 0));
         assertThat(report.getReadAheadBytes()).isEqualTo(100);
         assertThat(report.getSlowestDisk()).isOne();

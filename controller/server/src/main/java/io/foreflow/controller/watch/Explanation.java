@@ -133,9 +133,16 @@ record Explanation(
             sentences.add(
                     "Agents were in pass-through mode for part of its life, and may not have counted the fetches of that time.");
         }
-        sentences.add(waits(
-                "Reducers had fetches open for ",
-                "A task may compute meanwhile, and its time to connect is not counted."));
+        long untimedBytes = shuffle.waits().untimedBytes();
+        if (untimedBytes == 0 || untimedBytes < traffic.totalBytes()) {
+            sentences.add(waits(
+                    "Reducers had fetches open for ",
+                    "A task may compute meanwhile, and its time to connect is not counted."));
+        }
+        if (untimedBytes > 0) {
+            sentences.add("No wait was measured for " + bytes(untimedBytes)
+                    + " of it, which agents know only from their services' logs.");
+        }
         addPlaces(sentences, "They waited the longest for blocks on ", shuffle.slowestDisks());
         if (!neighbours.isEmpty() && shuffle.slowestDisks().get(0).seconds() >= NOTABLE_SECONDS) {
             sentences.add("The first one's host was also serving " + some(neighbours) + ".");

@@ -98,6 +98,19 @@ class StoriesTest {
     }
 
     @Test
+    void givesNoWaitForFetchesThatNobodyTimed() {
+        report(
+                0,
+                1,
+                fetched(TrafficCounts.newBuilder().setManagedBytes(600))
+                        .setWaits(WaitTimes.newBuilder().setUntimedBytes(600)));
+        assertThat(text()).contains("No wait was measured for 600 B").doesNotContain("had fetches open");
+
+        report(1, 1, fetched(TrafficCounts.newBuilder().setManagedBytes(400)));
+        assertThat(text()).contains("No wait was measured for 600 B", "0.2 s in all");
+    }
+
+    @Test
     void repeatedReportsAndRestartedAgentsCountOnce() {
         ShuffleReport.Builder part = fetched(TrafficCounts.newBuilder().setManagedBytes(600));
         report(0, 1, part);
