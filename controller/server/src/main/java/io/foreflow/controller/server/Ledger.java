@@ -7,6 +7,7 @@ import io.foreflow.common.history.History;
 import io.foreflow.common.model.Epoch;
 import io.foreflow.controller.planner.jobs.RunLog;
 import io.foreflow.controller.raft.StateMachine.Snapshot;
+import io.foreflow.controller.roster.RosterLog;
 import io.foreflow.protocol.Packing;
 import io.foreflow.protocol.TransferTable;
 import io.foreflow.wire.Change;
@@ -71,6 +72,7 @@ public final class Ledger {
     private final AtomicLong postedBytes = new AtomicLong();
     private final AtomicLong live = new AtomicLong();
     private final RunLog runs = new RunLog();
+    private final RosterLog roster = new RosterLog();
     private final History history;
     private volatile int hostsEnd;
     private volatile Loss loss = new Loss(0, false);
@@ -94,6 +96,11 @@ public final class Ledger {
     /** As of the entries that have been entered. */
     public RunLog runs() {
         return runs;
+    }
+
+    /** As of the entries that have been entered. */
+    public RosterLog roster() {
+        return roster;
     }
 
     /** No host from this number on has a book. It never waits. */
@@ -132,6 +139,7 @@ public final class Ledger {
             for (Change change : entry.getChangesList()) {
                 apply(change);
             }
+            roster.apply(entry.getRoster());
             if (!entry.getRuns().isEmpty()) {
                 runs.apply(RunLogChange.parseFrom(entry.getRuns()));
             }
@@ -144,8 +152,9 @@ public final class Ledger {
     Snapshot snapshot() {
         Map<Integer, Book> frozen = copyBooks();
         RunLogChange frozenRuns = runs.snapshot();
+        ByteString frozenRoster = roster.snapshot();
         Loss frozenLoss = loss;
-        return out -> write(frozen, frozenRuns, frozenLoss, out);
+        return out -> write(frozen, frozenRuns, frozenRoster, frozenLoss, out);
     }
 
     synchronized void restore(InputStream in) throws IOException {
@@ -155,6 +164,7 @@ public final class Ledger {
         SnapshotHeader header = SnapshotHeader.parseFrom(messages.readByteArray());
         requireKnown(header.getFormat(), SNAPSHOT_FORMAT);
         runs.restore(RunLogChange.parseFrom(header.getRuns()));
+        roster.restore(header.getRoster());
         loss = new Loss(header.getWentBackSeconds(), header.getRecovering());
         books.clear();
         live.set(0);
@@ -257,12 +267,14 @@ public final class Ledger {
         }
     }
 
-    private static void write(Map<Integer, Book> frozen, RunLogChange runs, Loss loss, OutputStream out)
+    private static void write(
+            Map<Integer, Book> frozen, RunLogChange runs, ByteString roster, Loss loss, OutputStream out)
             throws IOException {
         SnapshotHeader.newBuilder()
                 .setFormat(SNAPSHOT_FORMAT)
                 .setBooks(frozen.size())
                 .setRuns(runs.toByteString())
+                .setRoster(roster)
                 .setWentBackSeconds(loss.atSeconds())
                 .setRecovering(loss.recovering())
                 .build()
