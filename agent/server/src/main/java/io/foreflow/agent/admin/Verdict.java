@@ -21,6 +21,11 @@ final class Verdict {
     /** About what a hard disk gives when it never seeks, which is all that Foreflow can get from one. */
     private static final long SEQUENTIAL_BYTES_PER_SECOND = 120_000_000;
 
+    /** An array or a cloud volume that gives more than that may still seek, if its reads are shorter and slower than these. */
+    private static final long SHORT_READ_BYTES = 250_000;
+
+    private static final double SLOW_READ_S = 0.004;
+
     /** What one host shows, from the weakest case for Foreflow to the strongest. */
     private enum Finding {
         IN_MEMORY("do not adopt Foreflow for this work. Its shuffles are served from memory."),
@@ -28,6 +33,9 @@ final class Verdict {
         NO_SEEKS("do not adopt Foreflow for these disks. They are not slowed by seeks."),
         OTHERS_READ("none yet. Most of the fetched bytes came from memory, and the disks were also reading between"
                 + " fetches, so their reads may be other work's. Observe a larger job, or a quieter host."),
+        SHORT_READS(
+                "try active mode, and compare the same job's time. These devices are faster than a hard disk, but their"
+                        + " reads are short and slow, as when an array's disks seek or a volume is at its limit of operations."),
         SLOW_DISKS("try active mode, and compare the same job's time. While fetches wait, these disks give less than a"
                 + " hard disk that does not seek.");
 
@@ -41,12 +49,14 @@ final class Verdict {
     private record Host(String name, Summary seen) {
         Finding finding() {
             double readShare = (double) seen.readBytes() / (double) seen.fetchedBytes();
-            if (readShare < STRAY_READS_SHARE) {
+            if (readShare < STRAY_READS_SHARE || seen.foundCached()) {
                 return Finding.IN_MEMORY;
             } else if (seen.diskWaitS() < NOTABLE_SHARE * seen.inUseS()) {
                 return Finding.NO_WAIT;
             } else if (seen.diskBytesPerSecond() >= SEQUENTIAL_BYTES_PER_SECOND) {
-                return Finding.NO_SEEKS;
+                return seen.bytesPerRead() < SHORT_READ_BYTES && seen.secondsPerRead() > SLOW_READ_S
+                        ? Finding.SHORT_READS
+                        : Finding.NO_SEEKS;
             }
             return readShare < 0.5 && 2 * seen.quietReadingShare() >= seen.readingShare()
                     ? Finding.OTHERS_READ
@@ -95,7 +105,7 @@ final class Verdict {
                     untimed
                             + " host(s) have only the service's log, which shows no waits. There, all reading during fetches counts as a wait, and nothing is known of the network.");
         }
-        if (worst.finding() == Finding.SLOW_DISKS) {
+        if (worst.finding().compareTo(Finding.SHORT_READS) >= 0) {
             sentences.add(String.format(
                     Locale.ROOT,
                     "If that host set the pace, ordering its reads could save at most %.1f s, and less if reducers computed"
@@ -126,6 +136,9 @@ final class Verdict {
                         size(seen.readBytes()),
                         seen.diskWaitS(),
                         seen.inUseS())
+                + (seen.foundCached()
+                        ? " Samples of its shuffles were in memory, so those reads were other work's."
+                        : "")
                 + (host.finding().compareTo(Finding.NO_WAIT) > 0
                         ? " A disk that was reading gave " + size(seen.diskBytesPerSecond())
                                 + " a second, writes included."

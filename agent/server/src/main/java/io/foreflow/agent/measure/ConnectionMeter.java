@@ -34,6 +34,7 @@ public final class ConnectionMeter {
         if (!managed) {
             // It is passed on in this turn of the loop, which is no hold however busy the machine is.
             fetch.sent(nowNanos);
+            host.observed(block);
         }
         return fetch;
     }

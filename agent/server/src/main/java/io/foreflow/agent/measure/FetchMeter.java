@@ -28,6 +28,8 @@ public final class FetchMeter implements Observer {
     /** A hold that has ended counts as recent for one to two of these, so that no scrape misses it. */
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final int SAMPLED_BLOCKS = 8;
+
     final Totals totals = new Totals();
     /** Not behind a composite registry once bound, which would allocate at each fetch. */
     Histograms histograms = Histograms.of(new CompositeMeterRegistry());
@@ -37,6 +39,7 @@ public final class FetchMeter implements Observer {
 
     private final Object2ObjectLinkedOpenHashMap<String, ShuffleAccount> accounts =
             new Object2ObjectLinkedOpenHashMap<>();
+    private final List<Block> sampled = new ArrayList<>();
     private final Predicate<String> passesThrough;
     private boolean changed = true;
     private long recentSinceNanos;
@@ -133,6 +136,19 @@ public final class FetchMeter implements Observer {
     /** For a leader that may have heard none of it. */
     public void reportAllAgain() {
         accounts.values().forEach(account -> account.unreported = true);
+    }
+
+    void observed(Block block) {
+        if (sampled.size() < SAMPLED_BLOCKS) {
+            sampled.add(block);
+        }
+    }
+
+    /** A few of the blocks that have been asked for since the last call, and only observed. */
+    List<Block> takeSampled() {
+        List<Block> taken = List.copyOf(sampled);
+        sampled.clear();
+        return taken;
     }
 
     void bookOpenFetches(long nowNanos) {

@@ -37,6 +37,8 @@ public final class Observation {
      * @param diskBytesPerSecond what a disk read and wrote in those periods, for each second that it worked
      * @param readingShare of the periods with fetches, how much a disk was reading
      * @param quietReadingShare the same of the periods without, up to a minute after a fetch
+     * @param bytesPerRead the mean of the disks' reads in the periods with fetches; likewise {@code secondsPerRead}
+     * @param foundCached whether samples showed the shuffles to be in memory before they were fetched
      * @param uncounted the directories whose reads no device counts
      * @param untimed whether some fetches were known only once they had ended, so that all reading meanwhile counts as a wait
      */
@@ -50,6 +52,9 @@ public final class Observation {
             long diskBytesPerSecond,
             double readingShare,
             double quietReadingShare,
+            long bytesPerRead,
+            double secondsPerRead,
+            boolean foundCached,
             List<String> uncounted,
             boolean untimed) {}
 
@@ -67,6 +72,8 @@ public final class Observation {
         double seconds;
         double readingS;
         double workingS;
+        double readsOwnS;
+        long reads;
         long readBytes;
         long writtenBytes;
 
@@ -80,6 +87,8 @@ public final class Observation {
                 // A disk that only writes keeps no fetch waiting, however fast or slow it is.
                 if (disk.readBytes() > 0) {
                     workingS += disk.workingS();
+                    readsOwnS += disk.readMillis() / 1e3;
+                    reads += disk.reads();
                     readBytes += disk.readBytes();
                     writtenBytes += disk.writtenBytes();
                 }
@@ -94,6 +103,7 @@ public final class Observation {
 
     private final FetchMeter meter;
     private final List<Path> directories;
+    private final CacheSample cache;
     private final Executor loop;
     private final LongSupplier clockNanos;
     private final Executor reader = new ThreadPoolExecutor(
@@ -113,9 +123,11 @@ public final class Observation {
     private double networkWaitS;
     private double sinceFetchS = IDLE_S;
 
-    public Observation(FetchMeter meter, List<Path> directories, Executor loop, LongSupplier clockNanos) {
+    public Observation(
+            FetchMeter meter, List<Path> directories, CacheSample.Pages pages, Executor loop, LongSupplier clockNanos) {
         this.meter = meter;
         this.directories = directories;
+        this.cache = new CacheSample(pages);
         this.loop = loop;
         this.clockNanos = clockNanos;
     }
@@ -129,7 +141,9 @@ public final class Observation {
             last = null;
             return;
         }
-        reading = CompletableFuture.supplyAsync(() -> Devices.read(directories), reader)
+        List<CacheSample.Page> sample = cache.beyond(meter.takeSampled());
+        reading = CompletableFuture.runAsync(() -> cache.test(sample), reader)
+                .thenApplyAsync(tested -> Devices.read(directories), reader)
                 .thenAcceptAsync(this::endPeriod, loop)
                 .exceptionally(failure -> {
                     LOG.debug("Cannot read the disks' counters", failure);
@@ -148,6 +162,9 @@ public final class Observation {
                 (long) ((double) (fetching.readBytes + fetching.writtenBytes) / Math.max(fetching.workingS, 1e-3)),
                 fetching.readingShare(),
                 quiet.readingShare(),
+                fetching.readBytes / Math.max(1, fetching.reads),
+                fetching.readsOwnS / (double) Math.max(1, fetching.reads),
+                cache.foundCached(),
                 uncounted,
                 untimed);
     }

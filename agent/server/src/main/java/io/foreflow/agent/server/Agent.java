@@ -15,6 +15,7 @@ import io.foreflow.agent.process.RelayKeeper;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Schedulers;
 import io.foreflow.agent.server.pagecache.PageCache;
+import io.foreflow.agent.server.pagecache.PageProbe;
 import io.foreflow.agent.session.ConnectionHistory;
 import io.foreflow.agent.session.FetchCounts;
 import io.foreflow.agent.session.GuidedActs;
@@ -158,7 +159,12 @@ final class Agent {
         this.archived = stopped.thenCompose(onLoop ->
                 archive.save(timers.nanoTime()).completeOnTimeout(null, LAST_ARCHIVE_MILLIS, TimeUnit.MILLISECONDS));
         this.leaderReports = new LeaderReports(session.meter(), archive, control, topology);
-        this.observation = new Observation(session.meter(), framework.disks(), loop, timers::nanoTime);
+        this.observation = new Observation(
+                session.meter(),
+                framework.disks(),
+                (output, offset) -> new PageProbe(session.adapter().fileOf(output), offset),
+                loop,
+                timers::nanoTime);
     }
 
     void start() {

@@ -11,9 +11,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class VerdictTest {
     private static final long MB = 1_000_000;
-    private static final Summary CACHED = new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, List.of(), false);
+    private static final Summary CACHED =
+            new Summary(4000 * MB, 0, 100, 0, 0, 8192, 61 * MB, 0, 0, MB, 0.005, false, List.of(), false);
     private static final Summary SEEKING =
-            new Summary(4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, List.of(), false);
+            new Summary(4000 * MB, 0, 100, 50, 20, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), false);
 
     @ParameterizedTest
     @CsvSource({
@@ -29,9 +30,58 @@ class VerdictTest {
     void goesByWhatTheDisksRead(
             long fetchedMb, long readMb, double waitS, long rateMb, double quietShare, String verdict) {
         Summary seen = new Summary(
-                fetchedMb * MB, 0, 100, waitS, 0, readMb * MB, rateMb * MB, 1, quietShare, List.of(), false);
+                fetchedMb * MB,
+                0,
+                100,
+                waitS,
+                0,
+                readMb * MB,
+                rateMb * MB,
+                1,
+                quietShare,
+                MB,
+                0.005,
+                false,
+                List.of(),
+                false);
 
         assertThat(Verdict.of(Map.of("a", seen))).last().asString().contains(verdict);
+    }
+
+    @Test
+    void anotherReaderThatKeepsTheDisksSlowIsNoReasonToManageACachedShuffle() {
+        Summary seen =
+                new Summary(4000 * MB, 0, 100, 90, 0, 3000 * MB, 30 * MB, 1, 0, MB, 0.03, true, List.of(), false);
+
+        assertThat(said(Map.of("a", seen)))
+                .contains("served from memory", "other work's")
+                .doesNotContain("could save");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "100000, 0.009, try active",
+        "100000, 0.0003, not slowed by seeks",
+        "1000000, 0.009, not slowed by seeks"
+    })
+    void aVolumeThatIsFasterThanADiskMayStillSeek(long bytesPerRead, double secondsPerRead, String verdict) {
+        Summary seen = new Summary(
+                16_000 * MB,
+                0,
+                100,
+                90,
+                0,
+                16_000 * MB,
+                180 * MB,
+                1,
+                0,
+                bytesPerRead,
+                secondsPerRead,
+                false,
+                List.of(),
+                false);
+
+        assertThat(said(Map.of("a", seen))).contains(verdict);
     }
 
     @Test
@@ -41,7 +91,8 @@ class VerdictTest {
 
     @Test
     void judgesByTheSlowHostThoughAFastOneWasWaitedForLonger() {
-        Summary flash = new Summary(40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, List.of(), false);
+        Summary flash = new Summary(
+                40_000 * MB, 0, 100, 80, 0, 40_000 * MB, 500 * MB, 1, 0, MB, 0.005, false, List.of(), false);
 
         assertThat(said(Map.of("a", CACHED, "b", SEEKING, "c", flash)))
                 .contains(
@@ -50,14 +101,15 @@ class VerdictTest {
 
     @Test
     void doesNotJudgeByAHostThatServedNextToNothing() {
-        Summary scanning = new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, List.of(), false);
+        Summary scanning = new Summary(MB, 0, 0.25, 0.1, 0, 5 * MB, 20 * MB, 1, 1, MB, 0.005, false, List.of(), false);
 
         assertThat(said(Map.of("a", CACHED, "b", scanning))).contains("served from memory");
     }
 
     @Test
     void saysWhatItLeftOut() {
-        Summary zfs = new Summary(4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, List.of("/tank"), false);
+        Summary zfs =
+                new Summary(4000 * MB, 900 * MB, 100, 0, 0, 0, 0, 0, 0, MB, 0.005, false, List.of("/tank"), false);
 
         assertThat(said(Map.of("a", zfs)))
                 .contains("900 MB that they could not match", "/tank on a", "Verdict: none.")
@@ -66,7 +118,8 @@ class VerdictTest {
 
     @Test
     void saysThatALogShowsNoWaits() {
-        Summary logged = new Summary(4000 * MB, 0, 100, 50, 0, 2000 * MB, 40 * MB, 1, 0, List.of(), true);
+        Summary logged =
+                new Summary(4000 * MB, 0, 100, 50, 0, 2000 * MB, 40 * MB, 1, 0, MB, 0.005, false, List.of(), true);
 
         assertThat(said(Map.of("a", logged))).contains("shows no waits", "try active");
         assertThat(said(Map.of("a", SEEKING))).doesNotContain("shows no waits");

@@ -2,6 +2,7 @@ package io.foreflow.agent.measure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.ListedOutput;
@@ -9,9 +10,14 @@ import io.foreflow.common.model.Shuffle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +29,10 @@ class ObservationTest {
     private final FetchMeter meter = new FetchMeter(shuffle -> false, 0);
     private final ConnectionMeter connection = meter.connected();
     private long nowNanos;
-    private final Observation observation = new Observation(meter, List.of(), Runnable::run, () -> nowNanos);
+    private boolean isCached;
+    private final List<Long> probed = Collections.synchronizedList(new ArrayList<>());
+    private final CacheSample.Pages pages = (output, offset) -> () -> probed.add(offset) && isCached;
+    private final Observation observation = new Observation(meter, List.of(), pages, Runnable::run, () -> nowNanos);
     private long readBytes;
     /** Just short of where Linux's counters wrap. */
     private long readMillis = (1L << 32) - 10;
@@ -59,7 +68,8 @@ class ObservationTest {
         }
 
         assertThat(observation.summary())
-                .isEqualTo(new Observation.Summary(200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, List.of(), false));
+                .isEqualTo(new Observation.Summary(
+                        200 * MB, 0, 10, 8, 0, 160 * MB, 20 * MB, 0.8, 0, MB, 0.05, false, List.of(), false));
     }
 
     @Test
@@ -81,6 +91,39 @@ class ObservationTest {
 
         assertThat(observation.summary().diskWaitS()).isEqualTo(0.9);
         assertThat(observation.summary().untimed()).isTrue();
+    }
+
+    @Test
+    void findsAShuffleCachedByPagesThatNoFetchHasReached() {
+        isCached = true;
+
+        Queue<Runnable> loop = new ConcurrentLinkedQueue<>();
+        Observation sampling = new Observation(meter, List.of(), pages, loop::add, () -> nowNanos);
+
+        await().pollInSameThread().until(() -> {
+            Stream.ofNullable(loop.poll()).forEach(Runnable::run);
+            IntStream.range(0, 8).forEach(fetch -> ask(3));
+            sampling.tick(true, false);
+            return sampling.summary().foundCached();
+        });
+
+        assertThat(probed.get(0)).isEqualTo(1000);
+    }
+
+    @Test
+    void stopsSeekingForSamplesOnceShufflesAreKnownToBeOnDisk() {
+        CacheSample sample = new CacheSample(pages);
+        var output = new ListedOutput(Shuffle.of("app", 0), 0, 0, 16, partition -> 100);
+        List<CacheSample.Page> many = sample.beyond(Collections.nCopies(5000, new Block(output, 0, 1)));
+        isCached = true;
+        sample.test(many);
+        assertThat(sample.foundCached()).isTrue();
+
+        isCached = false;
+        sample.test(many);
+
+        assertThat(sample.foundCached()).isFalse();
+        assertThat(probed).hasSize(5020);
     }
 
     @Test
@@ -109,7 +152,7 @@ class ObservationTest {
         Files.createSymbolicLink(sys.resolve("md0/slaves/sda1"), partition);
         Files.createSymbolicLink(sys.resolve("md0/slaves/sdb"), sys.resolve("sdb"));
 
-        DeviceCounts counts = new DeviceCounts(3 * 512, 7 * 512, 4, 8, 10);
+        DeviceCounts counts = new DeviceCounts(1, 3 * 512, 7 * 512, 4, 8, 10);
         assertThat(Devices.beneath(sys.resolve("md0")))
                 .isEqualTo(Map.of(sys.resolve("sda"), counts, sys.resolve("sdb"), counts));
 
@@ -133,6 +176,7 @@ class ObservationTest {
         readBytes += bytes;
         readMillis = (readMillis + millis) % (1L << 32);
         observation.endPeriod(new Devices.Reading(
-                Map.of(Path.of("sda"), new DeviceCounts(readBytes, 0, readMillis, 0, readMillis)), List.of()));
+                Map.of(Path.of("sda"), new DeviceCounts(readBytes / MB, readBytes, 0, readMillis, 0, readMillis)),
+                List.of()));
     }
 }
