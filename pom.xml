@@ -29,6 +29,7 @@
     <module>controller/planner</module>
     <module>controller/raft</module>
     <module>controller/server</module>
+    <module>event-logs</module>
     <module>lab/scenario</module>
     <module>lab/traces</module>
     <module>lab/baselines</module>

@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.foreflow</groupId>
+      <artifactId>foreflow-event-logs</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foreflow</groupId>
       <artifactId>foreflow-traces</artifactId>
       <version>${project.version}</version>
       <optional>true</optional>

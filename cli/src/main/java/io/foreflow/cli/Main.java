@@ -12,6 +12,7 @@ import io.foreflow.controller.raft.command.ReplicaCommand;
 import io.foreflow.controller.server.ControllerCommand;
 import io.foreflow.controller.switches.ReporterCommand;
 import io.foreflow.controller.switches.RulesCommand;
+import io.foreflow.eventlogs.EstimateCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class Main {
                     + " 'systemctl restart foreflow-agent'. For an agent of 0.2.0, first see \"Upgrading from 0.2.0\" in docs/operations.md");
 
     private static final List<Class<?>> COMMANDS = List.of(
+            EstimateCommand.class,
             StatusCommand.class,
             SettingsCommand.class,
             TopologyCommand.class,

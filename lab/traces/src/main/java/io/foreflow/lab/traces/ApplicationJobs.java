@@ -1,7 +1,11 @@
 package io.foreflow.lab.traces;
 
+import io.foreflow.eventlogs.Lines;
+import io.foreflow.eventlogs.SparkApplication;
+import io.foreflow.eventlogs.Stage;
+import io.foreflow.eventlogs.Stage.Task;
+import io.foreflow.eventlogs.Window;
 import io.foreflow.lab.traces.ShuffleAccount.Reason;
-import io.foreflow.lab.traces.Stage.Task;
 import io.foreflow.lab.traces.TracedJob.Phase;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,14 +1,13 @@
 package io.foreflow.lab.traces;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.eventlogs.Codec;
+import io.foreflow.eventlogs.Lines;
+import io.foreflow.eventlogs.Window;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.ProviderNotFoundException;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,22 +43,9 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     static TracedNight read(Path source, Window window) {
-        if (Files.isDirectory(source)) {
-            return SparkLogs.read(source, window);
-        }
-        try {
-            if (Files.isRegularFile(source) && Codec.of(source).equals(Optional.of(Codec.ZIP))) {
-                try (FileSystem archive = FileSystems.newFileSystem(source)) {
-                    return SparkLogs.read(archive.getPath("/"), window);
-                } catch (BadInputException refusal) {
-                    throw new BadInputException(source + ": " + refusal.getMessage(), refusal);
-                }
-            }
-        } catch (IOException | ProviderNotFoundException e) {
-            throw new BadInputException(
-                    source + ": cannot be read, or is a damaged zip archive (" + e.getMessage() + ")", e);
-        }
-        return readText(source, window);
+        return Files.isDirectory(source) || (Files.isRegularFile(source) && Codec.isZip(source))
+                ? SparkLogs.read(source, window)
+                : readText(source, window);
     }
 
     private static TracedNight readText(Path source, Window window) {

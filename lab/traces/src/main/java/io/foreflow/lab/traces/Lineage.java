@@ -1,7 +1,8 @@
 package io.foreflow.lab.traces;
 
-import io.foreflow.lab.traces.Stage.Rdd;
-import io.foreflow.lab.traces.Stage.Task;
+import io.foreflow.eventlogs.Stage;
+import io.foreflow.eventlogs.Stage.Rdd;
+import io.foreflow.eventlogs.Stage.Task;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,9 +2,13 @@ package io.foreflow.lab.traces;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Share;
+import io.foreflow.eventlogs.SparkApplication;
+import io.foreflow.eventlogs.SparkHistory;
+import io.foreflow.eventlogs.Stage;
+import io.foreflow.eventlogs.Stage.Task;
+import io.foreflow.eventlogs.Window;
 import io.foreflow.lab.scenario.Observed;
 import io.foreflow.lab.traces.ShuffleAccount.Reason;
-import io.foreflow.lab.traces.Stage.Task;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,10 +29,11 @@ final class SparkLogs {
 
     private SparkLogs() {}
 
-    /** The source is one log, one rolling log's directory, or a directory of either kind. */
     static TracedNight read(Path source, Window window) {
         ShuffleAccount account = new ShuffleAccount();
-        SparkHistory history = SparkHistory.read(source, window, account);
+        SparkHistory history = SparkHistory.read(source, window);
+        account.refused(history.refusedLogs());
+        history.unfinished().forEach(application -> account.leaveOut(Reason.UNFINISHED_LOG, application.readBytes()));
         requireOneNight(source, history.applications(), window);
         List<SparkApplication> applications = new ArrayList<>();
         List<String> warnings = new ArrayList<>(history.warnings());

@@ -1,5 +1,6 @@
 package io.foreflow.lab.traces;
 
+import io.foreflow.eventlogs.Lines;
 import io.foreflow.lab.traces.TracedJob.Phase;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.github.luben.zstd.Zstd;
 import io.foreflow.common.BadInputException;
+import io.foreflow.eventlogs.Window;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.scenario.JobSpec;
 import io.foreflow.lab.scenario.Scenario;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.foreflow.eventlogs.Window;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,6 +11,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdOutputStream;
 import com.ning.compress.lzf.LZFOutputStream;
 import io.foreflow.common.BadInputException;
+import io.foreflow.eventlogs.Codec;
+import io.foreflow.eventlogs.Window;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.foreflow.common.settings.Share;
+import io.foreflow.eventlogs.Window;
 import io.foreflow.lab.scenario.Observed;
 import java.io.IOException;
 import java.nio.file.Files;

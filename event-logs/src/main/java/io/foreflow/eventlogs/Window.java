@@ -1,4 +1,4 @@
-package io.foreflow.lab.traces;
+package io.foreflow.eventlogs;
 
 import java.time.Instant;
 import java.time.LocalDate;
@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
 /** The options that choose a night of Spark's logs, by when stages were submitted. */
-final class Window {
+public final class Window {
     @Option(
             names = "--from",
             paramLabel = "TIME",
@@ -26,20 +26,20 @@ final class Window {
             description = "Keep what began before this time.")
     private Instant until = Instant.MAX;
 
-    boolean holds(Stage stage) {
+    public boolean holds(Stage stage) {
         Instant start = Instant.ofEpochMilli(stage.submitMillis);
         return !start.isBefore(from) && start.isBefore(until);
     }
 
     /** An application that began in the window is kept whole. Of an older one, such as a server, the stages in it are. */
-    List<Stage> stagesOf(SparkApplication application) {
+    public List<Stage> stagesOf(SparkApplication application) {
         List<Stage> stages = application.stages();
         return !stages.isEmpty() && holds(stages.get(0))
                 ? stages
                 : stages.stream().filter(this::holds).toList();
     }
 
-    boolean isNarrowed() {
+    public boolean isNarrowed() {
         return !from.equals(Instant.MIN) || !until.equals(Instant.MAX);
     }
 

@@ -1,8 +1,13 @@
-package io.foreflow.lab.traces;
+package io.foreflow.eventlogs;
 
 import io.foreflow.common.BadInputException;
-import io.foreflow.lab.traces.ShuffleAccount.Reason;
+import io.foreflow.common.settings.Size;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.ProviderNotFoundException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,10 +21,32 @@ import java.util.stream.Stream;
 /**
  * The applications in a history directory, each once and whole. One log that cannot be used does not refuse the others.
  *
+ * @param unfinished those that are left out because their logs stop short
  * @param warnings what was left out, and why
  */
-record SparkHistory(List<SparkApplication> applications, List<String> warnings) {
-    static SparkHistory read(Path source, Window window, ShuffleAccount account) {
+public record SparkHistory(
+        List<SparkApplication> applications,
+        List<SparkApplication> unfinished,
+        int refusedLogs,
+        List<String> warnings) {
+    /** The source is one log, one rolling log's directory, or a directory or zip archive of either kind. */
+    public static SparkHistory read(Path source, Window window) {
+        try {
+            if (!Files.isRegularFile(source) || !Codec.isZip(source)) {
+                return readLogs(source, window);
+            }
+            try (FileSystem archive = FileSystems.newFileSystem(source)) {
+                return readLogs(archive.getPath("/"), window);
+            } catch (BadInputException refusal) {
+                throw new BadInputException(source + ": " + refusal.getMessage(), refusal);
+            }
+        } catch (IOException | ProviderNotFoundException e) {
+            throw new BadInputException(
+                    source + ": cannot be read, or is a damaged zip archive (" + e.getMessage() + ")", e);
+        }
+    }
+
+    private static SparkHistory readLogs(Path source, Window window) {
         List<String> refusals = Collections.synchronizedList(new ArrayList<>());
         List<SparkApplication> readable = LogFiles.at(source).parallelStream()
                 .flatMap(files -> {
@@ -37,8 +64,9 @@ record SparkHistory(List<SparkApplication> applications, List<String> warnings) 
         }
         List<String> warnings = new ArrayList<>();
         refusals.forEach(refusal -> warnings.add(refusal + ". It is left out."));
-        account.refused(refusals.size());
-        return new SparkHistory(usable(distinct(readable, warnings), window, account, warnings), warnings);
+        List<SparkApplication> leftOut = new ArrayList<>();
+        return new SparkHistory(
+                usable(distinct(readable, warnings), window, leftOut, warnings), leftOut, refusals.size(), warnings);
     }
 
     /** Of two copies, keeps the more complete. */
@@ -57,7 +85,7 @@ record SparkHistory(List<SparkApplication> applications, List<String> warnings) 
 
     /** Part of an application is imported only when there is nothing else, or for a window, in which a server may have run. */
     private static List<SparkApplication> usable(
-            Collection<SparkApplication> all, Window window, ShuffleAccount account, List<String> warnings) {
+            Collection<SparkApplication> all, Window window, List<SparkApplication> leftOut, List<String> warnings) {
         boolean takesParts = window.isNarrowed()
                 || all.stream().allMatch(application -> application.unfinished().isPresent());
         List<SparkApplication> usable = new ArrayList<>();
@@ -67,10 +95,9 @@ record SparkHistory(List<SparkApplication> applications, List<String> warnings) 
                 usable.add(application);
                 unfinished.ifPresent(cause -> warnings.add(cause + ". It is read as far as it goes."));
             } else {
-                account.leaveOut(Reason.UNFINISHED_LOG, application.readBytes());
-                warnings.add(
-                        unfinished.get() + ". It is left out, with " + ShuffleAccount.words(application.readBytes())
-                                + " of shuffles; --from or --until would take it in.");
+                leftOut.add(application);
+                warnings.add(unfinished.get() + ". It is left out, with " + new Size(application.readBytes()).rounded()
+                        + " of shuffles; --from or --until would take it in.");
             }
         }
         return usable;

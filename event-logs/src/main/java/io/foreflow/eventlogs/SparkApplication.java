@@ -1,4 +1,4 @@
-package io.foreflow.lab.traces;
+package io.foreflow.eventlogs;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.foreflow.common.BadInputException;
-import io.foreflow.lab.traces.Stage.Task;
+import io.foreflow.eventlogs.Stage.Task;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,13 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The stages and tasks in one application's event log. */
-final class SparkApplication {
+public final class SparkApplication {
     /** A stage's description may quote a whole query. */
     private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -71,21 +70,21 @@ final class SparkApplication {
         }
     }
 
-    Path file() {
+    public Path file() {
         return files.first();
     }
 
-    String name() {
+    public String name() {
         return String.valueOf(name);
     }
 
     /** The same for two copies of one log. */
-    String id() {
+    public String id() {
         return id;
     }
 
     /** Those that ran a task, in the order of their submission. */
-    List<Stage> stages() {
+    public List<Stage> stages() {
         return stages.values().stream()
                 .filter(stage -> !stage.tasks().isEmpty())
                 .sorted(Comparator.<Stage>comparingLong(stage -> stage.submitMillis)
@@ -94,29 +93,29 @@ final class SparkApplication {
     }
 
     /** See {@link Stage#isSilent}. A log that stops short ends in such stages, and has a warning of its own. */
-    List<Stage> silentStages() {
+    public List<Stage> silentStages() {
         return stages.values().stream()
                 .filter(stage -> ended && stage.isSilent())
                 .toList();
     }
 
-    boolean hasJobsButNoStage() {
+    public boolean hasJobsButNoStage() {
         return ranJobs && stages.isEmpty();
     }
 
     /** All that the log shows to have been read from shuffles. */
-    long readBytes() {
+    public long readBytes() {
         return stages.values().stream().mapToLong(Stage::allReadBytes).sum() + strayBytes();
     }
 
     /** Of those, what was read by tasks that failed, or whose partition another had done. */
-    long repeatedBytes() {
+    public long repeatedBytes() {
         return stages.values().stream()
                 .mapToLong(stage -> stage.allReadBytes() - stage.total(Task::readBytes))
                 .sum();
     }
 
-    long strayBytes() {
+    public long strayBytes() {
         return strays.values().stream()
                 .flatMap(List::stream)
                 .mapToLong(Task::readBytes)
@@ -128,22 +127,22 @@ final class SparkApplication {
     }
 
     /** The most cores that its executors held at once on one host. */
-    int peakHostCores() {
+    public int peakHostCores() {
         return peakHostCores;
     }
 
     /** Tasks of stages that the log never submits, which shows that events were dropped or a piece is missing. */
-    long strayTasks() {
+    public long strayTasks() {
         return strays.values().stream().mapToLong(List::size).sum();
     }
 
     /** Whether nothing but the lack of its last event shows that the log stops short. */
-    boolean lacksOnlyItsEnd() {
+    public boolean lacksOnlyItsEnd() {
         return !ended && unfinished.isEmpty();
     }
 
     /** Why the log stops short of the application's end, if it does. */
-    Optional<String> unfinished() {
+    public Optional<String> unfinished() {
         return unfinished;
     }
 
@@ -183,7 +182,8 @@ final class SparkApplication {
                     executorAdded(event.required("Executor ID").asText(), event.required("Executor Info"));
                 case "SparkListenerExecutorRemoved" ->
                     executorRemoved(event.required("Executor ID").asText());
-                case "SparkListenerStageSubmitted" -> stageSubmitted(event.required("Stage Info"));
+                case "SparkListenerStageSubmitted" ->
+                    stageSubmitted(event.required("Stage Info"), event.path("Properties"));
                 case "SparkListenerStageCompleted" -> stageCompleted(event.required("Stage Info"));
                 case "SparkListenerJobStart" ->
                     ranJobs |= !event.path("Stage IDs").isEmpty();
@@ -236,8 +236,9 @@ final class SparkApplication {
         }
     }
 
-    private void stageSubmitted(JsonNode info) {
+    private void stageSubmitted(JsonNode info, JsonNode properties) {
         Stage stage = stages.computeIfAbsent(info.required("Stage ID").asInt(), key -> new Stage(info));
+        stage.describe(properties);
         int attempt = info.path("Stage Attempt ID").asInt();
         if (attempt > 0) {
             stage.retried(attempt);
@@ -250,19 +251,9 @@ final class SparkApplication {
         info.path("Accumulables")
                 .forEach(total -> totals.put(
                         total.path("Name").asText(), total.path("Value").asLong()));
-        ToLongFunction<String> metric = key -> Math.max(0, totals.getOrDefault("internal.metrics." + key, 0L));
         Stage stage = stages.computeIfAbsent(info.required("Stage ID").asInt(), key -> new Stage(info));
-        stage.attemptEnded(
-                new Task(
-                        "",
-                        metric.applyAsLong("shuffle.read.remoteBytesRead"),
-                        metric.applyAsLong("shuffle.read.localBytesRead"),
-                        metric.applyAsLong("shuffle.write.bytesWritten"),
-                        metric.applyAsLong("executorRunTime"),
-                        metric.applyAsLong("shuffle.read.fetchWaitTime"),
-                        info.path("Completion Time").asLong(stage.submitMillis)),
-                info.has("Failure Reason"));
-        if (stage.allReadBytes() > 0 || metric.applyAsLong("executorRunTime") > 0) {
+        stage.attemptEnded(totals, info.path("Completion Time").asLong(stage.submitMillis), info.has("Failure Reason"));
+        if (stage.allReadBytes() > 0 || stage.metric(Metric.RUN_MILLIS) > 0) {
             strays.remove(stage.id);
         }
     }

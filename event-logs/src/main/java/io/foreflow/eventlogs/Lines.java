@@ -1,4 +1,4 @@
-package io.foreflow.lab.traces;
+package io.foreflow.eventlogs;
 
 import io.foreflow.common.BadInputException;
 import java.io.IOException;
@@ -14,9 +14,9 @@ import org.apache.commons.io.Charsets;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** A trace's lines that are not blank, one at a time, with complaints that name the current one. */
-final class Lines implements AutoCloseable {
+public final class Lines implements AutoCloseable {
     /** What bytes that are not UTF-8 become. Before 3.0, Spark wrote logs in the driver's own charset. */
-    static final String UNDECODED = "\uFFFD";
+    public static final String UNDECODED = "\uFFFD";
 
     private static final Pattern GAP = Pattern.compile("\\h+");
 
@@ -24,7 +24,7 @@ final class Lines implements AutoCloseable {
     private final LineNumberReader reader;
     private String text = "";
 
-    Lines(Path file) {
+    public Lines(Path file) {
         this.file = file;
         try {
             BOMInputStream in = BOMInputStream.builder()
@@ -39,7 +39,7 @@ final class Lines implements AutoCloseable {
     }
 
     /** Moves to the next line, if there is one. */
-    boolean advance() {
+    public boolean advance() {
         try {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 if (!line.isBlank()) {
@@ -53,30 +53,30 @@ final class Lines implements AutoCloseable {
         }
     }
 
-    String text() {
+    public String text() {
         return text;
     }
 
-    String[] fields() {
+    public String[] fields() {
         if (text.contains(UNDECODED)) {
             throw error("not UTF-8 text; if it is an archive, unpack it, and otherwise save it as UTF-8");
         }
         return GAP.split(text, -1);
     }
 
-    int fieldCount() {
+    public int fieldCount() {
         return fields().length;
     }
 
     /** A field that holds a whole number from 0 to the limit. */
-    long whole(String field, String meaning, long limit) {
+    public long whole(String field, String meaning, long limit) {
         if (!field.matches("\\d{1,18}") || Long.parseLong(field) > limit) {
             throw error(meaning + " is '" + field + "', not a whole number from 0 to " + limit);
         }
         return Long.parseLong(field);
     }
 
-    BadInputException error(String cause) {
+    public BadInputException error(String cause) {
         return new BadInputException(file + ":" + Math.max(1, reader.getLineNumber()) + ": " + cause);
     }
 

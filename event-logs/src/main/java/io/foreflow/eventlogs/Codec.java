@@ -1,7 +1,8 @@
-package io.foreflow.lab.traces;
+package io.foreflow.eventlogs;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.ning.compress.lzf.LZFInputStream;
+import io.foreflow.common.BadInputException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +19,7 @@ import org.xerial.snappy.SnappyError;
 import org.xerial.snappy.SnappyInputStream;
 
 /** The ways that Spark and its users pack a log. Each is told by its first bytes, since files get renamed. */
-enum Codec {
+public enum Codec {
     GZIP("1f8b"),
     ZSTD("28b52ffd"),
     LZ4("4c5a34426c6f636b"),
@@ -35,10 +36,11 @@ enum Codec {
         this.magicHex = magicHex;
     }
 
-    /** Empty for a plain file. */
-    static Optional<Codec> of(Path file) throws IOException {
+    public static boolean isZip(Path file) {
         try (InputStream in = Files.newInputStream(file)) {
-            return of(in.readNBytes(MAGIC_MAX_BYTES));
+            return of(in.readNBytes(MAGIC_MAX_BYTES)).equals(Optional.of(ZIP));
+        } catch (IOException e) {
+            throw BadInputException.ofFile(file + ": cannot be read", e);
         }
     }
 

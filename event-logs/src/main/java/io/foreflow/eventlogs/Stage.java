@@ -1,4 +1,4 @@
-package io.foreflow.lab.traces;
+package io.foreflow.eventlogs;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
@@ -12,8 +12,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** One Spark stage over all its attempts, with the first task that succeeded for each partition. */
-final class Stage {
-    record Task(
+public final class Stage {
+    private static final int QUERY_MAX_CHARACTERS = 80;
+
+    public record Task(
             String host,
             long remoteBytes,
             long localBytes,
@@ -34,23 +36,23 @@ final class Stage {
                     Math.max(endMillis, other.endMillis));
         }
 
-        long readBytes() {
+        public long readBytes() {
             return remoteBytes + localBytes;
         }
 
-        long computeMillis() {
+        public long computeMillis() {
             return Math.max(0, runMillis - waitMillis);
         }
     }
 
     /** One of the RDDs that the stage computes. A parent that is not among them lies across a shuffle. */
-    record Rdd(List<Integer> parents, int partitions, boolean isShuffled, boolean isPersisted) {}
+    public record Rdd(List<Integer> parents, int partitions, boolean isShuffled, boolean isPersisted) {}
 
-    final int id;
-    final long submitMillis;
-    final List<Integer> parentStages;
+    public final int id;
+    public final long submitMillis;
+    public final List<Integer> parentStages;
     /** By id. The last is the stage's output. */
-    final SortedMap<Integer, Rdd> rdds = new TreeMap<>();
+    public final SortedMap<Integer, Rdd> rdds = new TreeMap<>();
 
     private final int plannedTasks;
     private final SortedMap<Integer, Task> tasks = new TreeMap<>();
@@ -61,14 +63,17 @@ final class Stage {
     /** The same by Spark's own count, over the attempts that have ended. */
     private Task counted = Task.NONE;
 
+    private final long[] metrics = new long[Metric.values().length];
+    private String query;
     private boolean hasFailed;
     private boolean isEstimated;
 
     /** Takes the first attempt's {@code Stage Info}. */
-    Stage(JsonNode info) {
+    public Stage(JsonNode info) {
         id = info.required("Stage ID").asInt();
         // A stage with nothing left to run has no submission time, and never gets a task.
         submitMillis = info.path("Submission Time").asLong();
+        query = info.path("Stage Name").asText();
         plannedTasks = info.path("Number of Tasks").asInt();
         parentStages = numbers(info.path("Parent IDs"));
         for (JsonNode rdd : info.required("RDD Info")) {
@@ -98,8 +103,37 @@ final class Stage {
         logged = logged.plus(task);
     }
 
-    void attemptEnded(Task totals, boolean failed) {
-        counted = counted.plus(totals);
+    /** Takes the properties that it was submitted with. */
+    void describe(JsonNode properties) {
+        String description =
+                properties.path("spark.job.description").asText().strip().replaceAll("\\s+", " ");
+        if (!description.isEmpty()) {
+            query = description.replaceFirst("^(.{" + QUERY_MAX_CHARACTERS + "}).+", "$1...");
+        }
+    }
+
+    /** Its job's description, which SQL's shell and server set to the query, or else the place in the program that made it. */
+    public String query() {
+        return query;
+    }
+
+    /** Over the attempts that have ended. */
+    public long metric(Metric which) {
+        return metrics[which.ordinal()];
+    }
+
+    void attemptEnded(Map<String, Long> totals, long endMillis, boolean failed) {
+        for (Metric metric : Metric.values()) {
+            metrics[metric.ordinal()] += Math.max(0, totals.getOrDefault(metric.accumulator, 0L));
+        }
+        counted = new Task(
+                "",
+                metric(Metric.REMOTE_BYTES),
+                metric(Metric.LOCAL_BYTES),
+                metric(Metric.WRITTEN_BYTES),
+                metric(Metric.RUN_MILLIS),
+                metric(Metric.FETCH_WAIT_MILLIS),
+                Math.max(counted.endMillis, endMillis));
         hasFailed = failed;
     }
 
@@ -132,7 +166,7 @@ final class Stage {
         return rest / among + (place < rest % among ? 1 : 0);
     }
 
-    boolean isEstimated() {
+    public boolean isEstimated() {
         return isEstimated;
     }
 
@@ -161,29 +195,29 @@ final class Stage {
         }
     }
 
-    Collection<Task> tasks() {
+    public Collection<Task> tasks() {
         return tasks.values();
     }
 
-    boolean isFinished() {
+    public boolean isFinished() {
         return tasks.size() >= plannedTasks;
     }
 
-    int outputRdd() {
+    public int outputRdd() {
         return rdds.lastKey();
     }
 
     /** False for a stage that only replaced some lost outputs of an earlier one. */
-    boolean coversItsRdd() {
+    public boolean coversItsRdd() {
         return tasks.size()
                 >= rdds.tailMap(outputRdd()).values().iterator().next().partitions();
     }
 
-    long total(ToLongFunction<Task> measure) {
+    public long total(ToLongFunction<Task> measure) {
         return tasks.values().stream().mapToLong(measure).sum();
     }
 
-    long endMillis() {
+    public long endMillis() {
         return tasks.values().stream().mapToLong(Task::endMillis).max().orElse(submitMillis);
     }
 

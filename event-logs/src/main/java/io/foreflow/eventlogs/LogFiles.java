@@ -1,4 +1,4 @@
-package io.foreflow.lab.traces;
+package io.foreflow.eventlogs;
 
 import io.foreflow.common.BadInputException;
 import java.io.IOException;

@@ -1,0 +1,130 @@
+package io.foreflow.eventlogs;
+
+import io.foreflow.common.settings.Size;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+
+/** Says from tasks' waits how much there is for Foreflow to gain. A log shows no disk, so its figures are upper limits. */
+final class Estimate {
+    /** From this size a block costs a hard disk under a sixth more than its bytes do. */
+    private static final long LARGE_BLOCK_BYTES = 10_000_000;
+    /** Under this share of the tasks' time, a wait is not worth a new service. */
+    private static final double NOTABLE_SHARE = 0.1;
+    /** Time off the processor has many causes beside disks, so it takes more of that. */
+    private static final double NOTABLE_IDLE_SHARE = 0.25;
+
+    private static final int STAGES_NAMED = 3;
+
+    /** A stage that has ended, with its application's name. */
+    record Named(String application, Stage stage) {
+        double seconds(Metric millis) {
+            return stage.metric(millis) / 1e3;
+        }
+
+        long blockBytes() {
+            return stage.metric(Metric.REMOTE_BYTES) / Math.max(1, stage.metric(Metric.REMOTE_BLOCKS));
+        }
+
+        double smallBlocksWaitS() {
+            return blockBytes() < LARGE_BLOCK_BYTES ? seconds(Metric.FETCH_WAIT_MILLIS) : 0;
+        }
+
+        /** Its tasks' time off the processor for which Spark gives no cause. */
+        double idleS() {
+            return Math.max(
+                    0,
+                    seconds(Metric.RUN_MILLIS)
+                            - stage.metric(Metric.PROCESSOR_NANOS) / 1e9
+                            - seconds(Metric.COLLECTION_MILLIS)
+                            - seconds(Metric.FETCH_WAIT_MILLIS));
+        }
+
+        /** Spark times neither a read of a table nor one of a block on the task's own host. */
+        double untimedReadsS() {
+            return stage.metric(Metric.INPUT_BYTES) + stage.metric(Metric.LOCAL_BYTES)
+                            > stage.metric(Metric.REMOTE_BYTES)
+                    ? idleS()
+                    : 0;
+        }
+    }
+
+    private final List<Named> stages;
+    private final double runS;
+
+    Estimate(List<Named> stages) {
+        this.stages = stages;
+        runS = sum(named -> named.seconds(Metric.RUN_MILLIS));
+    }
+
+    /** The last one is the answer. */
+    List<String> lines() {
+        double small = sum(Named::smallBlocksWaitS) / runS;
+        double large = sum(named -> named.seconds(Metric.FETCH_WAIT_MILLIS)) / runS - small;
+        double untimed = sum(Named::untimedReadsS) / runS;
+        List<String> lines = new ArrayList<>(List.of(
+                String.format(
+                        Locale.ROOT,
+                        "%,d stage(s) read %s of input and %s of shuffles. Of their tasks' %,.0f s:",
+                        stages.size(),
+                        size(sum(named -> named.stage.metric(Metric.INPUT_BYTES))),
+                        size(sum(named -> named.stage.allReadBytes())),
+                        runS),
+                percent(small) + " went on waiting for shuffle blocks of under " + size(LARGE_BLOCK_BYTES),
+                percent(large) + " on waiting for larger ones",
+                percent(untimed) + " was off the processor in stages that mostly read input or their own hosts' blocks",
+                ""));
+        if (small >= NOTABLE_SHARE) {
+            lines.add("These waited longest for small blocks:");
+            stages.stream()
+                    .filter(named -> named.smallBlocksWaitS() > 0)
+                    .sorted(Comparator.comparingDouble(Named::smallBlocksWaitS).reversed())
+                    .limit(STAGES_NAMED)
+                    .forEach(named -> lines.add(String.format(
+                            Locale.ROOT,
+                            "  %,.0f s for blocks of %s: %s, stage %d, %s",
+                            named.smallBlocksWaitS(),
+                            size(named.blockBytes()),
+                            named.application,
+                            named.stage.id,
+                            named.stage.query())));
+            lines.add("");
+        }
+        lines.add(answer(small, large, untimed));
+        return lines;
+    }
+
+    private static String answer(double small, double large, double untimed) {
+        if (small >= NOTABLE_SHARE) {
+            return "Worth a trial, if shuffles lie on hard disks or on volumes that are limited in operations. With no wait for small blocks,"
+                    + " tasks would be " + times(small) + ", and with no wait for any read at most "
+                    + times(small + large + untimed)
+                    + ". Foreflow gains a part of that, and none if a busy server or network caused the waits.";
+        } else if (untimed >= NOTABLE_IDLE_SHARE) {
+            return "Perhaps. Tasks hardly waited for small blocks. If their time off the processor went on the cluster's own hard disks,"
+                    + " they could be at most " + times(small + untimed)
+                    + ". Object storage, Python and a lack of cores look the same, and gain nothing.";
+        } else if (large >= NOTABLE_SHARE) {
+            return "Probably not. Disks read such large blocks well, so only choosing paths around weak or busy uplinks could help.";
+        }
+        return "No. These tasks hardly wait for their reads.";
+    }
+
+    private double sum(ToDoubleFunction<Named> measure) {
+        return stages.stream().mapToDouble(measure).sum();
+    }
+
+    private static String times(double waitShare) {
+        return String.format(Locale.ROOT, "%.1f times as fast", 1 / Math.max(0.01, 1 - waitShare));
+    }
+
+    private static String percent(double share) {
+        return String.format(Locale.ROOT, "%5d%%", Math.round(100 * share));
+    }
+
+    private static String size(double bytes) {
+        return new Size(Math.round(bytes)).rounded();
+    }
+}

@@ -1,0 +1,53 @@
+package io.foreflow.eventlogs;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.eventlogs.Estimate.Named;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code foreflow estimate}. */
+@Command(name = "estimate", description = "Say from Spark's event logs whether Foreflow is worth a trial.")
+public final class EstimateCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "LOGS", description = "An event log, a directory of them, or the history server's zip.")
+    private Path logs;
+
+    @Mixin
+    private Window window = new Window();
+
+    @Spec
+    private CommandSpec command;
+
+    @Override
+    public Integer call() {
+        SparkHistory history = SparkHistory.read(logs, window);
+        List<String> warnings = new ArrayList<>(history.warnings());
+        List<Named> all = history.applications().stream()
+                .flatMap(application ->
+                        window.stagesOf(application).stream().map(stage -> new Named(application.name(), stage)))
+                .toList();
+        List<Named> timed = all.stream()
+                .filter(named -> named.seconds(Metric.RUN_MILLIS) > 0)
+                .toList();
+        if (timed.size() < all.size()) {
+            warnings.add(all.size() - timed.size()
+                    + " stage(s) are left out, since the logs give no total of their tasks' time.");
+        }
+        warnings.forEach(warning -> command.commandLine().getErr().println("foreflow: warning: " + warning));
+        if (timed.isEmpty()) {
+            throw new BadInputException(logs + ": no stage has run to its end"
+                    + (window.isNarrowed() ? " between --from and --until" : ""));
+        }
+        // Jobs choose their names, which must not steer the terminal.
+        new Estimate(timed)
+                .lines()
+                .forEach(line -> command.commandLine().getOut().println(line.replaceAll("\\p{Cc}", " ")));
+        return 0;
+    }
+}
