@@ -4,19 +4,37 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.TopologySummary;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * How a receiver reaches the controllers, and what it tells them of itself.
  *
  * @param controllers every replica, in order of number; with none, there is never a lease
  * @param relays those of an agent's rack, in order of preference
+ * @param toRelays how a relay is dialled
  */
 public record ControllerAccess(
-        Network network, List<Address> controllers, List<Address> relays, TopologySummary topology) {
+        Network network, List<Address> controllers, List<Address> relays, TopologySummary topology, Dialler toRelays) {
+
+    /** Opens a connection that has no TLS of its own. However the attempt fails, the future's channel closes. */
+    @FunctionalInterface
+    public interface Dialler {
+        ChannelFuture dial(EventLoop loop, Address address, Consumer<Channel> setUp);
+    }
+
+    /** Over sockets. */
+    public ControllerAccess(
+            Network network, List<Address> controllers, List<Address> relays, TopologySummary topology) {
+        this(network, controllers, relays, topology, network::connectUnsecured);
+    }
+
     /** For a switch. */
     public static ControllerAccess of(Network network, List<Address> controllers, Topology topology) {
         return new ControllerAccess(network, controllers, List.of(), summarise(topology));
@@ -58,7 +76,8 @@ public record ControllerAccess(
                 topology.toBuilder()
                         .setHostName(host.name())
                         .setRack(host.rack())
-                        .build());
+                        .build(),
+                toRelays);
     }
 
     List<Address> allowed(List<Address> addresses) {

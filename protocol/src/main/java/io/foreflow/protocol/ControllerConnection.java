@@ -138,14 +138,15 @@ final class ControllerConnection {
                     Network.giveUpSoon(channel);
                     attempt.install(channel);
                 })
-                : network.connectUnsecured(
-                        loop,
-                        relays.get(relay.getAsInt()),
-                        channel -> RelayLink.install(
-                                channel,
-                                controller,
-                                access.controllers().get(controller),
-                                () -> attempt.install(channel)));
+                : access.toRelays()
+                        .dial(
+                                loop,
+                                relays.get(relay.getAsInt()),
+                                channel -> RelayLink.install(
+                                        channel,
+                                        controller,
+                                        access.controllers().get(controller),
+                                        () -> attempt.install(channel)));
         dialling = attempt;
         connecting.channel().closeFuture().addListener(ended -> {
             attempt.timedOut = connecting.cause() instanceof ConnectTimeoutException;

@@ -37,13 +37,18 @@ public final class RackRelay implements AutoCloseable {
     private final EventLoop loop;
     private final List<Upstream> controllers;
     private final ChannelGroup channels;
-    private final Address address;
+    private Address address = Address.loopback(0);
 
-    /** Blocks until it listens, so never call it on the loop. */
-    public RackRelay(EventLoop loop, Address listen, List<Address> controllers) {
+    /** One that has no port, and gets its agents through {@link #accept}. */
+    public RackRelay(EventLoop loop, List<Address> controllers) {
         this.loop = loop;
         this.controllers = controllers.stream().map(Upstream::new).toList();
         this.channels = new DefaultChannelGroup(loop, true);
+    }
+
+    /** Blocks until it listens, so never call it on the loop. */
+    public RackRelay(EventLoop loop, Address listen, List<Address> controllers) {
+        this(loop, controllers);
         Channel server = Network.bind(Network.server(loop).childHandler(Network.initializer(this::accept)), listen);
         channels.add(server);
         this.address = new Address(listen.host(), ((InetSocketAddress) server.localAddress()).getPort());
@@ -59,7 +64,8 @@ public final class RackRelay implements AutoCloseable {
         channels.close().awaitUninterruptibly();
     }
 
-    private void accept(Channel agent) {
+    /** On the loop. */
+    public void accept(Channel agent) {
         if (channels.size() > controllers.size() * Trunk.STREAMS_MAX) {
             agent.close();
             return;

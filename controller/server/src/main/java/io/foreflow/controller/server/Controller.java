@@ -36,7 +36,7 @@ public final class Controller implements StateMachine {
     private static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A beat may cost a stamp for every host, and its relay a packet, so larger clusters leave longer gaps, of up to a round. */
-    private static final long BEAT_GAP_NANOS_PER_HOST = TimeUnit.MICROSECONDS.toNanos(2);
+    private static final long BEAT_GAP_NANOS_PER_HOST = TimeUnit.MICROSECONDS.toNanos(4);
 
     /**
      * What a controller is made from.

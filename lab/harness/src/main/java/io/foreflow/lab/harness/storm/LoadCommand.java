@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
 public final class LoadCommand implements Callable<Integer> {
     private static final int WARM_UP_STORMS = 12;
     private static final int WARM_UP_FETCHES_PER_HOST = 160;
+    private static final NightSpec WARM_UP_NIGHT = new NightSpec(-1, 200, 0);
     private static final long WARM_UP_SPREAD_NANOS = 50_000_000;
     private static final long POLL_MILLIS = 20;
     private static final Duration WARM_UP_PATIENCE = Duration.ofSeconds(15);
@@ -59,12 +60,8 @@ public final class LoadCommand implements Callable<Integer> {
         warmUp(config, topology, own.forWarmUp());
         Function<NodeId, Network> networks = node -> Network.of(
                 config.tls().map(files -> Authority.filesOf(files.certificate().resolveSibling(""), node.toString())));
-        connect(
-                Network.crowdedLoops("load", threadsOf(config)),
-                relayLoops("relay", config),
-                config,
-                topology,
-                networks);
+        connect(Network.crowdedLoops("load", threadsOf(config)), config, topology, networks);
+
         Executor requests = Executors.newSingleThreadExecutor();
         new StatusServer()
                 .get("/api/clock", Runnable::run, query -> Reply.json(System.nanoTime()))
@@ -92,11 +89,14 @@ public final class LoadCommand implements Callable<Integer> {
     /** A real agent runs its cold code once. Here it would run hundreds of times over, and be timed as the controller. */
     private void warmUp(LoadConfig config, Topology topology, Network network) throws InterruptedException {
         EventLoopGroup loops = Network.crowdedLoops("warm-up", threadsOf(config));
-        EventLoopGroup relayLoops = relayLoops("warm-up", config);
+
         int hosts = topology.hosts().size();
         try (WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT, network)) {
-            connect(loops, relayLoops, config.against(controller.address()), topology, node -> network);
-            long deadlineNanos = System.nanoTime() + WARM_UP_PATIENCE.toNanos();
+            connect(loops, config.against(controller.address()), topology, node -> network);
+            all(group -> group.openNight(WARM_UP_NIGHT)).join();
+            long beganNanos = System.nanoTime();
+            all(group -> group.beginNight(beganNanos)).join();
+            long deadlineNanos = beganNanos + WARM_UP_PATIENCE.toNanos();
             for (int number = 0; number <= WARM_UP_STORMS; number++) {
                 await(LoadGroup::isSettled, deadlineNanos);
                 if (number < WARM_UP_STORMS && isTrueOfAll(LoadGroup::isSettled)) {
@@ -109,13 +109,7 @@ public final class LoadCommand implements Callable<Integer> {
             }
             all(group -> group.outcome(0)).join();
             Network.stop(loops);
-            Network.stop(relayLoops);
         }
-    }
-
-    /** A relay is a process of its own in a real rack, and so shares no thread with an agent. */
-    private static EventLoopGroup relayLoops(String name, LoadConfig config) {
-        return Network.crowdedLoops(name, threadsOf(config));
     }
 
     private static int threadsOf(LoadConfig config) {
@@ -124,12 +118,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     /** Each thread takes one rack at a time. With thousands of handshakes at once, most would time out and start again. */
-    private void connect(
-            EventLoopGroup loops,
-            EventLoopGroup relayLoops,
-            LoadConfig config,
-            Topology topology,
-            Function<NodeId, Network> networks)
+    private void connect(EventLoopGroup loops, LoadConfig config, Topology topology, Function<NodeId, Network> networks)
             throws InterruptedException {
         groups = Stream.generate(() -> new LoadGroup(loops.next(), topology, config.controllers(), networks))
                 .limit(threadsOf(config))
@@ -138,9 +127,7 @@ public final class LoadCommand implements Callable<Integer> {
             if (i > 0 && i % groups.size() == 0) {
                 await(LoadGroup::hasJoined, System.nanoTime() + RACK_PATIENCE.toNanos());
             }
-            groups.get(i % groups.size())
-                    .addRack(
-                            config.racks().get(i), config.relays() ? Optional.of(relayLoops.next()) : Optional.empty());
+            groups.get(i % groups.size()).addRack(config.racks().get(i), config.relays());
         }
         config.spines().forEach(groups.get(groups.size() - 1)::addSpine);
     }

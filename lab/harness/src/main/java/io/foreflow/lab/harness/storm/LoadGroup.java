@@ -18,14 +18,11 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -50,7 +47,7 @@ final class LoadGroup {
     private final List<LoadSwitch> switches = new ArrayList<>();
     private final Queue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::offsetNanos));
     private final Map<Integer, RuleTable> tableByRack = new HashMap<>();
-    private final Set<EventLoop> relayLoops = new HashSet<>();
+
     private @Nullable NightPlayer night;
     private long stepsTaken;
 
@@ -62,19 +59,18 @@ final class LoadGroup {
         this.summary = ControllerAccess.summarise(topology);
     }
 
-    /** With no {@code relayLoop}, its agents go straight to the controllers. */
-    void addRack(int rack, Optional<EventLoop> relayLoop) {
-        List<Address> relays =
-                relayLoop.map(own -> new RackRelay(own, Address.loopback(0), controllers).address()).stream()
-                        .toList();
-        relayLoop.ifPresent(relayLoops::add);
+    void addRack(int rack, boolean relayed) {
+        RackRelay relay = new RackRelay(loop, controllers);
+        ControllerAccess.Dialler inMemory = (own, address, setUp) -> MemoryChannel.connect(own, setUp, relay::accept);
+        List<Address> relays = relayed ? List.of(relay.address()) : List.of();
         LoadSwitch leaf = addSwitch(new NodeId(Role.LEAF, rack), topology.spines());
         tableByRack.put(rack, leaf.table);
         LiveTransfers.Leaf paths = (destination, label) -> topology.rackOf(destination) == rack
                 || leaf.table.lookUp(topology.rackOf(destination), label) != RuleTable.MISS;
         for (int host = 0; host < topology.hosts().size(); host++) {
             if (topology.rackOf(host) == rack) {
-                ControllerAccess access = accessOf(new NodeId(Role.AGENT, host))
+                Network network = networks.apply(new NodeId(Role.AGENT, host));
+                ControllerAccess access = new ControllerAccess(network, controllers, relays, summary, inMemory)
                         .from(topology.hosts().get(host), relays);
                 AgentClient client = new AgentClient(loop, access, host, History.NONE, noMeters);
                 LoadAgent agent = new LoadAgent(host, topology, client, paths);
@@ -135,7 +131,7 @@ final class LoadGroup {
     }
 
     CompletableFuture<Void> beginNight(long originNanos) {
-        return CompletableFuture.runAsync(() -> night().begin(originNanos, relayLoops), loop);
+        return CompletableFuture.runAsync(() -> night().begin(originNanos), loop);
     }
 
     CompletableFuture<Void> endNightAt(long nightNanos) {

@@ -7,9 +7,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays a night for the hosts of one event loop, which owns it. Reducers start when they are due, whatever has become of
@@ -20,9 +21,10 @@ final class NightPlayer {
 
     private final EventLoop loop;
     private final NightScore score;
-    private final List<LagProbe> probes = new ArrayList<>();
+
     private final Int2ObjectMap<NightHost> byHost = new Int2ObjectOpenHashMap<>();
     private final List<NightHost> hosts = new ArrayList<>();
+    private @Nullable LagProbe probe;
     private long endNanos = Long.MAX_VALUE;
     private int nextReducer;
     private int firstUnheard;
@@ -45,11 +47,9 @@ final class NightPlayer {
         return hosts.stream().allMatch(NightHost::isPlanned);
     }
 
-    /** The lag of the hosts' relays is the load generator's too. */
-    void begin(long originNanos, Set<EventLoop> relayLoops) {
+    void begin(long originNanos) {
         score.startClock(originNanos);
-        probes.add(new LagProbe(loop, originNanos));
-        relayLoops.forEach(relayLoop -> probes.add(new LagProbe(relayLoop, originNanos)));
+        probe = new LagProbe(loop, originNanos);
         play();
     }
 
@@ -95,10 +95,8 @@ final class NightPlayer {
         Waits heard = score.finish(Milestone.HEARD, reducers, nowNanos);
         Waits placed = score.finish(Milestone.PLACED, reducers, nowNanos);
         Waits acknowledged = score.finish(Milestone.ACKNOWLEDGED, reducers, nowNanos);
-        return probes.stream()
-                .map(probe -> probe.finish(endNanos))
-                .reduce((one, other) -> one.thenCombine(other, Waits::plus))
-                .orElseThrow()
+        return Objects.requireNonNull(probe, "the night has not begun")
+                .finish(endNanos)
                 .thenApply(lag -> new NightOutcome(heard, placed, acknowledged, lag));
     }
 

@@ -25,8 +25,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A night of two seconds against a real controller, through the agent's own client and a relay. A planted delay is a lower
@@ -41,9 +39,9 @@ class PlantedDelayTest {
     private final NightSpec spec = new NightSpec(1, 200, 7);
     private final Topology topology = StormClusterFiles.topologyOf(HOSTS);
     private final WarmUpController controller = new WarmUpController(topology, PlannerSettings.DEFAULT, Network.PLAIN);
-    private final EventLoopGroup loops = Network.crowdedLoops("test", 3);
+    private final EventLoopGroup loops = Network.crowdedLoops("test", 2);
     private final EventLoop agentsLoop = loops.next();
-    private final EventLoop relayLoop = loops.next();
+
     private final EventLoop wireLoop = loops.next();
 
     @AfterEach
@@ -64,11 +62,10 @@ class PlantedDelayTest {
         assertThat(report.acknowledgedMs().p50()).isGreaterThanOrEqualTo(60);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aStallOfTheLoadGeneratorCountsForEveryReducerThatWasDueInItAndIsOwnedUpTo(boolean inRelay) {
+    @Test
+    void aStallOfTheLoadGeneratorCountsForEveryReducerThatWasDueInItAndIsOwnedUpTo() {
         LoadGroup group = begin(controller.address());
-        (inRelay ? relayLoop : agentsLoop).execute(() -> stall(NIGHT_NANOS));
+        agentsLoop.execute(() -> stall(NIGHT_NANOS));
 
         NightReport report = finish(group, true);
 
@@ -76,8 +73,7 @@ class PlantedDelayTest {
         assertThat(report.loadLagMs().p99()).isGreaterThan(1500);
         assertThat(StormReport.pacedByLoad(new Delays(), Optional.of(report), 1))
                 .contains("lapses");
-        // Agents whose relay stands still find their own way to the controller.
-        assertThat(report.placedMs().p99()).isGreaterThan(inRelay ? 100 : 1500);
+        assertThat(report.placedMs().p99()).isGreaterThan(1500);
     }
 
     @Test
@@ -100,7 +96,7 @@ class PlantedDelayTest {
 
     private LoadGroup open(Address leader) {
         LoadGroup group = new LoadGroup(agentsLoop, topology, List.of(leader), node -> Network.PLAIN);
-        IntStream.range(0, topology.countRacks()).forEach(rack -> group.addRack(rack, Optional.of(relayLoop)));
+        IntStream.range(0, topology.countRacks()).forEach(rack -> group.addRack(rack, true));
         group.openNight(spec).join();
         group.endNightAt(NIGHT_NANOS).join();
         await().atMost(PATIENCE)

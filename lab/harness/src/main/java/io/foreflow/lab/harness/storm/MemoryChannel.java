@@ -1,0 +1,121 @@
+package io.foreflow.lab.harness.storm;
+
+import io.foreflow.common.net.Network;
+import io.netty.channel.AbstractChannel;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelMetadata;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelConfig;
+import io.netty.channel.EventLoop;
+import io.netty.channel.local.LocalAddress;
+import io.netty.util.ReferenceCountUtil;
+import java.net.SocketAddress;
+import java.util.function.Consumer;
+
+/**
+ * One end of a connection within one event loop, which stands for the socket between a played agent and its relay. A real
+ * cluster spreads those sockets' work over all its machines, and on one it would be most of the benchmark. Netty's own
+ * local channel cannot share a loop with sockets.
+ */
+final class MemoryChannel extends AbstractChannel {
+    private static final ChannelMetadata METADATA = new ChannelMetadata(false);
+
+    private final ChannelConfig config = new DefaultChannelConfig(this);
+    private MemoryChannel peer = this;
+    private volatile boolean open = true;
+
+    private MemoryChannel() {
+        super(null);
+    }
+
+    /** Returns the dialling end. Each consumer adds its end's handlers. */
+    static ChannelFuture connect(EventLoop loop, Consumer<Channel> dialling, Consumer<Channel> accepting) {
+        MemoryChannel near = new MemoryChannel();
+        MemoryChannel far = new MemoryChannel();
+        near.peer = far;
+        far.peer = near;
+        near.pipeline().addLast(Network.initializer(dialling));
+        far.pipeline().addLast(Network.initializer(accepting));
+        loop.register(far);
+        return loop.register(near);
+    }
+
+    @Override
+    protected void doWrite(ChannelOutboundBuffer queued) {
+        for (Object next = queued.current(); next != null; next = queued.current()) {
+            Object bytes = ReferenceCountUtil.retain(next);
+            eventLoop().execute(() -> peer.pipeline().fireChannelRead(bytes).fireChannelReadComplete());
+            queued.remove();
+        }
+    }
+
+    /** The other end first reads what was written. */
+    @Override
+    protected void doClose() {
+        open = false;
+        if (peer.open) {
+            eventLoop().execute(() -> peer.unsafe().close(peer.voidPromise()));
+        }
+    }
+
+    @Override
+    public boolean isOpen() {
+        return open;
+    }
+
+    @Override
+    public boolean isActive() {
+        return open;
+    }
+
+    @Override
+    public ChannelConfig config() {
+        return config;
+    }
+
+    @Override
+    public ChannelMetadata metadata() {
+        return METADATA;
+    }
+
+    @Override
+    protected boolean isCompatible(EventLoop loop) {
+        return true;
+    }
+
+    @Override
+    protected SocketAddress localAddress0() {
+        return LocalAddress.ANY;
+    }
+
+    @Override
+    protected SocketAddress remoteAddress0() {
+        return LocalAddress.ANY;
+    }
+
+    @Override
+    protected void doBeginRead() {}
+
+    @Override
+    protected void doDisconnect() {
+        doClose();
+    }
+
+    @Override
+    protected void doBind(SocketAddress address) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    protected AbstractUnsafe newUnsafe() {
+        return new AbstractUnsafe() {
+            @Override
+            public void connect(SocketAddress remote, SocketAddress local, ChannelPromise promise) {
+                promise.setFailure(new UnsupportedOperationException());
+            }
+        };
+    }
+}
