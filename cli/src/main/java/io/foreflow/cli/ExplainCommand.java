@@ -1,20 +1,23 @@
 package io.foreflow.cli;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.BadInputException;
 import io.foreflow.controller.watch.ShuffleStory;
+import io.foreflow.eventlogs.MapStages;
+import io.foreflow.eventlogs.SparkHistory;
+import io.foreflow.eventlogs.Window;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foreflow explain}. */
@@ -22,6 +25,15 @@ import picocli.CommandLine.Parameters;
 final class ExplainCommand implements Callable<Integer> {
     @Parameters(paramLabel = "JOB", description = "An application's id or name, or a part of it.")
     private String job;
+
+    @Option(names = "--all", description = "Tell of every shuffle, and not only of the three with the longest waits.")
+    private boolean all;
+
+    @Option(
+            names = "--event-log",
+            paramLabel = "LOG",
+            description = "Name the queries by Spark's event log, or a directory of them.")
+    private @Nullable Path eventLogs;
 
     @Mixin
     private LeaderOptions leader;
@@ -37,23 +49,23 @@ final class ExplainCommand implements Callable<Integer> {
             throw new BadInputException("no agent has reported a shuffle with '" + job + "' in its id or name"
                     + (away == 0 ? "" : ", but " + away + " agent(s) are not connected, which the live page names"));
         }
-        stories.stream()
-                .sorted(Comparator.comparingLong(story -> story.measured().firstSeenMillis()))
-                .forEach(story -> System.out.println(tell(story)));
+        Optional<SparkHistory> history =
+                Optional.ofNullable(eventLogs).map(logs -> SparkHistory.read(logs, new Window()));
+        history.ifPresent(
+                read -> read.warnings().forEach(warning -> System.err.println("foreflow: warning: " + warning)));
+        MapStages stages = new MapStages(history.map(SparkHistory::applications).orElse(List.of()));
+        // A name comes from a job's own files, and must not steer the terminal.
+        new JobAccount(stories, story -> nameOf(story, stages))
+                .lines(all)
+                .forEach(line -> System.out.println(line.replaceAll("\\p{Cc}", "?")));
         return 0;
     }
 
-    static String tell(ShuffleStory story) {
-        String title = story.application().isEmpty() ? story.name() : story.application() + " (" + story.name() + ")";
-        return Stream.concat(
-                        Stream.of(title + ": " + story.summary()),
-                        story.explanation().stream().map(sentence -> "  " + sentence))
-                .map(line -> printable(line) + System.lineSeparator())
-                .collect(joining());
-    }
-
-    /** A name comes from a job's own files, and must not steer the terminal. */
-    private static String printable(String name) {
-        return name.replaceAll("\\p{Cc}", "?");
+    private static Optional<String> nameOf(ShuffleStory story, MapStages stages) {
+        return stages.find(
+                        story.name().replaceFirst("/[^/]*$", ""),
+                        story.measured().firstSeenMillis(),
+                        story.measured().writtenBytes())
+                .map(stage -> "written by stage " + stage.id + " of " + stage.query());
     }
 }

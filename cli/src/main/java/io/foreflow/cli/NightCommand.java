@@ -50,6 +50,7 @@ final class NightCommand implements Callable<Integer> {
             text.append(
                     "WARNING: " + unlisted + " job(s) count as failed only because no source lists them any more.\n");
         }
+        text.append(SavingWords.of(night));
         text.append("\nThe chain of jobs that ended last:\n");
         table(text, night, night.criticalPath());
         if (all) {
@@ -64,8 +65,9 @@ final class NightCommand implements Callable<Integer> {
         if (!night.earlier().isEmpty()) {
             text.append("\nEarlier nights:\n");
             night.earlier()
-                    .forEach(before -> text.append(
-                            "  " + summary(before.startMillis(), before.endMillis(), before.jobs()) + "\n"));
+                    .forEach(before ->
+                            text.append("  " + summary(before.startMillis(), before.endMillis(), before.jobs())
+                                    + SavingWords.inBrief(before.saved()) + "\n"));
         }
         return text.toString();
     }

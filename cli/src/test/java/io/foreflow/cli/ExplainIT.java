@@ -10,9 +10,11 @@ import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.controller.watch.Measured;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code explain} says of real Spark applications, against Spark's own metrics of them. */
 @Tag("long")
@@ -24,7 +26,7 @@ class ExplainIT {
     private static final double UNSEEN_SECONDS = 3;
 
     @Test
-    void agreesWithSparksFetchWaitTime() throws IOException {
+    void agreesWithSparksFetchWaitTime(@TempDir Path events) throws IOException {
         try (InstalledCluster cluster = new InstalledCluster()) {
             Ended bypassing = cluster.run(1, BYTES, "spark.shuffle.service.enabled=false");
             assertThat(bypassing.remoteBytes()).isPositive();
@@ -45,10 +47,17 @@ class ExplainIT {
 
             cluster.setMode("active");
             cluster.setDiskRate(1, SLOW_BYTES_PER_SECOND);
-            Ended encrypted = cluster.run(1, BYTES, "spark.network.crypto.enabled=true");
+            Ended encrypted = cluster.run(
+                    1,
+                    BYTES,
+                    "spark.network.crypto.enabled=true",
+                    "spark.eventLog.enabled=true",
+                    "spark.eventLog.dir=" + events);
             assertThat(measured(cluster, encrypted, "0").traffic().managedBytes())
                     .isEqualTo(encrypted.remoteBytes());
             assertThat(explain(cluster, "encrypted", encrypted)).contains("Foreflow scheduled");
+            assertThat(cluster.explain(encrypted.id(), "--event-log=" + events)).contains("/0, written by stage 0 of ");
+            assertThat(cluster.foreflow("estimate", events)).contains("2 stage(s) read");
 
             Ended slow = cluster.run(1, BYTES);
             Measured managed = measured(cluster, slow, "0");

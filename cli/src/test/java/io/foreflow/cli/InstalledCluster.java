@@ -180,10 +180,13 @@ final class InstalledCluster implements AutoCloseable {
         foreflow("mode", mode, "--config", configOf("agent0"), "--config", configOf("agent1"), "--certs", certificates);
     }
 
-    String explain(String job) throws IOException {
+    String explain(String job, String... options) throws IOException {
         List<String> ports =
                 CONTROLLERS.stream().map(node -> statusOf(node).toString()).toList();
-        return foreflow("explain", job, "--controllers", String.join(",", ports), "--certs", certificates);
+        List<Object> arguments = new ArrayList<>(
+                List.of("explain", job, "--controllers", String.join(",", ports), "--certs", certificates));
+        arguments.addAll(List.of(options));
+        return foreflow(arguments.toArray());
     }
 
     /** Runs one application: a chain of so many shuffles, each of so many bytes. */

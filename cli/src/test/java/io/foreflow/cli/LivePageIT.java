@@ -16,6 +16,8 @@ import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
+import io.foreflow.controller.planner.jobs.Nights;
+import io.foreflow.controller.planner.jobs.Savings;
 import io.foreflow.controller.watch.PageSettings;
 import io.foreflow.controller.watch.Watch;
 import io.foreflow.wire.AgentReport;
@@ -79,7 +81,12 @@ class LivePageIT {
         PageSettings settings = new PageSettings(List.of(Address.loopback(1), address, Address.loopback(2)));
         Optional<PlanView> view = Optional.of(planWithADeadLeaf());
         try (Watch watch = new Watch(
-                server, TOPOLOGY, settings, LivePageIT::nameOf, () -> CompletableFuture.completedFuture(view))) {
+                server,
+                TOPOLOGY,
+                settings,
+                LivePageIT::nameOf,
+                new Savings(Nights.DAYS, 0),
+                () -> CompletableFuture.completedFuture(view))) {
             server.json("/api/status", Runnable::run, () -> new HashMap<>(status))
                     .listen(Optional.of(address), Network.PLAIN, Optional.empty());
             IntStream.range(0, TOPOLOGY.hosts().size()).forEach(host -> watch.reported(reportOf(host), host));
@@ -89,6 +96,7 @@ class LivePageIT {
                     "Controllers that do not answer the leader: controller2",
                     "The job source http://rm1 is failing: it answers 401",
                     "Agents not connected: h5\n",
+                    "no time saved tonight",
                     "the shuffle service is dead: h9\n",
                     "Switches not connected: leaf59",
                     "Uplinks down: rack59/spine0",

@@ -86,7 +86,7 @@ final class Estimate {
                             Locale.ROOT,
                             "  %,.0f s for blocks of %s: %s, stage %d, %s",
                             named.smallBlocksWaitS(),
-                            size(named.blockBytes()),
+                            size((double) named.blockBytes()),
                             named.application,
                             named.stage.id,
                             named.stage.query())));

@@ -1,6 +1,7 @@
 package io.foreflow.agent.measure;
 
 import io.foreflow.agent.frameworks.files.BlockDevice;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,22 +9,64 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The physical disks under a host's directories. Finding them may wait for a disk, so it is not for the event loop. */
-final class Devices {
+/** Reads the physical disks under a host's directories for the event loop. That may wait for a disk, so it has a thread. */
+public final class Devices {
+    static final long PAGE_BYTES = 4096;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Devices.class);
+
     /**
      * Their counters at one moment.
      *
      * @param uncounted the directories whose reads no device counts, as on ZFS or Btrfs
+     * @param readAheadBytes the most that Linux reads ahead in any of the directories
      */
-    record Reading(Map<Path, DeviceCounts> byDevice, List<String> uncounted) {}
+    public record Reading(Map<Path, DeviceCounts> byDevice, List<String> uncounted, long readAheadBytes) {
+        List<DeviceCounts> since(Reading before) {
+            return byDevice.entrySet().stream()
+                    .map(disk -> disk.getValue().since(before.byDevice.getOrDefault(disk.getKey(), disk.getValue())))
+                    .toList();
+        }
+    }
 
-    private Devices() {}
+    private final List<Path> directories;
+    private final Executor loop;
+    private final Executor reader = new ThreadPoolExecutor(
+            0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), new DefaultThreadFactory("disk-counts", true));
+    private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
+
+    public Devices(List<Path> directories, Executor loop) {
+        this.directories = directories;
+        this.loop = loop;
+    }
+
+    /** Runs {@code first} on its thread, and gives a reading to {@code then} on the loop. It does nothing while one is under way. */
+    public void read(Runnable first, Consumer<Reading> then) {
+        if (reading.isDone()) {
+            reading = CompletableFuture.runAsync(first, reader)
+                    .thenApplyAsync(done -> read(directories), reader)
+                    .thenAcceptAsync(then, loop)
+                    .exceptionally(failure -> {
+                        LOG.debug("Cannot read the disks' counters", failure);
+                        return null;
+                    });
+        }
+    }
 
     static Reading read(List<Path> directories) {
         Map<Path, DeviceCounts> byDevice = new HashMap<>();
         List<String> uncounted = new ArrayList<>();
+        long readAheadBytes = PAGE_BYTES;
         for (Path directory : directories) {
             try {
                 Path description = new BlockDevice(directory).description();
@@ -31,18 +74,19 @@ final class Devices {
                 if (Files.exists(description)
                         || !Files.getFileStore(directory).type().equals("tmpfs")) {
                     byDevice.putAll(beneath(description));
+                    String kilobytes = Files.readString(wholeOf(description).resolve("queue/read_ahead_kb"));
+                    readAheadBytes = Math.max(readAheadBytes, Long.parseLong(kilobytes.strip()) << 10);
                 }
             } catch (IOException e) {
                 uncounted.add(directory.toString());
             }
         }
-        return new Reading(byDevice, uncounted);
+        return new Reading(byDevice, uncounted, readAheadBytes);
     }
 
     /** Partitions share their disk's head. An array or a logical volume is as fast as its disks together, however they seek. */
     static Map<Path, DeviceCounts> beneath(Path description) throws IOException {
-        Path real = description.toRealPath();
-        Path disk = Files.exists(real.resolve("partition")) ? real.resolveSibling("") : real;
+        Path disk = wholeOf(description);
         Map<Path, DeviceCounts> found = new HashMap<>();
         try (Stream<Path> members = Files.list(disk.resolve("slaves"))) {
             for (Path member : members.toList()) {
@@ -55,5 +99,10 @@ final class Devices {
             throw new IOException(disk + " keeps no counts");
         }
         return Map.of(disk, DeviceCounts.parse(Files.readString(disk.resolve("stat"))));
+    }
+
+    private static Path wholeOf(Path description) throws IOException {
+        Path real = description.toRealPath();
+        return Files.exists(real.resolve("partition")) ? real.resolveSibling("") : real;
     }
 }

@@ -18,8 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Measures what happens to this host's fetches, for metrics, the live page and {@code explain}. It decides nothing and
- * estimates nothing. The agent's event loop owns it.
+ * Measures what happens to this host's fetches, for metrics, the live page and {@code explain}. It decides nothing.
+ * The agent's event loop owns it.
  */
 public final class FetchMeter implements Observer {
     /** Beyond this, the shuffle that has been quiet the longest is forgotten. */
@@ -39,6 +39,7 @@ public final class FetchMeter implements Observer {
 
     private final Object2ObjectLinkedOpenHashMap<String, ShuffleAccount> accounts =
             new Object2ObjectLinkedOpenHashMap<>();
+    private final SavedTime saved = new SavedTime();
     private final List<Block> sampled = new ArrayList<>();
     private final Predicate<String> passesThrough;
     private boolean changed = true;
@@ -55,6 +56,10 @@ public final class FetchMeter implements Observer {
     /** The histograms record nothing until then. */
     public void bindTo(MeterRegistry metrics) {
         histograms = Histograms.of(metrics);
+    }
+
+    public SavedTime saved() {
+        return saved;
     }
 
     public ConnectionMeter connected() {
@@ -117,6 +122,7 @@ public final class FetchMeter implements Observer {
         return AgentReport.newBuilder()
                 .setTraffic(totals.traffic())
                 .setWaits(totals.waits())
+                .setSavedSeconds(saved.seconds())
                 .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(recentHoldNanos, earlierHoldNanos)))
                 .build();
     }

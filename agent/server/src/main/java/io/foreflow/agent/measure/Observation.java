@@ -1,17 +1,11 @@
 package io.foreflow.agent.measure;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sets the fetches that an agent only observes against what the host's disks do meanwhile, for {@code verdict}. Timings
@@ -20,8 +14,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Observation {
     public static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    private static final Logger LOG = LoggerFactory.getLogger(Observation.class);
 
     /** A longer time with no fetch is taken to lie between jobs. */
     private static final double IDLE_S = 60;
@@ -102,16 +94,12 @@ public final class Observation {
     }
 
     private final FetchMeter meter;
-    private final List<Path> directories;
+    private final Devices devices;
     private final CacheSample cache;
-    private final Executor loop;
     private final LongSupplier clockNanos;
-    private final Executor reader = new ThreadPoolExecutor(
-            0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), new DefaultThreadFactory("disk-counts", true));
     private final Periods fetching = new Periods();
     private final Periods quiet = new Periods();
 
-    private CompletableFuture<Void> reading = CompletableFuture.completedFuture(null);
     private @Nullable Mark last;
     private List<String> uncounted = List.of();
     private long fetchedBytes;
@@ -126,29 +114,20 @@ public final class Observation {
     public Observation(
             FetchMeter meter, List<Path> directories, CacheSample.Pages pages, Executor loop, LongSupplier clockNanos) {
         this.meter = meter;
-        this.directories = directories;
+        this.devices = new Devices(directories, loop);
         this.cache = new CacheSample(pages);
-        this.loop = loop;
         this.clockNanos = clockNanos;
     }
 
     /** Call it every {@link #PERIOD_NANOS}. {@code onlyEnds} says that fetches are known only once they have ended. */
     public void tick(boolean observing, boolean onlyEnds) {
         seesOnlyEnds = onlyEnds;
-        if (!reading.isDone()) {
-            return;
-        } else if (!observing) {
+        if (observing) {
+            List<CacheSample.Page> sample = cache.beyond(meter.takeSampled());
+            devices.read(() -> cache.test(sample), this::endPeriod);
+        } else {
             last = null;
-            return;
         }
-        List<CacheSample.Page> sample = cache.beyond(meter.takeSampled());
-        reading = CompletableFuture.runAsync(() -> cache.test(sample), reader)
-                .thenApplyAsync(tested -> Devices.read(directories), reader)
-                .thenAcceptAsync(this::endPeriod, loop)
-                .exceptionally(failure -> {
-                    LOG.debug("Cannot read the disks' counters", failure);
-                    return null;
-                });
     }
 
     public Summary summary() {
@@ -191,9 +170,7 @@ public final class Observation {
         double periodS = (to.nanos - from.nanos) / 1e9;
         double serverS = (to.serverNanos - from.serverNanos) / 1e9;
         double sendingS = (to.sendingNanos - from.sendingNanos) / 1e9;
-        List<DeviceCounts> disks = to.disks.byDevice().entrySet().stream()
-                .map(disk -> disk.getValue().since(from.disks.byDevice().getOrDefault(disk.getKey(), disk.getValue())))
-                .toList();
+        List<DeviceCounts> disks = to.disks.since(from.disks);
         fetchedBytes += to.fetchedBytes - from.fetchedBytes;
         unknownBytes += to.unknownBytes - from.unknownBytes;
         if (to.fetchedBytes > from.fetchedBytes || serverS + sendingS > 0) {

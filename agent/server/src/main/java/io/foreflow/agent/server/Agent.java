@@ -10,7 +10,9 @@ import io.foreflow.agent.hooks.Paths;
 import io.foreflow.agent.hooks.ServiceLog;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.measure.AccountArchive;
+import io.foreflow.agent.measure.Devices;
 import io.foreflow.agent.measure.Observation;
+import io.foreflow.agent.measure.SavedTime;
 import io.foreflow.agent.process.RelayKeeper;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Schedulers;
@@ -237,6 +239,8 @@ final class Agent {
                 Observation.PERIOD_NANOS,
                 () -> observation.tick(
                         session.mode() == Mode.OBSERVE, logInUse().isPresent()));
+        Devices devices = new Devices(framework.disks(), loop);
+        timers.every(SavedTime.PERIOD_NANOS, () -> devices.read(() -> {}, this::reckonSavedTime));
         if (history.isKept()) {
             timers.every(HISTORY_NANOS, () -> {
                 steered.recordIn(history, term);
@@ -288,6 +292,12 @@ final class Agent {
 
     private Optional<ServiceLog> logInUse() {
         return serviceLog.filter(ServiceLog::isInUse);
+    }
+
+    private void reckonSavedTime(Devices.Reading disks) {
+        session.meter()
+                .saved()
+                .endPeriod(disks, session.scheduler().cacheCounts().wastedBytes(), timers.nanoTime());
     }
 
     private void publish(AgentMetrics metrics) {
@@ -343,6 +353,7 @@ final class Agent {
                 fetches.completed,
                 fetches.abandoned,
                 fetches.readAheadBytes,
+                sample.getSavedSeconds(),
                 session.scheduler().cachedBytes(),
                 session.longestTurnNanos() / 1e9,
                 session.scheduler().disks(),

@@ -115,6 +115,12 @@ final class SchedulerActions implements HostScheduler.Actions {
             session.counts().readAheadBytes += load.range().sizeBytes();
             session.meter().loaded(load.range(), timers.nanoTime());
         }
+        if (outcome == Load.Outcome.FROM_DISK) {
+            Block run = load.range();
+            session.meter()
+                    .saved()
+                    .readInOneRun(run.sizeBytes(), run.sizeBytes() / (run.endPartition() - run.firstPartition()));
+        }
         session.scheduler().loadEnded(load, outcome, session.heard(timers.nanoTime()));
     }
 }

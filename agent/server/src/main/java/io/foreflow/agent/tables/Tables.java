@@ -1,6 +1,7 @@
 package io.foreflow.agent.tables;
 
 import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.measure.SavedTime;
 import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.scans.DiskScans;
@@ -38,6 +39,7 @@ public final class Tables {
     private final BooleanSupplier isActive;
     private final LongFunction<Optional<BlockDisk>> findDisk;
     private final Map<Long, Disk> disks = new HashMap<>();
+    private final SavedTime saved;
     private final Counter readBytes;
     private final Counter failedLoads;
 
@@ -47,7 +49,9 @@ public final class Tables {
             ScanMemory memory,
             BooleanSupplier isActive,
             LongFunction<Optional<BlockDisk>> findDisk,
+            SavedTime saved,
             MeterRegistry metrics) {
+        this.saved = saved;
         this.timers = timers;
         this.memory = memory;
         this.isActive = isActive;
@@ -73,6 +77,7 @@ public final class Tables {
                 memory,
                 () -> readsAhead && session.isActive() && session.trial().isAll(),
                 BlockPages::of,
+                session.meter().saved(),
                 metrics);
     }
 
@@ -91,8 +96,10 @@ public final class Tables {
     }
 
     void count(Run run, Load.Outcome outcome) {
-        readBytes.increment(outcome == Load.Outcome.FROM_DISK ? (double) run.sizeBytes() : 0);
-        if (outcome == Load.Outcome.FAILED) {
+        if (outcome == Load.Outcome.FROM_DISK) {
+            readBytes.increment((double) run.sizeBytes());
+            saved.readInOneRun(run.sizeBytes(), run.sizeBytes());
+        } else if (outcome == Load.Outcome.FAILED) {
             failedLoads.increment();
             if (failedLoads.count() == SUSPICIOUS_FAILURES && readBytes.count() == 0) {
                 LOG.warn(

@@ -177,6 +177,7 @@ class ObservationTest {
         readMillis = (readMillis + millis) % (1L << 32);
         observation.endPeriod(new Devices.Reading(
                 Map.of(Path.of("sda"), new DeviceCounts(readBytes / MB, readBytes, 0, readMillis, 0, readMillis)),
-                List.of()));
+                List.of(),
+                MB));
     }
 }

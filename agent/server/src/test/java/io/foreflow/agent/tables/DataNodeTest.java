@@ -3,6 +3,7 @@ package io.foreflow.agent.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.measure.SavedTime;
 import io.foreflow.agent.scheduler.Load.Outcome;
 import io.foreflow.agent.scheduler.scans.ScanMemory;
 import io.foreflow.agent.server.pagecache.BlockDisk;
@@ -43,6 +44,7 @@ class DataNodeTest implements BlockDisk {
                     new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
                     () -> isActive,
                     device -> device == DEVICE ? Optional.of(this) : Optional.empty(),
+                    new SavedTime(),
                     new SimpleMeterRegistry())
             .dataNode(orders, 5, heap);
 

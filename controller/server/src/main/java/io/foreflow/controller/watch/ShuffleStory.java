@@ -9,6 +9,7 @@ import java.util.List;
  * @param application the name that people know it by, or empty
  * @param tenant empty once the shuffle has left the plan
  * @param place its place in the plan's order from 1, or 0 if it has none
+ * @param partial whether some hosts' measurements may be missing
  * @param summary its state, in a few words
  * @param explanation whole sentences, which {@code foreflow explain} prints
  */
@@ -19,6 +20,7 @@ public record ShuffleStory(
         int place,
         State state,
         Measured measured,
+        boolean partial,
         String summary,
         List<String> explanation) {
 

@@ -294,6 +294,7 @@ final class Stories {
                 plan.place,
                 words.state(),
                 found.sum,
+                !words.unheardHosts().isEmpty() || !words.unreadableHosts().isEmpty() || found.sum.passedThrough(),
                 words.summary(),
                 words.sentences());
     }

@@ -7,6 +7,7 @@ import io.foreflow.common.status.Page;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.PlanView;
+import io.foreflow.controller.planner.jobs.Savings;
 import io.foreflow.wire.AgentReport;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Instant;
@@ -34,6 +35,7 @@ public final class Watch implements AutoCloseable {
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
     private final LinkFaults links = new LinkFaults();
     private final Stories stories;
+    private final Savings savings;
     private final Map<Integer, AgentReport> reports = new HashMap<>();
     private Topology topology;
     private Optional<PlanView> latest = Optional.empty();
@@ -44,9 +46,11 @@ public final class Watch implements AutoCloseable {
             Topology topology,
             PageSettings settings,
             UnaryOperator<String> names,
+            Savings savings,
             Supplier<CompletableFuture<Optional<PlanView>>> sampler) {
         this.topology = topology;
         this.sampler = sampler;
+        this.savings = savings;
         this.stories = new Stories(topology, names, links);
         Map<String, Object> data = Map.of(
                 "controllers",
@@ -70,6 +74,7 @@ public final class Watch implements AutoCloseable {
         thread.execute(() -> {
             reports.put(host, report.toBuilder().clearShuffles().build());
             stories.take(host, report, nowMillis);
+            savings.take(host, report, nowMillis);
         });
     }
 
@@ -100,7 +105,8 @@ public final class Watch implements AutoCloseable {
                 agents,
                 plan,
                 stories.size(),
-                stories.countFetching(now.toEpochMilli()));
+                stories.countFetching(now.toEpochMilli()),
+                savings.tonight(now.toEpochMilli()));
     }
 
     /** Those in trouble come first, so that a limit does not hide them. */

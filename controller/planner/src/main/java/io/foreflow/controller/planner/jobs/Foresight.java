@@ -38,6 +38,7 @@ public final class Foresight {
     private final Learning learning;
     private final Survey survey;
     private final Listings listings;
+    private final Savings savings;
     /** The planner's. */
     private final MatchedRules matched = new MatchedRules();
 
@@ -53,6 +54,7 @@ public final class Foresight {
         this.rules = rules;
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(wallMillis.getAsLong());
+        savings = new Savings(nights, wallMillis.getAsLong());
         listings = new Listings(log, nights, this::completed);
         survey = new Survey(log, nights, rules, wallMillis.getAsLong());
     }
@@ -67,6 +69,7 @@ public final class Foresight {
         times = new ShuffleTimes(wallMillis.getAsLong());
         pressure = Pressure.NONE;
         listings.beginTerm();
+        savings.beginTerm(wallMillis.getAsLong());
     }
 
     /**
@@ -83,7 +86,11 @@ public final class Foresight {
     }
 
     private JobRun completed(JobRun run) {
-        return times.completed(run);
+        return savings.completed(times.completed(run));
+    }
+
+    public Savings savings() {
+        return savings;
     }
 
     /** Whether any resource manager has listed a job, without which there is no use in timing shuffles. */

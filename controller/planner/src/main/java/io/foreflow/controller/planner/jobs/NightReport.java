@@ -31,6 +31,7 @@ public record NightReport(
         long endMillis,
         List<Run> timeline,
         List<Run> criticalPath,
+        Saved saved,
         List<Earlier> earlier,
         List<String> caveats) {
     /**
@@ -53,7 +54,25 @@ public record NightReport(
             double fetchSeconds,
             double usualSeconds) {}
 
-    public record Earlier(long startMillis, long endMillis, int jobs) {}
+    public record Earlier(long startMillis, long endMillis, int jobs, Saved saved) {}
+
+    /**
+     * What agents estimate to have saved while a night's jobs ran.
+     *
+     * @param unwatchedJobs those that have ended, and that no one leader watched from their start
+     * @param unmanaged no agent was active during any job that was watched
+     */
+    public record Saved(Savings.Figure time, long watchedJobs, long unwatchedJobs, boolean unmanaged) {
+        static Saved of(List<JobRun> batch) {
+            List<JobRun> watched = batch.stream().filter(Savings::isKnownOf).toList();
+            return new Saved(
+                    Savings.during(batch),
+                    watched.size(),
+                    batch.stream().filter(run -> run.getEndMillis() != 0).count() - watched.size(),
+                    !watched.isEmpty()
+                            && watched.stream().allMatch(run -> run.getSaving().getUnmanaged()));
+        }
+    }
 
     /** Counts the nights that had a job back from the newest, which is 0. */
     static Optional<NightReport> of(
@@ -95,6 +114,7 @@ public record NightReport(
                 span.endMillis,
                 night.stream().map(describe).toList(),
                 criticalPath(night, withTonight.join()).stream().map(describe).toList(),
+                span.saved,
                 byNight.stream()
                         .skip(back + 1L)
                         .map(before -> spanOf(before, longLived))
@@ -104,7 +124,8 @@ public record NightReport(
 
     private static Earlier spanOf(List<JobRun> night, LongLived longLived) {
         List<JobRun> batch = longLived.batchOf(night);
-        return new Earlier((batch.isEmpty() ? night : batch).get(0).getStartMillis(), endOf(batch), batch.size());
+        return new Earlier(
+                (batch.isEmpty() ? night : batch).get(0).getStartMillis(), endOf(batch), batch.size(), Saved.of(batch));
     }
 
     private static Collection<JobRun> criticalPath(List<JobRun> night, Routine routine) {

@@ -1,0 +1,72 @@
+package io.foreflow.agent.measure;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SavedTimeTest {
+    private static final long MB = 1_000_000;
+
+    private final SavedTime saved = new SavedTime();
+    private long nowNanos;
+    private long readBytes;
+    private long busyMillis;
+
+    @BeforeEach
+    void begin() {
+        passTenSeconds(0, 0, 0);
+    }
+
+    @Test
+    void aBusyDiskSavesTheWholeTimeOfItsSparedSeeks() {
+        saved.readInOneRun(151 * MB, 151 * MB);
+        passTenSeconds(1000 * MB, 10, 0);
+
+        assertThat(saved.seconds()).isBetween(0.99, 1.0);
+    }
+
+    @Test
+    void smallBlocksWouldHaveSoughtMore() {
+        saved.readInOneRun(150 * MB, 10_000);
+        passTenSeconds(1000 * MB, 10, 0);
+
+        assertThat(saved.seconds()).isBetween(9.9, 10.0);
+    }
+
+    @Test
+    void aDiskThatHadTimeForTheSeeksSavesLittle() {
+        saved.readInOneRun(151 * MB, 151 * MB);
+        passTenSeconds(151 * MB, 1, 0);
+
+        assertThat(saved.seconds()).isBetween(0.09, 0.11);
+    }
+
+    @Test
+    void whatTheDiskDidNotReadSavesNothing() {
+        saved.readInOneRun(1000 * MB, 10_000);
+        passTenSeconds(0, 10, 0);
+
+        assertThat(saved.seconds()).isZero();
+    }
+
+    @Test
+    void whatNoReducerTookIsTakenBack() {
+        saved.readInOneRun(1000 * MB, 10_000);
+        passTenSeconds(1000 * MB, 10, 0);
+        passTenSeconds(0, 0, 1000 * MB);
+
+        assertThat(saved.seconds()).isBetween(-1e-9, 1e-9);
+    }
+
+    private void passTenSeconds(long bytes, long busySeconds, long wastedBytes) {
+        nowNanos += 10_000_000_000L;
+        readBytes += bytes;
+        busyMillis += 1000 * busySeconds;
+        var disk = new DeviceCounts(readBytes / MB, readBytes, 0, busyMillis, 0, busyMillis);
+        saved.endPeriod(new Devices.Reading(Map.of(Path.of("sda"), disk), List.of(), MB), wastedBytes, nowNanos);
+    }
+}

@@ -1,0 +1,92 @@
+package io.foreflow.cli;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import io.foreflow.common.settings.Size;
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
+import io.foreflow.controller.watch.ShuffleStory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** What {@code explain} prints of some shuffles: their total, and then each one's story. */
+record JobAccount(List<ShuffleStory> stories, Function<ShuffleStory, Optional<String>> stageNames) {
+    private static final int WORST = 3;
+
+    List<String> lines(boolean all) {
+        List<ShuffleStory> worst = stories.stream()
+                .sorted(Comparator.comparingDouble((ShuffleStory story) ->
+                                -story.measured().waits().totalS())
+                        .thenComparingLong(story -> -story.measured().writtenBytes()))
+                .limit(WORST)
+                .toList();
+        List<String> lines = new ArrayList<>();
+        if (stories.size() > 1) {
+            lines.addAll(total());
+            worst.stream()
+                    .filter(story -> story.measured().waits().totalS() > 0)
+                    .forEach(story -> lines.add("%12s  %s"
+                            .formatted(seconds(story.measured().waits().totalS()), titleOf(story))));
+            lines.add("");
+        }
+        List<ShuffleStory> inOrder = stories.stream()
+                .sorted(Comparator.comparingLong(story -> story.measured().firstSeenMillis()))
+                .toList();
+        for (ShuffleStory story : all ? inOrder : worst) {
+            lines.add(titleOf(story) + ": " + story.summary());
+            story.explanation().forEach(sentence -> lines.add("  " + sentence));
+            lines.add("");
+        }
+        if (!all && stories.size() > WORST) {
+            lines.add("--all tells of the other " + (stories.size() - WORST) + " too.");
+        }
+        return lines;
+    }
+
+    private List<String> total() {
+        Traffic traffic =
+                stories.stream().map(story -> story.measured().traffic()).reduce(Traffic.NONE, Traffic::plus);
+        Waits waits = stories.stream().map(story -> story.measured().waits()).reduce(Waits.NONE, Waits::plus);
+        String states =
+                stories.stream().collect(groupingBy(ShuffleStory::state, TreeMap::new, counting())).entrySet().stream()
+                        .map(state -> state.getValue() + " "
+                                + state.getKey().name().toLowerCase(Locale.ROOT).replace('_', ' '))
+                        .collect(joining(", "));
+        List<String> lines = new ArrayList<>(List.of(stories.size() + " shuffles (" + states + "). Agents saw "
+                + size(traffic.totalBytes()) + " fetched, and scheduled " + size(traffic.managedBytes()) + "."));
+        long partial = stories.stream().filter(ShuffleStory::partial).count();
+        if (partial > 0) {
+            lines.add("Some hosts' part in " + partial + " of them may be missing.");
+        }
+        if (waits.untimedBytes() > 0) {
+            lines.add(
+                    "No wait was measured for " + size(waits.untimedBytes()) + ", of which only a service's log told.");
+        }
+        if (waits.totalS() > 0) {
+            lines.add("Reducers had fetches open for " + seconds(waits.totalS()) + ": " + seconds(waits.heldS())
+                    + " held, " + seconds(waits.readingS()) + " reading and " + seconds(waits.sendingS())
+                    + " sending. The longest:");
+        }
+        return lines;
+    }
+
+    private String titleOf(ShuffleStory story) {
+        String shuffle = story.application().isEmpty() ? story.name() : story.application() + " (" + story.name() + ")";
+        return shuffle + stageNames.apply(story).map(", "::concat).orElse("");
+    }
+
+    private static String seconds(double seconds) {
+        return String.format(Locale.ROOT, "%,.1f s", seconds);
+    }
+
+    private static String size(long bytes) {
+        return new Size(bytes).rounded();
+    }
+}

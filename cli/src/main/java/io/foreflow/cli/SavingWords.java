@@ -1,0 +1,90 @@
+package io.foreflow.cli;
+
+import static io.foreflow.cli.ClockTimes.span;
+
+import io.foreflow.controller.planner.jobs.NightReport;
+import io.foreflow.controller.planner.jobs.NightReport.Earlier;
+import io.foreflow.controller.planner.jobs.NightReport.Saved;
+import io.foreflow.controller.planner.jobs.Savings.Figure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** What {@code night} says of the time that Foreflow saved. */
+final class SavingWords {
+    private SavingWords() {}
+
+    /** A paragraph. */
+    static String of(NightReport night) {
+        return "\n" + estimate(night.saved()) + "\n" + comparison(night);
+    }
+
+    /** For the end of a night's line. */
+    static String inBrief(Saved saved) {
+        if (saved.watchedJobs() == 0) {
+            return "";
+        }
+        return saved.unmanaged()
+                ? ", unmanaged"
+                : ", about " + span(saved.time().seconds()) + " saved";
+    }
+
+    private static String estimate(Saved saved) {
+        Figure time = saved.time();
+        String gap = saved.unwatchedJobs() == 0
+                ? ""
+                : " That may leave out the time of " + saved.unwatchedJobs()
+                        + " job(s), which no one leader watched whole.";
+        if (saved.watchedJobs() == 0) {
+            return "Saved: not known, since no leader has heard from agents for the whole of a job.";
+        } else if (saved.unmanaged()) {
+            return "Saved: nothing, since no agent was active." + gap;
+        } else if (time.seconds() < 1) {
+            return "Saved: nothing at the disks, since no busy one was spared a second of seeks." + gap;
+        }
+        return "Saved: about " + span(time.seconds()) + ", between " + span(time.leastSeconds()) + " and "
+                + span(time.mostSeconds()) + "." + gap
+                + "\n  That is estimated from the seeks that long reads spared busy disks, and counts no gain from order or paths."
+                + "\n  The night ends that much sooner only if its last jobs waited for the earlier work, and not for the clock.";
+    }
+
+    /** Sets the estimates against what the clock showed on nights with no active agent. */
+    private static String comparison(NightReport night) {
+        List<Earlier> nights = new ArrayList<>(night.earlier());
+        if (night.timeline().stream().allMatch(run -> run.longLived() || run.endMillis() != 0)) {
+            nights.add(new Earlier(
+                    night.startMillis(),
+                    night.endMillis(),
+                    (int) (night.saved().watchedJobs() + night.saved().unwatchedJobs()),
+                    night.saved()));
+        }
+        List<Earlier> unmanaged =
+                nights.stream().filter(each -> each.saved().unmanaged()).toList();
+        List<Earlier> managed = nights.stream()
+                .filter(each -> each.saved().watchedJobs() > 0 && !each.saved().unmanaged())
+                .toList();
+        if (unmanaged.isEmpty()) {
+            return night.saved().time().seconds() < 1
+                    ? ""
+                    : "  To test it, run a night after 'foreflow mode observe --all'.\n";
+        }
+        return managed.isEmpty()
+                ? ""
+                : "  By the clock, " + describe(unmanaged, "unmanaged") + ", and " + describe(managed, "managed")
+                        + ", with an estimated "
+                        + span(mean(managed, each -> each.saved().time().seconds())) + " saved.\n";
+    }
+
+    private static String describe(List<Earlier> nights, String kind) {
+        return "%d %s night(s) of about %d jobs took a mean of %s"
+                .formatted(
+                        nights.size(),
+                        kind,
+                        Math.round(mean(nights, Earlier::jobs)),
+                        span(mean(nights, each -> (each.endMillis() - each.startMillis()) / 1e3)));
+    }
+
+    private static double mean(List<Earlier> nights, ToDoubleFunction<Earlier> measure) {
+        return nights.stream().mapToDouble(measure).average().orElseThrow();
+    }
+}

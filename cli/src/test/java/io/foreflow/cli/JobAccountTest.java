@@ -1,0 +1,73 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.common.status.Traffic;
+import io.foreflow.common.status.Waits;
+import io.foreflow.controller.watch.Measured;
+import io.foreflow.controller.watch.ShuffleStory;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JobAccountTest {
+    private final JobAccount account = new JobAccount(
+            IntStream.rangeClosed(1, 49).mapToObj(JobAccountTest::story).toList(),
+            story -> Optional.of("written by stage 3 of q72")
+                    .filter(name -> story.name().equals("app/48")));
+
+    @Test
+    void leadsWithTheTotalAndTheThreeWorst() {
+        List<String> lines = account.lines(false);
+
+        assertThat(String.join("\n", lines))
+                .containsSubsequence(
+                        "49 shuffles (49 finished)",
+                        "49 GB fetched",
+                        "part in 1 of them may be missing",
+                        "1,225.0 s",
+                        "49.0 s  etl (app/49)",
+                        "48.0 s  etl (app/48), written by stage 3 of q72",
+                        "47.0 s",
+                        "the other 46")
+                .doesNotContain("app/46");
+        assertThat(lines).hasSizeLessThan(20);
+    }
+
+    @Test
+    void tellsOfAllInTheirOrderOnRequest() {
+        assertThat(account.lines(true))
+                .containsSubsequence("etl (app/1): finished", "etl (app/2): finished", "etl (app/49): finished");
+    }
+
+    private static ShuffleStory story(int number) {
+        long bytes = 1_000_000_000;
+        Measured measured = new Measured(
+                bytes,
+                0,
+                1,
+                false,
+                new Traffic(bytes, 0, 0, 0, 0),
+                0,
+                0,
+                new Waits(0, number, 0, 0),
+                number,
+                number,
+                number,
+                number,
+                List.of(),
+                List.of(),
+                new Measured.Open(0, 0, 0, ""));
+        return new ShuffleStory(
+                "app/" + number,
+                "etl",
+                "",
+                0,
+                ShuffleStory.State.FINISHED,
+                measured,
+                number == 1,
+                "finished",
+                List.of("A sentence."));
+    }
+}

@@ -1,0 +1,138 @@
+package io.foreflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.controller.planner.jobs.Foresight;
+import io.foreflow.controller.planner.jobs.Nights;
+import io.foreflow.controller.planner.jobs.RunLog;
+import io.foreflow.wire.AgentReport;
+import io.foreflow.wire.JobRun;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** From agents' reports, through the log of runs, to what {@code night} prints. */
+class SavingsTest {
+    private static final long DAY = 86_400_000;
+
+    private final RunLog log = new RunLog();
+    private long nowMillis = 20_000 * DAY;
+    private Foresight leader = elect();
+    private String mode = "active";
+    private long incarnation = 1;
+    private double savedSeconds = 5000;
+
+    @Test
+    void jobsThatOverlapCountOnceAndTheFigureOutlivesTheLeader() {
+        work(1, 0);
+        JobRun first = start("a");
+        work(100, 0.5);
+        JobRun second = start("b");
+        work(100, 0.5);
+        end(first);
+        work(40, 0.5);
+        end(second);
+        assertThat(leader.savings().tonight(nowMillis).seconds()).isEqualTo(120);
+
+        leader = elect();
+
+        assertThat(night())
+                .contains("Saved: about 0:02:00, between 0:01:00 and 0:04:00.\n", "from the seeks", "mode observe");
+    }
+
+    @Test
+    void aRestartedAgentsCountIsNoLoss() {
+        JobRun job = start("a");
+        work(1, 0);
+        work(60, 0.5);
+        incarnation++;
+        savedSeconds = 0;
+        work(10, 0);
+        end(job);
+
+        assertThat(night()).contains("about 0:00:30");
+    }
+
+    @Test
+    void aCachedNightSavesNothing() {
+        JobRun job = start("a");
+        work(100, 0);
+        end(job);
+
+        assertThat(night()).contains("Saved: nothing at the disks");
+    }
+
+    @Test
+    void saysWhatNoLeaderWatched() {
+        JobRun job = start("a");
+        work(100, 0.5);
+        leader = elect();
+        work(100, 0.5);
+        end(job);
+        assertThat(night()).contains("Saved: not known");
+
+        JobRun next = start("b");
+        work(10, 0);
+        end(next);
+        assertThat(night()).contains("about 0:00:50", "may leave out the time of 1 job(s)");
+    }
+
+    @Test
+    void anUnmanagedNightTestsTheEstimate() {
+        mode = "observe";
+        JobRun job = start("a");
+        work(300, 0);
+        end(job);
+        assertThat(night()).contains("no agent was active");
+
+        nowMillis += DAY;
+        mode = "active";
+        job = start("a");
+        work(1, 0);
+        work(199, 0.5);
+        end(job);
+
+        assertThat(night())
+                .containsSubsequence(
+                        "1 unmanaged night(s)",
+                        "0:05:00",
+                        "1 managed night(s)",
+                        "0:03:20",
+                        "estimated 0:01:40",
+                        ", unmanaged");
+    }
+
+    private Foresight elect() {
+        return new Foresight(log, Nights.DAYS, List::of, () -> nowMillis, Foresight.Learning.AT_ONCE);
+    }
+
+    /** Four hosts report each second. */
+    private void work(int seconds, double savedEachSecond) {
+        for (int second = 0; second < seconds; second++) {
+            nowMillis += 1000;
+            savedSeconds += savedEachSecond;
+            var report = AgentReport.newBuilder()
+                    .setIncarnation(incarnation)
+                    .setMode(mode)
+                    .setSavedSeconds(savedSeconds);
+            for (int host = 0; host < 4; host++) {
+                leader.savings().take(host, report.build(), nowMillis);
+            }
+        }
+    }
+
+    private JobRun start(String name) {
+        return JobRun.newBuilder()
+                .setId(name + nowMillis)
+                .setName(name)
+                .setStartMillis(nowMillis)
+                .build();
+    }
+
+    private void end(JobRun run) {
+        leader.newsIn(List.of(run.toBuilder().setEndMillis(nowMillis).build())).ifPresent(log::apply);
+    }
+
+    private String night() {
+        return NightCommand.tell(leader.night(0).orElseThrow(), false);
+    }
+}
