@@ -4,6 +4,7 @@ import io.foreflow.common.settings.Setting;
 import io.foreflow.controller.planner.jobs.Nights;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 
 /** Where the leader learns jobs' names and times, and how they recur. */
 public record JobSettings(
@@ -15,7 +16,17 @@ public record JobSettings(
         List<String> sources,
 
         @Setting(value = "How time is cut into nights.", byDefault = "{}")
-        Nights nights) {
+        Nights nights,
+
+        @Setting(
+                value =
+                        "Keys of the YARN tags or Kubernetes labels that tell jobs apart. Their values are added to a job's"
+                                + " name, as in `etl [sales/load]`.",
+                byDefault = "[dag_id, task_id, airflow-dag-id, airflow-task-id]")
+        List<String> tags,
+
+        @Setting("For sources that ask for Kerberos, as a secured ResourceManager does.")
+        Optional<KerberosSettings> kerberos) {
 
     public JobSettings {
         for (String url : sources) {

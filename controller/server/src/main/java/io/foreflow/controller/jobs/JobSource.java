@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -49,18 +50,22 @@ final class JobSource {
     /** YARN says about 2 kB of each application, which as a whole tree would take a gigabyte for a large night. */
     private static final Set<String> USED_FIELDS =
             Set.of(("status apps app activeapps completedapps id name user queue state"
-                            + " startedTime finishedTime finalStatus starttime duration")
+                            + " startedTime finishedTime finalStatus starttime duration applicationTags")
                     .split(" "));
 
     final String url;
+    private final SourceReader reader;
+    private final List<String> tagKeys;
     private Set<String> runningIds = Set.of();
     private long listingCount;
     private boolean isStandby;
     private Optional<SourceException> recentEndsFailure = Optional.empty();
     private Optional<SourceException> allEndsFailure = Optional.empty();
 
-    JobSource(String url) {
+    JobSource(String url, SourceReader reader, List<String> tagKeys) {
         this.url = url;
+        this.reader = reader;
+        this.tagKeys = tagKeys;
     }
 
     boolean isSaved() {
@@ -80,7 +85,7 @@ final class JobSource {
     /** Blocks. */
     RunLogChange saved() throws IOException {
         String named = FAILURE_REPORTED
-                .matcher(new String(SourceReader.read(url), StandardCharsets.UTF_8))
+                .matcher(new String(reader.read(url), StandardCharsets.UTF_8))
                 .replaceAll("  failure_reported:");
         named = ALSO_START.matcher(named).replaceAll("  also_start_millis:");
         try {
@@ -148,7 +153,7 @@ final class JobSource {
     }
 
     private List<JobRun> read(String from) throws IOException {
-        byte[] body = SourceReader.read(from);
+        byte[] body = reader.read(from);
         try (JsonParser parser = Json.MAPPER.createParser(body)) {
             JsonNode listing = parser.nextToken() == null ? MissingNode.getInstance() : readUsedFields(parser);
             isStandby = listing.path("status").asText().equals("STANDBY");
@@ -183,7 +188,7 @@ final class JobSource {
         return object;
     }
 
-    static List<JobRun> parse(JsonNode listing) throws IOException {
+    List<JobRun> parse(JsonNode listing) throws IOException {
         if (!listing.has("apps") && !listing.has("activeapps")) {
             throw new SourceException(Cause.FORMAT, "it is neither YARN's list of applications nor a Spark master's");
         }
@@ -214,19 +219,22 @@ final class JobSource {
         return runs;
     }
 
-    private static JobRun.Builder named(JsonNode application) {
+    private JobRun.Builder named(JsonNode application) {
+        Map<String, String> tags =
+                JobTags.ofYarn(application.path("applicationTags").asText());
         return JobRun.newBuilder()
                 .setId(text(application, "id"))
-                .setName(text(application, "name"))
+                .setName(JobTags.nameOf(text(application, "name"), tags, tagKeys))
                 .setUser(text(application, "user"));
     }
 
-    /** Users choose these, so they are bounded, and cannot steer a terminal. */
     private static String text(JsonNode application, String field) {
-        return application
-                .path(field)
-                .asText()
-                .codePoints()
+        return printable(application.path(field).asText());
+    }
+
+    /** Users choose these, so they are bounded, and cannot steer a terminal. */
+    static String printable(String text) {
+        return text.codePoints()
                 .limit(TEXT_MAX_CHARACTERS)
                 .map(letter -> Character.isISOControl(letter) ? ' ' : letter)
                 .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)

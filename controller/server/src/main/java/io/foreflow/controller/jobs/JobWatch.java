@@ -71,8 +71,9 @@ public final class JobWatch implements AutoCloseable {
         health = new SourceHealth(settings.sources(), System::currentTimeMillis, status.metrics());
         threads =
                 Executors.newScheduledThreadPool(settings.sources().size() + 3, new DefaultThreadFactory("jobs", true));
+        SourceReader reader = new SourceReader(settings.kerberos());
         for (String url : settings.sources()) {
-            JobSource source = new JobSource(url);
+            JobSource source = new JobSource(url, reader, settings.tags());
             repeat(new Follower(source)::poll, Foresight.LISTING_PERIOD, source.isSaved() ? REST_FACTOR : 0);
         }
         repeat(this::missUnlistedJobs, Foresight.LISTING_PERIOD, 0);

@@ -12,11 +12,14 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLConnection;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Fetches what a job source holds, or says why it cannot. */
 final class SourceReader {
     private static final int TIMEOUT_MILLIS = 5000;
+    private static final int REDIRECTS_MAX = 20;
+    private static final String NEGOTIATE = "Negotiate";
     private static final int REFUSAL_MAX_BYTES = 4096;
     private static final int QUOTED_MAX_CHARACTERS = 160;
 
@@ -26,16 +29,34 @@ final class SourceReader {
     private static final Pattern SECRET =
             Pattern.compile("(?i)(?<=://)[^/@]*(?=@)|(?<=(token|delegation|password|secret|key)=)[^&\\s]*");
 
-    private SourceReader() {}
+    private final Optional<Kerberos> kerberos;
+
+    SourceReader(Optional<KerberosSettings> kerberos) {
+        this.kerberos = kerberos.map(Kerberos::new);
+    }
 
     /** Blocks. */
-    static byte[] read(String url) throws IOException {
-        URLConnection connection = URI.create(url).toURL().openConnection();
-        connection.setConnectTimeout(TIMEOUT_MILLIS);
-        connection.setReadTimeout(TIMEOUT_MILLIS);
-        connection.setRequestProperty("Accept", "application/json");
+    byte[] read(String url) throws IOException {
+        return read(URI.create(url), REDIRECTS_MAX);
+    }
+
+    /** A standby redirects to the active ResourceManager, which needs a token of its own. */
+    private byte[] read(URI url, int redirectsLeft) throws IOException {
+        URLConnection connection = open(url);
+        if (kerberos.isPresent() && connection instanceof HttpURLConnection first && wantsKerberos(first)) {
+            first.disconnect();
+            connection = open(url);
+            connection.setRequestProperty(
+                    "Authorization", NEGOTIATE + " " + kerberos.get().tokenFor(url.getHost()));
+        }
         if (connection instanceof HttpURLConnection http && http.getResponseCode() != HTTP_OK) {
-            throw refusalOf(http);
+            Optional<URI> target = targetOf(http).map(url::resolve).filter(next -> url.getScheme()
+                    .equals(next.getScheme()));
+            if (target.isEmpty() || redirectsLeft == 0) {
+                throw refusalOf(http);
+            }
+            http.disconnect();
+            return read(target.get(), redirectsLeft - 1);
         }
         try (InputStream in = connection.getInputStream()) {
             byte[] body = in.readAllBytes();
@@ -61,7 +82,30 @@ final class SourceReader {
         return "'" + withoutSecrets(words.substring(0, Math.min(words.length(), QUOTED_MAX_CHARACTERS))) + "'";
     }
 
-    private static SourceException refusalOf(HttpURLConnection http) throws IOException {
+    private static URLConnection open(URI url) throws IOException {
+        URLConnection connection = url.toURL().openConnection();
+        connection.setConnectTimeout(TIMEOUT_MILLIS);
+        connection.setReadTimeout(TIMEOUT_MILLIS);
+        connection.setRequestProperty("Accept", "application/json");
+        if (connection instanceof HttpURLConnection http) {
+            http.setInstanceFollowRedirects(false);
+        }
+        return connection;
+    }
+
+    private static boolean wantsKerberos(HttpURLConnection http) throws IOException {
+        return http.getResponseCode() == HTTP_UNAUTHORIZED
+                && http.getHeaderFields().entrySet().stream()
+                        .filter(header -> "WWW-Authenticate".equalsIgnoreCase(header.getKey()))
+                        .flatMap(header -> header.getValue().stream())
+                        .anyMatch(challenges -> challenges.contains(NEGOTIATE));
+    }
+
+    private static Optional<String> targetOf(HttpURLConnection http) throws IOException {
+        return Optional.ofNullable(http.getResponseCode() < HTTP_BAD_REQUEST ? http.getHeaderField("Location") : null);
+    }
+
+    private SourceException refusalOf(HttpURLConnection http) throws IOException {
         int status = http.getResponseCode();
         if (status < 0) {
             return new SourceException(Cause.FORMAT, "its answer is not HTTP; check the URL's port and scheme");
@@ -70,17 +114,26 @@ final class SourceReader {
         try (InputStream in = status < HTTP_BAD_REQUEST ? http.getInputStream() : http.getErrorStream()) {
             byte[] body = in == null ? new byte[0] : in.readNBytes(REFUSAL_MAX_BYTES);
             requireActive(body);
-            String target = http.getHeaderField("Location");
+            Optional<String> target = targetOf(http);
             if (status == HTTP_UNAUTHORIZED || status == HTTP_FORBIDDEN) {
+                kerberos.ifPresent(Kerberos::forgetTickets);
+                return new SourceException(Cause.UNAUTHORIZED, answers + ", so it " + wishOf(http));
+            } else if (target.isPresent()) {
                 return new SourceException(
-                        Cause.UNAUTHORIZED,
-                        answers + ", so it wants credentials, and Foreflow has none for Kerberos or a password");
-            } else if (target != null) {
-                return new SourceException(
-                        Cause.HTTP_ERROR, answers + ", and redirects to another scheme: " + withoutSecrets(target));
+                        Cause.HTTP_ERROR,
+                        answers + ", and redirects to another scheme or in a circle: " + withoutSecrets(target.get()));
             }
             return new SourceException(Cause.HTTP_ERROR, answers + (body.length == 0 ? "" : ", " + quote(body)));
         }
+    }
+
+    private String wishOf(HttpURLConnection http) throws IOException {
+        if (kerberos.isPresent() && (wantsKerberos(http) || http.getResponseCode() == HTTP_FORBIDDEN)) {
+            return "does not accept " + kerberos.get().principal();
+        }
+        return wantsKerberos(http)
+                ? "wants Kerberos; set jobs.kerberos"
+                : "wants credentials other than Kerberos, and Foreflow has none";
     }
 
     private static void requireActive(byte[] body) throws SourceException {

@@ -78,6 +78,7 @@ class FailingSourcesTest {
             200 | There is no active RM right now.                   | STANDBY      | no active ResourceManager
             200 | {"activeapps": [], "status": "STANDBY"}            | STANDBY      | standby Spark master
             302 | https://127.0.0.1:1/apps                           | HTTP_ERROR   | https://127.0.0.1:1/apps
+            302 | /again                                             | HTTP_ERROR   | in a circle
             503 | <h1>Service\033 Unavailable</h1>                   | HTTP_ERROR   | 503, 'Service Unavailable'
             200 | <html><title>Sign in</title></html>                | FORMAT       | begins 'Sign in'
             200 | {"apps": {"app": [                                 | FORMAT       | not whole JSON
@@ -87,6 +88,15 @@ class FailingSourcesTest {
         answers = uri -> new Answer(status, body);
 
         assertFails(urlOf(YARN), cause, detail);
+    }
+
+    @Test
+    void aStandbysRedirectIsFollowed() throws IOException {
+        answers = uri -> uri.startsWith(YARN)
+                ? new Answer(302, urlOf("/active"))
+                : new Answer(200, "{\"apps\": {\"app\": [{\"id\": \"a\"}]}}");
+
+        assertThat(Sources.at(urlOf(YARN)).list(0, soFar -> {})).isNotEmpty();
     }
 
     @Test
@@ -101,7 +111,7 @@ class FailingSourcesTest {
     @Test
     void endsThatCannotBeListedAreAFailureUntilTheyCan() throws IOException {
         answers = uri -> uri.endsWith("finishedTimeBegin=1") ? new Answer(504, "") : NO_JOBS;
-        JobSource source = new JobSource(urlOf(YARN));
+        JobSource source = Sources.at(urlOf(YARN));
         source.list(0, soFar -> {});
         source.list(1_000_000, soFar -> {});
         assertThat(source.missingEnds()).get().asString().contains("ended earlier", "504");
@@ -121,7 +131,7 @@ class FailingSourcesTest {
             assertThat(health.failures()).isEmpty();
         }
 
-        health.failed(new JobSource(urls.get(1)), new IOException("Connection refused"));
+        health.failed(Sources.at(urls.get(1)), new IOException("Connection refused"));
         ask(urls.get(0), health);
         assertThat(health.failures())
                 .extracting(SourceFailure::cause)
@@ -132,7 +142,7 @@ class FailingSourcesTest {
     void anAnswerThatNeverEndsIsAFailureAndNoSecretIsShown() {
         String url = "http://etl:secret@127.0.0.1:1/apps?user.name=etl&delegation=secret";
         SourceHealth health = healthOf(List.of(url));
-        health.asking(new JobSource(url));
+        health.asking(Sources.at(url));
         assertThat(health.failures()).isEmpty();
 
         millis.addAndGet(61_000);
@@ -158,8 +168,7 @@ class FailingSourcesTest {
         Address address = Address.loopback(ports.next());
         try (StatusServer status = new StatusServer();
                 StatusClient client = new StatusClient(Network.PLAIN, Duration.ofMinutes(1));
-                JobWatch watch =
-                        new JobWatch(new JobSettings(List.of(urlOf(YARN)), Nights.DAYS), foresight, leader, status)) {
+                JobWatch watch = new JobWatch(Sources.settings(List.of(urlOf(YARN))), foresight, leader, status)) {
             status.listen(Optional.of(address), Network.PLAIN, Optional.empty());
             Function<String, String> get =
                     path -> client.get(address, path).join().body();
@@ -195,7 +204,7 @@ class FailingSourcesTest {
     }
 
     private static void ask(String url, SourceHealth health) {
-        JobSource source = new JobSource(url);
+        JobSource source = Sources.at(url);
         try {
             if (source.isSaved()) {
                 source.saved();

@@ -60,7 +60,7 @@ class FollowingSourcesTest {
                 new Foresight(log, Nights.DAYS, List::of, () -> millis.addAndGet(60_000), Foresight.Learning.AT_ONCE);
 
         try (StatusServer status = new StatusServer()) {
-            JobWatch watch = new JobWatch(new JobSettings(sources, Nights.DAYS), foresight, new Leading(), status);
+            JobWatch watch = new JobWatch(Sources.settings(sources), foresight, new Leading(), status);
             try {
                 await().atMost(Duration.ofSeconds(20))
                         .during(Foresight.LISTING_PERIOD)
@@ -81,7 +81,7 @@ class FollowingSourcesTest {
                 new Foresight(log, Nights.DAYS, List::of, System::currentTimeMillis, Foresight.Learning.AT_ONCE);
 
         try (StatusServer status = new StatusServer()) {
-            JobWatch watch = new JobWatch(new JobSettings(sources, Nights.DAYS), foresight, new Leading(), status);
+            JobWatch watch = new JobWatch(Sources.settings(sources), foresight, new Leading(), status);
             try {
                 await().atMost(Duration.ofSeconds(20)).until(foresight::knowsJobs);
                 endMillis.set(2000);
@@ -99,7 +99,7 @@ class FollowingSourcesTest {
         AtomicLong endMillis = new AtomicLong();
         HttpServer yarn = yarnWithOneJob(endMillis);
         try {
-            JobSource source = new JobSource(urlOf(yarn));
+            JobSource source = Sources.at(urlOf(yarn));
             assertThat(source.list(HOUR_MILLIS, soFar -> {})).hasSize(1);
             endMillis.set(2000);
 
@@ -116,7 +116,7 @@ class FollowingSourcesTest {
     void oneThatWasNeverSeenRunningIsFoundWithinFiveMinutes() throws IOException {
         HttpServer yarn = yarnWithOneJob(new AtomicLong(2000));
         try {
-            JobSource source = new JobSource(urlOf(yarn));
+            JobSource source = Sources.at(urlOf(yarn));
             int found = 0;
             for (long i = Duration.ofMinutes(5).dividedBy(Foresight.LISTING_PERIOD); i > 0; i--) {
                 found += source.list(HOUR_MILLIS, soFar -> {}).size();
@@ -133,7 +133,7 @@ class FollowingSourcesTest {
         AtomicLong endMillis = new AtomicLong();
         HttpServer yarn = yarnWithOneJob(endMillis, 1);
         try {
-            JobSource source = new JobSource(urlOf(yarn));
+            JobSource source = Sources.at(urlOf(yarn));
             assertThat(source.list(0, soFar -> {}))
                     .extracting(JobRun::getEndMillis)
                     .containsExactly(0L);
@@ -166,8 +166,7 @@ class FollowingSourcesTest {
         });
 
         try (StatusServer status = new StatusServer()) {
-            JobWatch watch =
-                    new JobWatch(new JobSettings(List.of(urlOf(yarn)), Nights.DAYS), foresight, new Leading(), status);
+            JobWatch watch = new JobWatch(Sources.settings(List.of(urlOf(yarn))), foresight, new Leading(), status);
             try {
                 await().atMost(Duration.ofMinutes(1))
                         .until(() -> log.runs().stream().anyMatch(run -> run.getEndMillis() != 0 && !run.getFailed()));
@@ -183,8 +182,7 @@ class FollowingSourcesTest {
     void aRunningJobIsFoundThoughYarnCanListNoEnds() throws IOException {
         HttpServer yarn = yarnWithOneJob(new AtomicLong(), Long.MAX_VALUE);
         try {
-            assertThat(new JobSource(urlOf(yarn)).list(HOUR_MILLIS, soFar -> {}))
-                    .hasSize(1);
+            assertThat(Sources.at(urlOf(yarn)).list(HOUR_MILLIS, soFar -> {})).hasSize(1);
         } finally {
             yarn.stop(0);
         }
@@ -252,7 +250,7 @@ class FollowingSourcesTest {
                 StatusServer status = new StatusServer();
                 StatusClient client = new StatusClient(Network.PLAIN, Duration.ofMinutes(1))) {
             Address address = Address.loopback(ports.next());
-            JobWatch watch = new JobWatch(new JobSettings(List.of(), Nights.DAYS), foresight, leader, status);
+            JobWatch watch = new JobWatch(Sources.settings(List.of()), foresight, leader, status);
             try {
                 status.listen(Optional.of(address), Network.PLAIN, token);
                 return (uri.startsWith(FORGET) ? client.post(address, uri, token) : client.get(address, uri)).join();

@@ -37,7 +37,7 @@ class JobSourceTest {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long beforeBytes = threads.getCurrentThreadAllocatedBytes();
 
-        List<JobRun> runs = new JobSource(file.toUri().toString()).list(0, soFar -> {});
+        List<JobRun> runs = Sources.at(file.toUri().toString()).list(0, soFar -> {});
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(10 * Files.size(file));
         assertThat(runs.size()).isEqualTo(100_000);
@@ -48,16 +48,15 @@ class JobSourceTest {
     void aSavedLogMayHaveAnyNameThatEndsInTxtAndAnotherNameIsExplained(@TempDir Path directory) throws IOException {
         Path misnamed = Files.writeString(directory.resolve("runs.bak"), "runs { id: 'a' }");
 
-        assertThat(new JobSource("file:///backup/runs-2027-01-07.txt").isSaved())
-                .isTrue();
-        assertThatThrownBy(() -> new JobSource(misnamed.toUri().toString()).list(0, soFar -> {}))
+        assertThat(Sources.at("file:///backup/runs-2027-01-07.txt").isSaved()).isTrue();
+        assertThatThrownBy(() -> Sources.at(misnamed.toUri().toString()).list(0, soFar -> {}))
                 .hasMessageContaining("must end in .txt");
     }
 
     @Test
     void aSavedLogMayHoldFieldsThatItsLeaderKnewOnlyByNumber(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("runs.txt");
-        JobSource source = new JobSource(file.toUri().toString());
+        JobSource source = Sources.at(file.toUri().toString());
         String saved = """
                 runs {
                   id: "a"
@@ -110,7 +109,7 @@ class JobSourceTest {
         log.addForgettingsBuilder().setPattern("b").setUnknownFields(UnknownFieldSet.parseFrom(unknownFields));
         Path file = Files.writeString(
                 directory.resolve("runs.txt"), TextFormat.printer().printToString(log));
-        return new JobSource(file.toUri().toString()).saved().getForgettings(0);
+        return Sources.at(file.toUri().toString()).saved().getForgettings(0);
     }
 
     @Test
@@ -124,6 +123,18 @@ class JobSourceTest {
                 .extracting(JobRun::getName, JobRun::getQueue, JobRun::getEndMillis, JobRun::getFailed)
                 .containsExactly(tuple("été [0m", "root.etl", 0L, false), tuple("b", "", 30L, true));
         assertThat(parse("{\"apps\": null}")).isEmpty();
+    }
+
+    @Test
+    void aJobIsKnownByTheTagsThatIdentifyItInWhateverOrderTheyAreListed() throws IOException {
+        assertThat(parse("""
+                {"apps": {"app": [
+                  {"name": "arrow-spark", "applicationTags": "task_id:load,run_id:7,nightly,dag_id:sales"},
+                  {"name": "arrow-spark", "applicationTags": "DAG_ID=été, task_id=a:b\\u001b"},
+                  {"name": "arrow-spark", "applicationTags": "livy-batch-3,userid=u"}]}}
+                """))
+                .extracting(JobRun::getName)
+                .containsExactly("arrow-spark [sales/load]", "arrow-spark [été/a:b ]", "arrow-spark");
     }
 
     @Test
@@ -143,6 +154,6 @@ class JobSourceTest {
     }
 
     private static List<JobRun> parse(String json) throws IOException {
-        return JobSource.parse(Json.MAPPER.readTree(json));
+        return Sources.at("").parse(Json.MAPPER.readTree(json));
     }
 }

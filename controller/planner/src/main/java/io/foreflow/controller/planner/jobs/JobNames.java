@@ -89,17 +89,33 @@ final class JobNames {
         return recur ? nightsWithSeveral > 0 : 2 * nightsWithSeveral > namesByNight.size();
     }
 
-    /** Whether the pattern is the run's name or id, or the start of one and a star. A name may leave its date as #. */
+    /**
+     * Whether the pattern is the run's name or id, or the start of one and a star. A name may leave its date as #. A job with
+     * tags, such as "etl [sales/load]", also answers to "etl" and to "sales/load".
+     */
     static boolean matches(String pattern, JobRun run) {
-        if (pattern.endsWith("*")) {
-            String start = pattern.substring(0, pattern.length() - 1);
-            return run.getName().startsWith(start)
-                    || Stream.of(start, Shuffle.listedId(start))
-                            .anyMatch(id -> run.getId().startsWith(id) && !isSharedByAllIds(id, run.getId()));
+        String name = run.getName();
+        int tags = name.endsWith("]") ? name.lastIndexOf(" [") : -1;
+        return matchesName(pattern, name)
+                || matchesId(pattern, run.getId())
+                || (tags >= 0
+                        && (matchesName(pattern, name.substring(0, tags))
+                                || matchesName(pattern, name.substring(tags + 2, name.length() - 1))));
+    }
+
+    private static boolean matchesName(String pattern, String name) {
+        return pattern.endsWith("*")
+                ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
+                : pattern.equals(name) || matchesMasked(pattern, name);
+    }
+
+    private static boolean matchesId(String pattern, String id) {
+        if (!pattern.endsWith("*")) {
+            return Shuffle.listedId(pattern).equals(id);
         }
-        return pattern.equals(run.getName())
-                || Shuffle.listedId(pattern).equals(run.getId())
-                || matchesMasked(pattern, run.getName());
+        String start = pattern.substring(0, pattern.length() - 1);
+        return Stream.of(start, Shuffle.listedId(start))
+                .anyMatch(form -> id.startsWith(form) && !isSharedByAllIds(form, id));
     }
 
     /**

@@ -87,6 +87,13 @@ class JobNamesTest {
                 .isEqualTo(matches);
     }
 
+    @ParameterizedTest
+    @CsvSource({"etl #, true", "etl # [sales/load], true", "sales/load, true", "sales/*, true", "sales, false"})
+    void aTaggedJobAnswersToItsOwnNameAndToItsTags(String pattern, boolean matches) {
+        assertThat(JobNames.matches(pattern, runs("etl 2027-01-05 [sales/load]").get(0)))
+                .isEqualTo(matches);
+    }
+
     private static List<JobRun> runs(String... names) {
         return IntStream.range(0, names.length)
                 .mapToObj(i -> JobRun.newBuilder()

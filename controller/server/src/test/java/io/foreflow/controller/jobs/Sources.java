@@ -1,0 +1,20 @@
+package io.foreflow.controller.jobs;
+
+import io.foreflow.controller.planner.jobs.Nights;
+import java.util.List;
+import java.util.Optional;
+
+/** Job sources that need no credentials. */
+final class Sources {
+    private static final List<String> TAGS = List.of("dag_id", "task_id");
+
+    private Sources() {}
+
+    static JobSource at(String url) {
+        return new JobSource(url, new SourceReader(Optional.empty()), TAGS);
+    }
+
+    static JobSettings settings(List<String> urls) {
+        return new JobSettings(urls, Nights.DAYS, TAGS, Optional.empty());
+    }
+}
