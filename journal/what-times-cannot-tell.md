@@ -29,6 +29,16 @@ same sets. A scheduler that polls every five minutes can still lose the edges of
 Two jobs that end together on every night cannot be told apart at all. Preferring the one with the same user, or a similar name, would be a guess
 shown as a finding. `jobs` marks both with `?`, and an `after` rule that names one now removes the other.
 
+## What counts as proven
+
+That left a job that ends within 75 s before a fixed start as a known predecessor, and the forecast believed every edge. With a backup 50 minutes late, its whole range lay
+50 minutes after the end of a report that cron starts.
+
+Dropping such edges loses up to two fifths of the true ones, as the middle column shows, and all of them after a first night. So they stay in the order, where a false one does little harm.
+An edge is now proven only if the start has moved with the end by more than the scheduler's lag. For the others the night is played twice more, with each job waiting for the first and for the last
+of its possible causes, and the range holds all three. Drawing a reading at random in one set of draws would have been cheaper, but a chain of five doubts would then be all by the clock
+in too few draws to reach the range.
+
 ## The same odd hour twice
 
 A job that ran early last night, not at its usual time, and is early again has either moved or been run by hand twice. The runs are the same.

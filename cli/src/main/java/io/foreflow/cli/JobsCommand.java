@@ -70,7 +70,7 @@ final class JobsCommand implements Callable<Integer> {
         }
         if (jobs.stream().anyMatch(job -> !job.unproven().isEmpty())) {
             System.out.println(
-                    "\n? These have always ended together, so the job may wait for only one. Say which with `after` in a rule.");
+                    "\n? Not proven: the clock, or another job that ends with it, explains the starts as well. `after` in a rule settles it.");
         }
         return 0;
     }

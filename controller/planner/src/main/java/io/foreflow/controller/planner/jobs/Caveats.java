@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Says which jobs a {@link Forecast} leaves out, or cannot place. */
+/** Says which jobs a {@link Forecast} leaves out or cannot place, and which links of a chain are guesses. */
 final class Caveats {
     private static final int NAMED_MAX = 6;
 
@@ -41,7 +41,23 @@ final class Caveats {
     }
 
     private static void add(List<String> caveats, String what, List<JobRun> runs) {
-        List<String> names = runs.stream().map(JobRun::getName).distinct().toList();
+        name(caveats, what, runs.stream().map(JobRun::getName).distinct().toList());
+    }
+
+    /** @param chain each job before the one that it is taken to wait for */
+    static List<String> withUnprovenLinks(List<String> others, List<RecurringJob> chain) {
+        List<String> links = new ArrayList<>();
+        for (int i = chain.size() - 1; i > 0; i--) {
+            if (chain.get(i - 1).isUnproven(chain.get(i))) {
+                links.add(chain.get(i - 1).identity + " after " + chain.get(i).identity);
+            }
+        }
+        List<String> caveats = new ArrayList<>(others);
+        name(caveats, "Not proven, since the clock or another job explains the starts as well", links);
+        return caveats;
+    }
+
+    private static void name(List<String> caveats, String what, List<String> names) {
         if (!names.isEmpty()) {
             caveats.add(what + ": " + names.stream().limit(NAMED_MAX).collect(joining(", "))
                     + (names.size() > NAMED_MAX ? " and " + (names.size() - NAMED_MAX) + " more" : ""));

@@ -19,11 +19,12 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Infers which jobs wait for which from start and end times alone. A job waits for one that had ended before it began on
- * every night, and had only just ended on some night. A false edge links jobs that run in that order anyway, and does
- * little harm.
+ * every night, and had only just ended on some night. A false edge links jobs that run in that order anyway, so
+ * the order uses every edge. People are told which of them the times have not proven.
  */
 final class Dependencies {
     /** The least and most that a workflow scheduler is taken to need, from one job's end to the next one's start. */
@@ -86,8 +87,7 @@ final class Dependencies {
      * Takes the jobs that explain most of the nights not yet explained, until none explains any more. Times cannot tell
      * those of one list apart, so one that is stated rules out the others.
      */
-    List<List<RecurringJob>> predecessorsOf(RecurringJob job, List<RecurringJob> stated) {
-        List<List<RecurringJob>> predecessors = new ArrayList<>();
+    void link(RecurringJob job, List<RecurringJob> stated) {
         Set<RecurringJob> candidates = candidates(job, lagSeconds);
         Set<Long> unexplained = new HashSet<>(job.runs.keySet());
         // Whatever ends near a job's fixed start does so by chance, unless it does every night.
@@ -97,15 +97,31 @@ final class Dependencies {
                     .collect(Collectors.groupingBy(
                             before -> justBefore(before, job, unexplained).size(), TreeMap::new, Collectors.toList()));
             if (byNights.isEmpty() || byNights.lastKey() < least) {
-                return predecessors;
+                job.predecessors.addAll(stated);
+                return;
             }
             List<RecurringJob> best = byNights.lastEntry().getValue();
             List<RecurringJob> alike = byNights.lastKey() < STEADY_NIGHTS_MIN ? best : steadiest(best, job);
             if (!Collections.disjoint(alike, stated)) {
                 alike = alike.stream().filter(stated::contains).toList();
+            } else {
+                doubt(job, alike);
             }
-            predecessors.add(alike);
+            job.predecessors.addAll(alike);
             alike.forEach(before -> unexplained.removeAll(justBefore(before, job, unexplained)));
+        }
+    }
+
+    /** Times prove a predecessor only if it has no double, and the job has followed it at different times of the night. */
+    private void doubt(RecurringJob job, List<RecurringJob> alike) {
+        boolean hasFollowed = alike.stream()
+                .anyMatch(before -> lagSeconds
+                        < spread(startsSeconds(justBefore(before, job, job.runs.keySet()).stream()
+                                .map(job.runs::get))));
+        if (alike.size() > 1 || !hasFollowed) {
+            job.doubts.add(new RecurringJob.Doubt(
+                    alike,
+                    hasFollowed ? OptionalDouble.empty() : startsSeconds(job).min()));
         }
     }
 
@@ -183,7 +199,11 @@ final class Dependencies {
     }
 
     private DoubleStream startsSeconds(RecurringJob job) {
-        return job.runs.values().stream().mapToDouble(run -> nights.secondsInto(run.getStartMillis()));
+        return startsSeconds(job.runs.values().stream());
+    }
+
+    private DoubleStream startsSeconds(Stream<JobRun> runs) {
+        return runs.mapToDouble(run -> nights.secondsInto(run.getStartMillis()));
     }
 
     private static double spread(DoubleStream seconds) {

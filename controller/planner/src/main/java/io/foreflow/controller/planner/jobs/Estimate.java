@@ -4,6 +4,11 @@ import java.util.Arrays;
 
 /** A time in seconds from now, with the range that holds it nine times in ten. */
 record Estimate(double earliest, double expected, double latest) {
+    /** With a range that holds the other's too. */
+    Estimate orElse(Estimate other) {
+        return new Estimate(Math.min(earliest, other.earliest), expected, Math.max(latest, other.latest));
+    }
+
     /** The median of some draws, and the range of others. It sorts both. */
     static Estimate of(double[] forMedian, double[] forRange) {
         Arrays.sort(forMedian);

@@ -1,11 +1,14 @@
 package io.foreflow.controller.planner.jobs;
 
 import io.foreflow.common.settings.Scalars;
+import io.foreflow.controller.planner.jobs.Outcomes.Reading;
 import io.foreflow.controller.planner.jobs.Tonight.Part;
 import io.foreflow.controller.planner.jobs.Tonight.State;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -36,7 +39,7 @@ public record Forecast(
 
     public record AtRisk(String job, long deadlineMillis, long expectedEndMillis, long latestEndMillis) {}
 
-    /** The range also holds the other night that the same runs may mean, if there is one. */
+    /** The ranges hold every reading of the unproven dependencies, and the other night that the same runs may mean. */
     static Forecast of(
             Tonight tonight,
             Optional<Tonight> otherwise,
@@ -44,15 +47,21 @@ public record Forecast(
             List<String> unmatchedRules,
             List<String> longLived,
             List<String> caveats) {
-        Outcomes outcomes = new Outcomes(tonight, pressure);
+        Outcomes outcomes = new Outcomes(tonight, Reading.EVERY_JOB, pressure);
         List<Part> present = tonight.parts.stream()
                 .filter(part -> part.state != State.ABSENT)
                 .toList();
         List<Expected> path = new ArrayList<>();
+        List<RecurringJob> toCome = new ArrayList<>();
+        boolean isAwaited = true;
         for (Optional<Part> last = outcomes.lastOf(present.stream());
                 last.isPresent();
                 last = outcomes.lastOf(tonight.predecessors(last.get()))) {
             Part part = last.get();
+            if (isAwaited) {
+                toCome.add(part.job);
+                isAwaited = part.run.isEmpty();
+            }
             if (part.state != State.ABSENT) {
                 path.add(new Expected(
                         part.name(),
@@ -61,32 +70,44 @@ public record Forecast(
             }
         }
         Collections.reverse(path);
-        List<AtRisk> atRisk = new ArrayList<>();
+
+        Estimate end = outcomes.night();
+        Map<Part, Estimate> due = new LinkedHashMap<>();
         for (Part part : present) {
             if (Double.isFinite(part.deadlineSeconds)) {
-                Estimate end = outcomes.endOf(part);
-                if (end.latest() > part.deadlineSeconds) {
-                    atRisk.add(new AtRisk(
-                            part.name(),
-                            tonight.millisAt(part.deadlineSeconds),
-                            tonight.millisAt(end.expected()),
-                            tonight.millisAt(end.latest())));
-                }
+                due.put(part, outcomes.endOf(part));
             }
         }
-        Estimate end = outcomes.night();
-        Estimate other =
-                otherwise.map(night -> new Outcomes(night, pressure).night()).orElse(end);
+        if (tonight.parts.stream().anyMatch(part -> part.run.isEmpty() && !part.job.doubts.isEmpty())) {
+            for (Reading reading : List.of(Reading.FIRST_CAUSE, Reading.LAST_CAUSE)) {
+                Outcomes other = new Outcomes(tonight, reading, pressure);
+                end = end.orElse(other.night());
+                due.replaceAll((part, estimate) -> estimate.orElse(other.endOf(part)));
+            }
+        }
+        if (otherwise.isPresent()) {
+            end = end.orElse(new Outcomes(otherwise.get(), Reading.EVERY_JOB, pressure).night());
+        }
+        List<AtRisk> atRisk = new ArrayList<>();
+        due.forEach((part, estimate) -> {
+            if (estimate.latest() > part.deadlineSeconds) {
+                atRisk.add(new AtRisk(
+                        part.name(),
+                        tonight.millisAt(part.deadlineSeconds),
+                        tonight.millisAt(estimate.expected()),
+                        tonight.millisAt(estimate.latest())));
+            }
+        });
         return new Forecast(
                 tonight.routine.nightCount,
                 tonight.resemblesRoutine(),
-                tonight.millisAt(Math.min(end.earliest(), other.earliest())),
+                tonight.millisAt(end.earliest()),
                 tonight.millisAt(end.expected()),
-                tonight.millisAt(Math.max(end.latest(), other.latest())),
+                tonight.millisAt(end.latest()),
                 path,
                 atRisk,
                 unmatchedRules,
                 longLived,
-                caveats);
+                Caveats.withUnprovenLinks(caveats, toCome));
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * @param name with # for each part that changes from night to night
  * @param expected whether it is counted in tonight's forecast before it starts
  * @param after the jobs that it is taken to wait for
- * @param unproven those of them that have always ended together with another, and may only run beside it
+ * @param unproven those of them that it may not wait for, since the clock or another job explains its starts as well
  */
 public record LearntJob(
         String name,
@@ -36,7 +36,7 @@ public record LearntJob(
                         .map(before -> before.identity.toString())
                         .toList(),
                 job.predecessors.stream()
-                        .filter(job.unproven::contains)
+                        .filter(job::isUnproven)
                         .map(before -> before.identity.toString())
                         .toList());
     }

@@ -3,10 +3,9 @@ package io.foreflow.controller.planner.jobs;
 import io.foreflow.controller.planner.jobs.JobNames.Identity;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.ShuffleStep;
-import java.util.ArrayDeque;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +21,9 @@ import java.util.function.Function;
  * @param startMillis of the first job. Here and in the end, the chain and the earlier nights, long-lived runs do not count
  * @param endMillis of the last job that has ended, or 0
  * @param timeline every job, in the order of their starts
- * @param criticalPath the job that ended last, after the chain of jobs that it is known to have waited for
+ * @param criticalPath the job that ended last, after the chain of jobs that it is taken to have waited for
  * @param earlier the nights before, newest first
- * @param caveats sentences on why runs may be missing or wrong
+ * @param caveats sentences on why runs may be missing or wrong, and on the links of that chain that are not proven
  */
 public record NightReport(
         long startMillis,
@@ -109,17 +108,26 @@ public record NightReport(
                         .sum(),
                 usualSeconds.getOrDefault(run, 0.0));
         Earlier span = spanOf(night, longLived);
+        Map<Identity, JobRun> identified = withTonight.join().identify(night);
+        List<Identity> chain = lastChain(identified, withTonight.join());
+        List<Run> path = new ArrayList<>(
+                chain.stream().map(identified::get).map(describe).toList());
+        Collections.reverse(path);
         return Optional.of(new NightReport(
                 span.startMillis,
                 span.endMillis,
                 night.stream().map(describe).toList(),
-                criticalPath(night, withTonight.join()).stream().map(describe).toList(),
+                path,
                 span.saved,
                 byNight.stream()
                         .skip(back + 1L)
                         .map(before -> spanOf(before, longLived))
                         .toList(),
-                caveats));
+                Caveats.withUnprovenLinks(
+                        caveats,
+                        chain.stream()
+                                .flatMap(identity -> withTonight.join().find(identity).stream())
+                                .toList())));
     }
 
     private static Earlier spanOf(List<JobRun> night, LongLived longLived) {
@@ -128,13 +136,13 @@ public record NightReport(
                 (batch.isEmpty() ? night : batch).get(0).getStartMillis(), endOf(batch), batch.size(), Saved.of(batch));
     }
 
-    private static Collection<JobRun> criticalPath(List<JobRun> night, Routine routine) {
-        Map<Identity, JobRun> runs = routine.identify(night);
+    /** From the job that ended last, backwards. */
+    private static List<Identity> lastChain(Map<Identity, JobRun> runs, Routine routine) {
         Comparator<Identity> byEnd = Comparator.comparingLong(
                 identity -> Objects.requireNonNull(runs.get(identity)).getEndMillis());
-        Deque<JobRun> path = new ArrayDeque<>();
+        List<Identity> path = new ArrayList<>();
         for (Optional<Identity> last = runs.keySet().stream().max(byEnd); last.isPresent(); ) {
-            path.push(Objects.requireNonNull(runs.get(last.get())));
+            path.add(last.get());
             last = routine.find(last.get()).stream()
                     .flatMap(job -> job.predecessors.stream())
                     .map(before -> before.identity)

@@ -4,7 +4,9 @@ import io.foreflow.controller.planner.jobs.Tonight.Part;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -37,7 +39,15 @@ final class Outcomes {
     /** The deviation of the logarithm of the work that is left, for all that the routine lacks, such as new jobs. */
     private static final double NIGHT_VARIATION = 0.12;
 
+    /** Which of a {@linkplain RecurringJob.Doubt doubt's} causes a job waits for. */
+    enum Reading {
+        EVERY_JOB,
+        FIRST_CAUSE,
+        LAST_CAUSE
+    }
+
     private final Tonight tonight;
+    private final Reading reading;
     private final Pressure pressure;
     private final int pairs;
     private final int half;
@@ -51,8 +61,9 @@ final class Outcomes {
 
     private final double[] nightEnds;
 
-    Outcomes(Tonight tonight, Pressure pressure) {
+    Outcomes(Tonight tonight, Reading reading, Pressure pressure) {
         this.tonight = tonight;
+        this.reading = reading;
         this.pressure = pressure;
         pairs = Math.max(HALF_MIN, Math.min(HALF_MAX, ENDS_MAX / 2 / Math.max(1, tonight.parts.size()))) / 2;
         half = 2 * pairs;
@@ -94,15 +105,13 @@ final class Outcomes {
                 return;
             }
             case RUNNING -> {}
-            case WAITING, LATE, ABSENT -> {
-                Arrays.fill(end, tonight.releaseSeconds(part));
-                tonight.predecessors(part)
-                        .forEach(before ->
-                                Arrays.setAll(end, draw -> Math.max(end[draw], ends[before.job.index][draw])));
-            }
+            case WAITING, LATE, ABSENT -> findReadiness(part, end);
         }
         boolean waits = part.run.isEmpty();
         double chance = waits ? part.chance * (1 - tonight.routine.leftOutShare) : 1;
+        // It was given up for not having followed a job that it may not wait for.
+        boolean mayYetCome =
+                reading == Reading.LAST_CAUSE && chance == 0 && !part.isPassed && tonight.routine.expects(part.job);
         double variation = tonight.routine.variation * (part.isMeasured ? MEASURED_VARIATION : 1);
         double contention =
                 pressure.busyShare() * (CONTENTION + USUAL_DELAY * Math.min(USUAL_DELAY_MAX, part.job.usualDelay()));
@@ -119,9 +128,36 @@ final class Outcomes {
             double seconds = (part.left.computeSeconds() + stretch * part.left.aloneSeconds())
                     * (draw < half ? Math.max(0, 1 + deviation) : Math.exp(deviation))
                     * nightFactors[draw];
-            if (ranks[draw / 2 % pairs] < Math.round(chance * pairs)) {
+            if (ranks[draw / 2 % pairs] < Math.round(chance * pairs) || (mayYetCome && end[draw] > 0)) {
                 end[draw] = Math.max(0, end[draw] + (waits ? part.job.lagSeconds : 0)) + seconds;
                 nightEnds[draw] = Math.max(nightEnds[draw], end[draw]);
+            }
+        }
+    }
+
+    private void findReadiness(Part part, double[] ready) {
+        Arrays.fill(ready, tonight.releaseSeconds(part));
+        tonight.predecessors(part)
+                .filter(before -> reading != Reading.FIRST_CAUSE || !part.job.isUnproven(before.job))
+                .forEach(before -> Arrays.setAll(ready, draw -> Math.max(ready[draw], ends[before.job.index][draw])));
+        for (RecurringJob.Doubt doubt : part.job.doubts) {
+            OptionalDouble clock = doubt.clockSeconds().stream()
+                    .map(seconds -> tonight.secondsUntil(seconds) - part.job.lagSeconds)
+                    .findAny();
+            List<double[]> causes = tonight.predecessors(part)
+                    .filter(before -> doubt.jobs().contains(before.job))
+                    .map(before -> ends[before.job.index])
+                    .toList();
+            for (int draw = 0; draw < draws; draw++) {
+                if (reading == Reading.FIRST_CAUSE && !causes.isEmpty()) {
+                    double first = clock.orElse(Double.POSITIVE_INFINITY);
+                    for (double[] cause : causes) {
+                        first = Math.min(first, cause[draw]);
+                    }
+                    ready[draw] = Math.max(ready[draw], first);
+                } else if (reading == Reading.LAST_CAUSE) {
+                    ready[draw] = Math.max(ready[draw], clock.orElse(Double.NEGATIVE_INFINITY));
+                }
             }
         }
     }

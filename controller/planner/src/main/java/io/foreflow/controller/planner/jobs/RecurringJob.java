@@ -6,7 +6,6 @@ import io.foreflow.wire.ShuffleStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,6 +16,13 @@ import java.util.stream.IntStream;
 
 /** What earlier nights say of one job. Times are medians, in seconds. {@link Routine} links it to others. */
 final class RecurringJob {
+    /**
+     * Causes of a job's starts that times cannot tell apart. It waits for one of them at least.
+     *
+     * @param clockSeconds how far into a night the clock would start it, unless its start has moved with those jobs' ends
+     */
+    record Doubt(List<RecurringJob> jobs, OptionalDouble clockSeconds) {}
+
     final Identity identity;
     /** By night. */
     final NavigableMap<Long, JobRun> runs;
@@ -29,8 +35,8 @@ final class RecurringJob {
 
     final List<ShuffleStep> shuffles;
     final Set<RecurringJob> predecessors = new LinkedHashSet<>();
-    /** The predecessors that have always ended together with another, so that it may wait for only one of them. */
-    final Set<RecurringJob> unproven = new HashSet<>();
+    /** About those of its predecessors that times have not proven, and no rule states. */
+    final List<Doubt> doubts = new ArrayList<>(0);
 
     final List<RecurringJob> successors = new ArrayList<>();
 
@@ -123,6 +129,10 @@ final class RecurringJob {
                 .skip(shufflesDone)
                 .mapToLong(ShuffleStep::getBytes)
                 .sum();
+    }
+
+    boolean isUnproven(RecurringJob predecessor) {
+        return doubts.stream().anyMatch(doubt -> doubt.jobs.contains(predecessor));
     }
 
     JobRun newest() {

@@ -112,14 +112,7 @@ final class Routine {
             List<RecurringJob> stated = JobRule.of(job.newest(), rules).after().stream()
                     .flatMap(pattern -> byPattern.getOrDefault(pattern, List.of()).stream())
                     .toList();
-            for (List<RecurringJob> alike : dependencies.predecessorsOf(job, stated)) {
-                job.predecessors.addAll(alike);
-                if (alike.size() > 1) {
-                    job.unproven.addAll(alike);
-                }
-            }
-            job.predecessors.addAll(stated);
-            stated.forEach(job.unproven::remove);
+            dependencies.link(job, stated);
             job.predecessors.removeIf(before -> isOtherRun(before, job));
         }
         jobs = inOrder(all);

@@ -181,8 +181,12 @@ final class Tonight {
     /** When the clock lets it start. */
     double releaseSeconds(Part part) {
         return Double.isFinite(part.job.releaseSeconds)
-                ? secondsTo(nights.millisAt(night, part.job.releaseSeconds))
+                ? secondsUntil(part.job.releaseSeconds)
                 : Double.NEGATIVE_INFINITY;
+    }
+
+    double secondsUntil(double secondsIntoNight) {
+        return secondsTo(nights.millisAt(night, secondsIntoNight));
     }
 
     /** For a run that has no part, and so no usual start. One that has no start either, or runs for days, counts from now. */

@@ -139,7 +139,7 @@ class LongLivedTest {
         assertThat(forecast.criticalPath()).extracting(Forecast.Expected::job).containsExactly("extract", "publish");
         assertThat(forecast.resemblesEarlierNights()).isTrue();
         assertThat(forecast.longLived()).containsExactly("server");
-        assertThat(forecast.caveats()).isEmpty();
+        assertThat(forecast.caveats()).singleElement().asString().endsWith(": publish after extract");
         assertThat(foresight.outlook(List.of()).chainSeconds()).isCloseTo(1.5 * 3600, within(5.0));
         for (int back = 1; back <= 5; back++) {
             NightReport night = foresight.night(back).orElseThrow();

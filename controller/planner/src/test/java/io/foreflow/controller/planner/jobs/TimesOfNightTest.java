@@ -266,16 +266,61 @@ class TimesOfNightTest {
                 .endsWith("may end later: straggler, migration");
     }
 
-    @Test
-    @ExpectedToFail(value = "Its times are those of a predecessor", withExceptions = AssertionError.class)
-    void aJobThatOnlyEndsBesideAPredecessorIsNotLearntAsOne() {
-        nightly("ledger", TWO_AM, 60);
-        nightly("backup", TWO_AM, 60);
-        nightly("report", TWO_AM.plusHours(1), 60);
+    @ParameterizedTest
+    @CsvSource({"5, 0, true", "5, 10, false", "2, 10, false", "1, 10, true"})
+    void aDependencyIsKnownOnlyOnceTheStartHasMovedWithTheEnd(int nights, int stepMinutes, boolean isUnproven) {
+        chain(nights, stepMinutes, "ledger");
+        Foresight foresight = foresight(TWO_AM);
 
-        assertThat(foresight(TWO_AM).learnt())
-                .extracting(LearntJob::name, LearntJob::after)
-                .contains(tuple("report", List.of("ledger")));
+        List<String> doubted = isUnproven ? List.of("ledger") : List.of();
+        assertThat(foresight.learnt())
+                .extracting(LearntJob::name, LearntJob::after, LearntJob::unproven)
+                .contains(tuple("report", List.of("ledger"), doubted));
+        assertThat(List.of(
+                        foresight.forecast().caveats(),
+                        foresight.night(0).orElseThrow().caveats()))
+                .allSatisfy(caveats -> assertThat(caveats)
+                        .hasSameSizeAs(doubted)
+                        .allMatch(caveat -> caveat.endsWith(": report after ledger")));
+    }
+
+    /** It has always started at 03:01, which either the clock or the backup's end may have decided. */
+    @ParameterizedTest
+    @ValueSource(ints = {-25, 50})
+    void theRangeHoldsBothAStartByTheClockAndOneAfterTheOtherJob(int minutesLate) {
+        chain(5, 0, "backup");
+        running("backup", TWO_AM.plusMinutes(minutesLate));
+        rules = List.of(SettingsFile.parse("{match: report, deadline: '03:05'}", JobRule.class));
+
+        Forecast forecast = foresight(TWO_AM.plusMinutes(minutesLate + 5)).forecast();
+
+        assertInRange(forecast, TWO_AM.plusMinutes(171));
+        assertInRange(forecast, TWO_AM.plusMinutes(171 + minutesLate));
+        assertDue(forecast, TWO_AM.plusMinutes(65));
+    }
+
+    @Test
+    void aJobThatHasNotFollowedAnUnprovenPredecessorMayStillStartByTheClock() {
+        chain(5, 0, "backup");
+        ran("backup", TWO_AM, 20);
+
+        assertInRange(foresight(TWO_AM.plusMinutes(40)).forecast(), TWO_AM.plusMinutes(171));
+        assertThat(foresight(TWO_AM.plusMinutes(90)).forecast().latestEndMillis())
+                .isEqualTo(millis(TWO_AM.plusMinutes(20)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ledger, backup", "backup, ledger"})
+    void theRangeHoldsAWaitForEitherOfTwoJobsThatAlwaysEndedTogether(String punctual, String late) {
+        chain(5, 10, "ledger", "backup");
+        running(punctual, TWO_AM.plusMinutes(30));
+        running(late, TWO_AM.plusMinutes(80));
+
+        Forecast forecast = foresight(TWO_AM.plusMinutes(85)).forecast();
+
+        assertInRange(forecast, TWO_AM.plusMinutes(201));
+        assertInRange(forecast, TWO_AM.plusMinutes(251));
+        assertThat(forecast.earliestEndMillis()).isGreaterThan(millis(TWO_AM.plusMinutes(170)));
     }
 
     @Test
@@ -396,6 +441,10 @@ class TimesOfNightTest {
         assertThat(forecast.expectedEndMillis()).isCloseTo(millis(end), within(2000L));
     }
 
+    private static void assertInRange(Forecast forecast, ZonedDateTime end) {
+        assertThat(millis(end)).isBetween(forecast.earliestEndMillis(), forecast.latestEndMillis());
+    }
+
     private static void assertDue(Forecast forecast, ZonedDateTime deadline) {
         assertThat(forecast.atRisk())
                 .extracting(Forecast.AtRisk::deadlineMillis)
@@ -414,6 +463,18 @@ class TimesOfNightTest {
 
     private void deadline(String time) {
         rules = List.of(SettingsFile.parse("{match: ledger, deadline: '" + time + "'}", JobRule.class));
+    }
+
+    /** The jobs take an hour, and a report starts a minute after them. Each night began a step sooner than the one before. */
+    private void chain(int nights, int stepMinutes, String... names) {
+        for (int back = 1; back <= nights; back++) {
+            ZonedDateTime start = TWO_AM.minusDays(back).plusMinutes((back - 1L) * stepMinutes);
+            Stream.of(names).forEach(name -> ran(name, start, 60));
+            ran("report", start.plusMinutes(61), 110);
+            // An earlier chain shows the scheduler's lag.
+            ran("export", start.minusHours(6).plusMinutes(20L * back), 10);
+            ran("load", start.minusHours(6).plusMinutes(20L * back + 11), 10);
+        }
     }
 
     /** On each of the five nights before. */
