@@ -13,8 +13,8 @@ public final class HoldLimit {
 
     private HoldLimit() {}
 
-    /** From the arrival of the request that begins with this fetch. */
+    /** From the arrival of the request that begins with this fetch. It grows while the fetch's disk works towards it. */
     public static long nanosFor(Fetch first) {
-        return Deadlines.lastNanos(first.block().output());
+        return Math.max(Deadlines.lastNanos(first.block().output()), first.vouchedNanos);
     }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs the production scheduler and planner through whole random nights. To repeat one, run the long test with
@@ -88,14 +87,11 @@ class RandomNightsTest {
     }
 
     @Test
-    void soDoesOneInWhichTheLastLimitFloodsADisk() {
+    void soDoesOneThatAsksMinutesOfWorkOfOneDiskAtOnce() {
         check(10_498, 1, Policy.FOREFLOW);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "28 MB cannot read on for all that the last limit lets go",
-            withExceptions = AssertionError.class)
     void soDoesSuchANightWithVeryLittleMemory() {
         check(810_000_009_681L, 1, Policy.FOREFLOW);
     }
