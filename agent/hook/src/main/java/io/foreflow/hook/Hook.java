@@ -8,8 +8,6 @@ import io.foreflow.hook.protocol.Door;
 import io.foreflow.hook.spark.Spark;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
-import java.nio.file.Path;
-import java.nio.file.Paths;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,7 @@ public final class Hook {
     public static synchronized void premain(@Nullable String directory, Instrumentation jvm) {
         try {
             if (sites == null) {
-                start(Paths.get(directory == null || directory.isEmpty() ? Door.DEFAULT_DIRECTORY : directory), jvm);
+                start(directory == null || directory.isEmpty() ? Door.DEFAULT_DIRECTORY : directory, jvm);
             }
         } catch (Throwable e) {
             log("not loaded: " + e);
@@ -49,7 +47,7 @@ public final class Hook {
         }
     }
 
-    private static void start(Path directory, Instrumentation jvm) throws Exception {
+    private static void start(String directory, Instrumentation jvm) throws Exception {
         List<Server> servers = Arrays.asList(new Spark(), Hadoop.ON_NETTY_3, Hadoop.ON_NETTY_4);
         File jar = new File(
                 Hook.class.getProtectionDomain().getCodeSource().getLocation().toURI());
@@ -59,7 +57,7 @@ public final class Hook {
         Link.start(book, directory, Hook::log);
         new Patcher(servers, book).install(jvm);
         DataNodePatcher.install(book, jvm);
-        System.setProperty(Door.LOADED_PROPERTY, directory.toString());
+        System.setProperty(Door.LOADED_PROPERTY, directory);
     }
 
     /** The server's logging may not exist yet, and starting it early would change how it is set up. */

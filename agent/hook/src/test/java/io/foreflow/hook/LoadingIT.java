@@ -53,6 +53,21 @@ class LoadingIT extends OnHost {
         assertThatItSchedules(host.agent());
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void inAPodItServesWithNoAgentAndMeetsOneThatComesLater(Line line) throws Exception {
+        String option = "-javaagent:" + Host.JAR + "=pod:" + Files.createDirectories(host.hookDirectory());
+        host.start(line, Map.of(), line.classPath(), List.of(option));
+        host.shuffle(1, 3, 1, 1000).fetch(host.reducer(), 0).awaitEveryByte();
+
+        MockAgent agent = host.agent();
+        Fetch fetch = host.shuffle(0, 3, 1, 1000).fetch(host.reducer(), 0);
+        assertThat(agent.awaitHeard("asked", 3))
+                .allMatch(asked -> asked.fields().get(2).equals(true));
+        agent.close();
+        fetch.awaitEveryByte();
+    }
+
     @Test
     void worksInYarnShuffleServiceInARealNodeManager() throws Exception {
         MockAgent agent = host.startNodeManager().agent();

@@ -3,6 +3,8 @@ package io.foreflow.agent.frameworks;
 import io.foreflow.agent.frameworks.files.Deployment;
 import io.foreflow.agent.frameworks.files.Quota;
 import io.foreflow.agent.frameworks.hadoop.HadoopAdapter;
+import io.foreflow.agent.frameworks.kubernetes.KubernetesSettings;
+import io.foreflow.agent.frameworks.spark.Layout;
 import io.foreflow.agent.frameworks.spark.SparkAdapter;
 import io.foreflow.agent.frameworks.yarn.YarnAdapter;
 import io.foreflow.common.plan.Observer;
@@ -21,7 +23,13 @@ public final class Adapters {
     public static Adapter open(FrameworkSettings settings, Executor loop, Observer observer) {
         Deployment deployment = Deployment.offLoop(settings.disks(), settings.logs(), loop, new Quota());
         return switch (settings.name()) {
-            case SPARK -> new SparkAdapter(deployment, observer);
+            case SPARK ->
+                new SparkAdapter(
+                        deployment,
+                        observer,
+                        settings.kubernetes()
+                                .<Layout>map(KubernetesSettings::layout)
+                                .orElse(Layout.HOST));
             case HADOOP -> new HadoopAdapter(deployment, observer);
             case YARN -> new YarnAdapter(deployment, observer);
         };

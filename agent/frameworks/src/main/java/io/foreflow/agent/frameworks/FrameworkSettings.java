@@ -1,8 +1,10 @@
 package io.foreflow.agent.frameworks;
 
+import io.foreflow.agent.frameworks.kubernetes.KubernetesSettings;
 import io.foreflow.common.settings.Setting;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** Which framework runs on this host, and where it leaves its traces. */
 public record FrameworkSettings(
@@ -20,4 +22,12 @@ public record FrameworkSettings(
                 value = "Directories that hold task logs as APPLICATION/CONTAINER/FILE: a Spark worker's work"
                         + " directory, or YARN's log directories.",
                 byDefault = "[]")
-        List<Path> logs) {}
+        List<Path> logs,
+
+        @Setting("For executors that run [in pods](kubernetes.md). The logs are then the kubelet's, in /var/log/pods.")
+        Optional<KubernetesSettings> kubernetes) {
+
+    public FrameworkSettings(Framework name, List<Path> disks, List<Path> logs) {
+        this(name, disks, logs, Optional.empty());
+    }
+}

@@ -9,15 +9,19 @@ import io.foreflow.hook.protocol.EventCodec;
 import io.foreflow.hook.protocol.Events;
 import io.foreflow.hook.protocol.Inbox;
 import io.foreflow.hook.protocol.Knock;
+import io.foreflow.hook.protocol.Offer;
 import io.foreflow.hook.protocol.OrderCodec;
 import io.foreflow.hook.protocol.Orders;
 import io.foreflow.hook.protocol.Outbox;
 import io.foreflow.hook.protocol.Pipes;
+import io.foreflow.linux.Libc;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,6 +73,49 @@ class HookDoorTest {
         link.orders().release(7, 3);
         assertThat(hook.orders(2)).containsExactly("welcome[1, 5000, 100000]", "release[7, 3]");
         assertThat(Door.in(directory()).resolve(Door.PIPES)).isEmptyDirectory();
+    }
+
+    @Test
+    void aHookInAPodMeetsEachAgentInTurn() throws Exception {
+        for (int agent = 0; agent < 3; agent++) {
+            Offers offers = visit(home.resolve("pod with no such volume"), home);
+            FakeHook hook = new FakeHook(1, Offer.connect(home, "spark-1", refusals::add));
+            links.take().orders().release(7, agent);
+
+            assertThat(hook.orders(2)).containsExactly("welcome[1, 5000, 100000]", "release[7, " + agent + "]");
+            assertThat(home.toFile().list()).containsExactly("application");
+            assertThat(Files.readSymbolicLink(home.resolve("application"))).hasToString("spark-1");
+            offers.close();
+            assertThatIOException().isThrownBy(() -> hook.orders(1));
+        }
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void aPodCanOfferOnlyPipesOfItsOwn() throws Exception {
+        Path elsewhere = Files.createDirectory(home.resolve("elsewhere"));
+        Path withLinks = Files.createDirectory(home.resolve("links"));
+        Path withFiles = Files.createDirectory(home.resolve("files"));
+        Outbox hello = new Outbox(1000);
+        for (Path name : List.of(Offer.EVENTS, Offer.ORDERS)) {
+            Libc.mkfifo(elsewhere.resolve(name).toString(), 0600);
+            for (Path file : List.of(
+                    Files.createSymbolicLink(withLinks.resolve(name), elsewhere.resolve(name)),
+                    Files.createFile(withFiles.resolve(name)))) {
+                FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                opened.add(channel);
+                new EventCodec(hello).hello(9, 1234);
+                hello.flushTo(channel);
+            }
+        }
+        visit(withLinks, withFiles, home);
+
+        for (int look = 0; look < 2; look++) {
+            FakeHook hook = new FakeHook(1, Offer.connect(home, "spark-1", refusals::add));
+            assertThat(heard.take()).isEqualTo("hello 1");
+            hook.pipes.close();
+            assertThat(heard.take()).startsWith("closed");
+        }
     }
 
     @Test
@@ -194,13 +241,22 @@ class HookDoorTest {
     }
 
     private HookDoor openDoor() throws IOException {
-        HookDoor door = HookDoor.open(
-                directory(), new HookDoor.Terms(Duration.ofSeconds(5), Duration.ofSeconds(100), loop, link -> {
-                    links.add(link);
-                    return new Listener();
-                }));
+        HookDoor door = HookDoor.open(directory(), terms());
         opened.add(door);
         return door;
+    }
+
+    private Offers visit(Path... pods) {
+        Offers offers = new Offers(() -> List.of(pods), terms());
+        opened.add(offers);
+        return offers;
+    }
+
+    private HookDoor.Terms terms() {
+        return new HookDoor.Terms(Duration.ofSeconds(5), Duration.ofSeconds(100), loop, link -> {
+            links.add(link);
+            return new Listener();
+        });
     }
 
     private final class Listener implements HookListener {
@@ -226,12 +282,18 @@ class HookDoorTest {
     }
 
     private final class FakeHook {
-        final Pipes pipes = Knock.connect(directory(), refusals::add);
+        final Pipes pipes;
         final Outbox outbox = new Outbox(Integer.MAX_VALUE);
         final Events events = new EventCodec(outbox);
-        final Inbox inbox = Inbox.ofOrders(pipes.in());
+        final Inbox inbox;
 
         FakeHook(int version) throws InterruptedException {
+            this(version, Knock.connect(directory(), refusals::add));
+        }
+
+        FakeHook(int version, Pipes pipes) {
+            this.pipes = pipes;
+            this.inbox = Inbox.ofOrders(pipes.in());
             opened.add(pipes);
             events.hello(version, 1234);
             threads.submit(() -> {

@@ -2,12 +2,12 @@ package io.foreflow.hook.gate;
 
 import io.foreflow.hook.protocol.Inbox;
 import io.foreflow.hook.protocol.Knock;
+import io.foreflow.hook.protocol.Offer;
 import io.foreflow.hook.protocol.OrderCodec;
 import io.foreflow.hook.protocol.Pipes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -23,7 +23,7 @@ public final class Link {
     private static final long RETRY_MILLIS = 50;
 
     private final Book book;
-    private final Path directory;
+    private final String directory;
     private final Consumer<String> log;
     private String lastTrouble = "";
 
@@ -31,13 +31,13 @@ public final class Link {
         void run() throws IOException, InterruptedException;
     }
 
-    private Link(Book book, Path directory, Consumer<String> log) {
+    private Link(Book book, String directory, Consumer<String> log) {
         this.book = book;
         this.directory = directory;
         this.log = log;
     }
 
-    public static void start(Book book, Path directory, Consumer<String> log) {
+    public static void start(Book book, String directory, Consumer<String> log) {
         startThread("foreflow-hook", new Link(book, directory, log)::run);
     }
 
@@ -45,13 +45,23 @@ public final class Link {
         while (true) {
             try {
                 Thread.sleep(RETRY_MILLIS);
-                try (Pipes pipes = Knock.connect(directory, refusal -> complain("cannot meet an agent: " + refusal))) {
+                try (Pipes pipes = connect()) {
                     complain("the agent has gone, so nothing is held: " + serve(pipes));
                 }
             } catch (Throwable e) {
                 complain("lost the agent: " + e);
             }
         }
+    }
+
+    private Pipes connect() throws InterruptedException {
+        Consumer<IOException> refused = refusal -> complain("cannot meet an agent: " + refusal);
+        return directory.startsWith(Offer.PREFIX)
+                ? Offer.connect(
+                        Paths.get(directory.substring(Offer.PREFIX.length())),
+                        System.getenv().getOrDefault("SPARK_APPLICATION_ID", "none"),
+                        refused)
+                : Knock.connect(Paths.get(directory), refused);
     }
 
     /** Returns why it ended. */

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.foreflow.hook.door.HookDoor;
 import io.foreflow.hook.door.HookListener;
+import io.foreflow.hook.door.Offers;
 import io.foreflow.hook.protocol.Orders;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -36,12 +37,13 @@ public final class MockAgent implements AutoCloseable {
     private final List<Event> events = new ArrayList<>();
     private final CompletableFuture<Void> alive = new CompletableFuture<>();
     private final HookDoor door;
+    private final Offers offers;
     private volatile Orders orders;
     private volatile boolean renewing = true;
     private volatile boolean holding = true;
 
     MockAgent(Path directory, Duration quiet, Duration limit) throws IOException {
-        door = HookDoor.open(directory, new HookDoor.Terms(quiet, limit, loop, link -> {
+        HookDoor.Terms terms = new HookDoor.Terms(quiet, limit, loop, link -> {
             orders = link.orders();
             renew();
             return (HookListener) Proxy.newProxyInstance(
@@ -49,7 +51,9 @@ public final class MockAgent implements AutoCloseable {
                         hear(new Event(method.getName(), fields == null ? List.of() : Arrays.asList(fields)));
                         return null;
                     });
-        }));
+        });
+        door = HookDoor.open(directory, terms);
+        offers = new Offers(() -> List.of(directory), terms);
         loop.scheduleAtFixedRate(this::renew, 0, 10, MILLISECONDS);
     }
 
@@ -127,6 +131,7 @@ public final class MockAgent implements AutoCloseable {
     @Override
     public void close() throws IOException {
         door.close();
+        offers.close();
         loop.shutdown();
     }
 }

@@ -1,6 +1,7 @@
 package io.foreflow.agent.hooks;
 
 import io.foreflow.agent.frameworks.Allowance;
+import io.foreflow.agent.frameworks.kubernetes.Pods;
 import io.foreflow.agent.scheduler.HoldLimit;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
@@ -9,6 +10,7 @@ import io.foreflow.agent.tables.Tables;
 import io.foreflow.common.BadInputException;
 import io.foreflow.hook.door.HookDoor;
 import io.foreflow.hook.door.HookListener;
+import io.foreflow.hook.door.Offers;
 import io.foreflow.hook.protocol.Events.Reason;
 import io.foreflow.hook.protocol.Orders;
 import java.io.IOException;
@@ -81,14 +83,7 @@ public final class Hooks {
      */
     public HookDoor open(Path at, List<Path> disks, CompletableFuture<?> stopped) {
         try {
-            Set<Integer> trusted = ServerUsers.of(disks);
-            HookDoor door = HookDoor.open(
-                    at,
-                    new HookDoor.Terms(
-                            Duration.ofNanos(HoldLimit.QUIET_NANOS),
-                            HOLD_LIMIT,
-                            new Batches(timers),
-                            link -> admit(link.orders(), link.uid(), trusted.contains(link.uid()))));
+            HookDoor door = HookDoor.open(at, terms(ServerUsers.of(disks)));
             stopped.thenRun(() -> close(door));
             directory = at.toString();
             doorProblem = door::problem;
@@ -98,6 +93,19 @@ public final class Hooks {
             doorProblem = () -> Optional.ofNullable(refusal.getMessage());
             throw refusal;
         }
+    }
+
+    /** Also meets a hook in each pod. A pod chooses its own user, so none of them is trusted. */
+    public void visit(Pods pods, CompletableFuture<?> stopped) {
+        stopped.thenRun(new Offers(pods::hookDirectories, terms(Set.of()))::close);
+    }
+
+    private HookDoor.Terms terms(Set<Integer> trusted) {
+        return new HookDoor.Terms(
+                Duration.ofNanos(HoldLimit.QUIET_NANOS),
+                HOLD_LIMIT,
+                new Batches(timers),
+                link -> admit(link.orders(), link.uid(), trusted.contains(link.uid())));
     }
 
     /**

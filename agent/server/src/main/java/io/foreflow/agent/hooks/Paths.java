@@ -1,5 +1,6 @@
 package io.foreflow.agent.hooks;
 
+import io.foreflow.agent.frameworks.kubernetes.PodAddresses;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Topology;
@@ -21,6 +22,8 @@ public final class Paths {
     private final LongUnaryOperator leaseLeftNanos;
     private final SocketDiagnostics sockets = new SocketDiagnostics();
     private final Map<String, Integer> hostsByAddress = new HashMap<>();
+    private final Map<String, Integer> hostsByName = new HashMap<>();
+    private final PodAddresses pods = new PodAddresses();
 
     /** The marks are empty until a topology has asked for them. The lease is the controller's. */
     public Paths(int ownHost, Supplier<Optional<SocketMarks>> marks, LongUnaryOperator leaseLeftNanos) {
@@ -31,15 +34,24 @@ public final class Paths {
 
     public void follow(Topology topology) {
         hostsByAddress.clear();
-        topology.serving()
-                .forEach(host -> hostsByAddress.put(topology.hosts().get(host).address(), host));
+        hostsByName.clear();
+        topology.serving().forEach(host -> {
+            hostsByAddress.put(topology.hosts().get(host).address(), host);
+            hostsByName.put(topology.hosts().get(host).name(), host);
+        });
+    }
+
+    /** A node's name there is its host's in the topology. */
+    public PodAddresses pods() {
+        return pods;
     }
 
     int hostOf(InetSocketAddress client) {
         // A client on this host comes from loopback if the host's name leads there, as it does on Debian.
         InetAddress address = client.getAddress();
-        return hostsByAddress.getOrDefault(
-                address.getHostAddress(), address.isLoopbackAddress() ? ownHost : Fetch.UNKNOWN_HOST);
+        return Optional.ofNullable(hostsByAddress.get(address.getHostAddress()))
+                .or(() -> pods.nodeOf(address).map(hostsByName::get))
+                .orElse(address.isLoopbackAddress() ? ownHost : Fetch.UNKNOWN_HOST);
     }
 
     boolean areMarked() {

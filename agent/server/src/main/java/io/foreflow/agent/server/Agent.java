@@ -176,6 +176,11 @@ final class Agent {
         problems.keepTrying("The saved mode is ignored", operatorMode::restore);
         Mode mode = loop.submit(this::startOnLoop).syncUninterruptibly().getNow();
         problems.keepTrying("No hook can reach the agent", () -> hooks.open(config.hook(), framework.disks(), stopped));
+        framework.kubernetes().ifPresent(kubernetes -> {
+            hooks.visit(kubernetes.layout(), stopped);
+            kubernetes.api().ifPresent(paths.pods()::follow);
+            problems.watch("Executors' addresses are not learned", paths.pods()::problem);
+        });
         problems.watch("A hook has stood aside", hooks::problem);
         problems.watch("The agent cannot read private shuffle files", fileAccess::problem);
         serviceLog.ifPresent(ServiceLog::follow);

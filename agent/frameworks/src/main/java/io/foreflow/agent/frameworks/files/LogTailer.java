@@ -1,18 +1,23 @@
 package io.foreflow.agent.frameworks.files;
 
+import io.foreflow.agent.frameworks.Recent;
 import io.foreflow.common.model.Names;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +40,8 @@ public final class LogTailer implements TreeWatcher.Listener {
     private static final int BACKLOG_BYTES_MAX = 512 * 1024;
 
     private static final int BUFFER_BYTES = 16 * 1024;
+    private static final int GONE_MAX = 256;
+    private static final int SIBLINGS_MAX = 256;
 
     /** Hears one log, on the watcher's thread. */
     public interface Reader {
@@ -45,9 +52,13 @@ public final class LogTailer implements TreeWatcher.Listener {
     private static final class Tail {
         final Reader reader;
         final ByteArrayOutputStream line = new ByteArrayOutputStream(0);
+        /** The file's device and inode. */
+        final Optional<Object> key;
+
         long position;
 
-        Tail(Reader reader) {
+        Tail(Path file, Reader reader) {
+            this.key = keyOf(file);
             this.reader = reader;
         }
 
@@ -83,13 +94,18 @@ public final class LogTailer implements TreeWatcher.Listener {
     }
 
     private final String fileName;
+    private final Predicate<Path> isForeign;
     private final Function<Path, Reader> readers;
     private final Map<Path, Tail> tails = new HashMap<>();
+    /** Of logs that have just gone, and may have been rotated. */
+    private final Map<Path, Tail> gone = new Recent<>(GONE_MAX);
+
     private final byte[] buffer = new byte[BUFFER_BYTES];
 
-    /** It serves one watcher, which must follow all writes. */
-    public LogTailer(String fileName, Function<Path, Reader> readers) {
+    /** It serves one watcher, which must follow all writes. It passes over the root's entries that are foreign. */
+    public LogTailer(String fileName, Predicate<Path> isForeign, Function<Path, Reader> readers) {
         this.fileName = fileName;
+        this.isForeign = isForeign;
         this.readers = readers;
     }
 
@@ -105,7 +121,7 @@ public final class LogTailer implements TreeWatcher.Listener {
     /** Reads a log's first lines, on the caller's thread. */
     public static void readHead(Path log, Reader reader) {
         try (RegularFile file = RegularFile.open(log)) {
-            new Tail(reader).read(file, HEAD_BYTES, new byte[BUFFER_BYTES], true);
+            new Tail(log, reader).read(file, HEAD_BYTES, new byte[BUFFER_BYTES], true);
         } catch (IOException e) {
             LOG.debug("{}", Names.printable(e.toString()));
         }
@@ -124,7 +140,9 @@ public final class LogTailer implements TreeWatcher.Listener {
     /** A container is dormant if its log is, and an application if all its containers are. */
     @Override
     public boolean isDormant(Path root, Path directory) {
-        if (!isStale(directory)) {
+        if (root.equals(directory.getParent()) && isForeign.test(directory)) {
+            return true;
+        } else if (!isStale(directory)) {
             return false;
         } else if (root.relativize(directory).getNameCount() > 1) {
             return isStale(directory.resolve(fileName));
@@ -141,7 +159,11 @@ public final class LogTailer implements TreeWatcher.Listener {
         if (!file.endsWith(fileName)) {
             return false;
         }
-        Tail tail = new Tail(readers.apply(file));
+        Tail before = gone.remove(file);
+        if (before != null && !old) {
+            readRotated(file, before);
+        }
+        Tail tail = new Tail(file, readers.apply(file));
         tails.put(file, tail);
         read(file, tail, old);
         return true;
@@ -154,7 +176,23 @@ public final class LogTailer implements TreeWatcher.Listener {
 
     @Override
     public void removed(Path file) {
-        tails.remove(file);
+        Optional.ofNullable(tails.remove(file)).ifPresent(tail -> gone.put(file, tail));
+    }
+
+    /** A log is written to under its new name until the next is opened, and a task's end may be among those lines. */
+    private void readRotated(Path log, Tail tail) {
+        try (Stream<Path> siblings = Files.list(log.resolveSibling("."))) {
+            siblings.limit(SIBLINGS_MAX)
+                    .filter(other -> !other.endsWith(fileName) && keyOf(other).equals(tail.key))
+                    .forEach(rotated -> read(rotated, tail, false));
+        } catch (IOException | UncheckedIOException e) {
+            LOG.debug("{}", Names.printable(e.toString()));
+        }
+    }
+
+    private static Optional<Object> keyOf(Path file) {
+        return Optional.ofNullable(TreeWatcher.attributesOf(file, LinkOption.NOFOLLOW_LINKS))
+                .map(BasicFileAttributes::fileKey);
     }
 
     /** Opens the file each time, because logs outlive their writers and nothing says when one is finished. */

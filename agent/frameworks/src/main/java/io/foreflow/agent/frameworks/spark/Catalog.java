@@ -80,13 +80,15 @@ final class Catalog {
     }
 
     private final Deployment deployment;
+    private final Layout layout;
     private final Function<ExecutorId, Store> newStore;
     private final Map<ExecutorId, Store> stores = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Path, ExecutorId> executorsByDirectory = new Recent<>(DIRECTORIES_MAX);
     private boolean watching;
 
-    Catalog(Deployment deployment, Function<ExecutorId, Store> newStore) {
+    Catalog(Deployment deployment, Layout layout, Function<ExecutorId, Store> newStore) {
         this.deployment = deployment;
+        this.layout = layout;
         this.newStore = newStore;
     }
 
@@ -94,6 +96,25 @@ final class Catalog {
     void watch() {
         watching = true;
         stores.values().forEach(store -> store.watch(this::drop));
+    }
+
+    /** A pod's log has paths that only the pod knows. Each ends in a random name, by which it is looked for on the disks. */
+    void logged(Listing listing, Runnable then) {
+        List<Volume> disks = layout.isOfPods() ? deployment.disks() : List.of();
+        Map<Volume, List<Path>> found = new HashMap<>();
+        Deployment.lookUp(
+                disks,
+                disk -> Discovery.blockManagers(
+                        layout, disk.root(), listing.executor().application()),
+                found::put,
+                () -> {
+                    // If a disk was too slow, the first request for a file has the log read again.
+                    if (found.size() == disks.size()) {
+                        listed(listing.movedTo(
+                                found.values().stream().flatMap(List::stream).toList()));
+                    }
+                    then.run();
+                });
     }
 
     void listed(Listing listing) {
@@ -218,21 +239,25 @@ final class Catalog {
                 Stream.concat(deployment.logs().stream(), disks.stream()).toList(),
                 volume -> {
                     if (!disks.contains(volume)) {
-                        List<Listing> logged = Discovery.logged(volume.root(), executor);
+                        List<Listing> logged = Discovery.logged(layout, volume.root(), executor);
                         return () -> listings.addAll(logged);
                     }
-                    var held = Discovery.holders(volume.root(), disks.size(), executor.application(), files);
+                    var held = Discovery.holders(layout, volume.root(), disks.size(), executor.application(), files);
                     return () -> held.forEach((file, directories) ->
                             directories.forEach(directory -> holders.computeIfAbsent(file, key -> new ArrayList<>())
                                     .add(new Holder(directory, volume))));
                 },
                 (volume, collect) -> collect.run(),
-                () -> searched(store, listings, holders));
+                () -> {
+                    int directories = store.directories.size();
+                    Runnable next = () -> searched(store, directories, holders);
+                    listings.stream()
+                            .reduce((known, other) -> other.supersedes(known) ? other : known)
+                            .ifPresentOrElse(latest -> logged(latest, next), next);
+                });
     }
 
-    private void searched(Store store, List<Listing> listings, Map<ShuffleFile, List<Holder>> holders) {
-        int directories = store.directories.size();
-        listings.forEach(this::listed);
+    private void searched(Store store, int directories, Map<ShuffleFile, List<Holder>> holders) {
         for (List<Holder> candidates : holders.values()) {
             candidates.removeIf(holder -> stores.values().stream()
                     .anyMatch(other -> other != store && other.directories.containsKey(holder.directory())));

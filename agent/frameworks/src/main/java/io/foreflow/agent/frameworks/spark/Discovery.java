@@ -30,14 +30,15 @@ final class Discovery {
     private Discovery() {}
 
     /** What the logs under this directory say of an executor that was never seen to start. */
-    static List<Listing> logged(Path logs, ExecutorId executor) {
+    static List<Listing> logged(Layout layout, Path logs, ExecutorId executor) {
         List<Listing> listings = new ArrayList<>();
         // The name came over the network, and must not lead out of the log directory.
         if (PLAIN_NAME.matcher(executor.application()).matches()) {
-            for (Path container : Directories.in(logs.resolve(executor.application()))) {
-                Path log = container.resolve(ExecutorLog.FILE_NAME);
-                LogTailer.readHead(log, new ExecutorLog(log, listings::add, line -> {}));
-            }
+            layout.entriesOf(logs, executor.application()).stream()
+                    .flatMap(entry -> Directories.in(entry).stream())
+                    .map(container -> container.resolve(layout.logName()))
+                    .forEach(log -> LogTailer.readHead(
+                            log, new ExecutorLog(executor.application(), log, listings::add, line -> {})));
         }
         listings.removeIf(listing -> !listing.executor().equals(executor));
         return listings;
@@ -48,9 +49,10 @@ final class Discovery {
      *
      * @param disks how many the host has, of which the executor may have been given only some
      */
-    static Map<ShuffleFile, List<Path>> holders(Path disk, int disks, String application, List<ShuffleFile> files) {
+    static Map<ShuffleFile, List<Path>> holders(
+            Layout layout, Path disk, int disks, String application, List<ShuffleFile> files) {
         Map<ShuffleFile, List<Path>> holders = new HashMap<>();
-        for (Path directory : blockManagers(disk, application)) {
+        for (Path directory : blockManagers(layout, disk, application)) {
             for (int i = 0; i < Math.min(files.size(), NAMES_MAX); i++) {
                 ShuffleFile file = files.get(i);
                 // Trying every subdirectory of every executor is too slow for more than one output.
@@ -84,10 +86,17 @@ final class Discovery {
                 .findAny();
     }
 
+    /** Those on a disk that may be this application's. */
+    static List<Path> blockManagers(Layout layout, Path disk, String application) {
+        return layout.placesOn(disk, application).stream()
+                .flatMap(place -> blockManagersUnder(place, application).stream())
+                .toList();
+    }
+
     /** Level by level, so that one job's large tree hides only what is deeper. */
-    private static List<Path> blockManagers(Path disk, String application) {
+    private static List<Path> blockManagersUnder(Path place, String application) {
         List<Path> found = new ArrayList<>();
-        Path root = Deployment.real(disk).orElse(disk);
+        Path root = Deployment.real(place).orElse(place);
         Deque<Path> waiting = new ArrayDeque<>(List.of(root));
         int visits = 0;
         while (!waiting.isEmpty()) {

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Picks out the lines that matter in one executor's log, whatever pattern surrounds their messages. */
 final class ExecutorLog implements LogTailer.Reader {
-    static final String FILE_NAME = "stderr";
-
     private static final Pattern DIRECTORY =
             Pattern.compile("Created local directory at ([^\\x00]*?/blockmgr-[\\w-]+)");
     private static final Pattern EXECUTOR = Pattern.compile("Starting executor ID (\\S+) on host");
@@ -29,8 +27,8 @@ final class ExecutorLog implements LogTailer.Reader {
 
     private boolean introduced;
 
-    ExecutorLog(Path log, Consumer<Listing> listings, Consumer<TaskLine> tasks) {
-        this.application = LogTailer.applicationOf(log);
+    ExecutorLog(String application, Path log, Consumer<Listing> listings, Consumer<TaskLine> tasks) {
+        this.application = application;
         this.container = LogTailer.containerOf(log);
         this.listings = listings;
         this.tasks = tasks;

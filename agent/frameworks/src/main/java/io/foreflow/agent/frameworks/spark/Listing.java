@@ -47,6 +47,17 @@ record Listing(ExecutorId executor, List<Path> directories, int subdirectories, 
                         && !path.getName(at).toString().equals(application));
     }
 
+    /** Puts each of these in the place of the directory that has its name. */
+    Listing movedTo(List<Path> found) {
+        List<Path> moved = directories.stream()
+                .map(own -> found.stream()
+                        .filter(other -> own.endsWith(other.getFileName()))
+                        .findFirst()
+                        .orElse(own))
+                .toList();
+        return new Listing(executor, moved, subdirectories, oldContainer);
+    }
+
     boolean supersedes(Listing known) {
         return oldContainer.isEmpty()
                 || (known.oldContainer.isPresent()

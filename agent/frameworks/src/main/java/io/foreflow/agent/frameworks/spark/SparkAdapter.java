@@ -21,17 +21,25 @@ public final class SparkAdapter implements Adapter {
     private static final Duration LOG_REVIEW_PERIOD = Duration.ofSeconds(30);
 
     private final Deployment deployment;
+    private final Layout layout;
     private final Catalog catalog;
     private final Applications applications;
     private final SparkCalls calls;
     private final Map<String, Calls> callsByFramework;
 
     public SparkAdapter(Deployment deployment, Observer observer) {
+        this(deployment, observer, Layout.HOST);
+    }
+
+    public SparkAdapter(Deployment deployment, Observer observer, Layout layout) {
         this.deployment = deployment;
+        this.layout = layout;
         ShuffleNames shuffles = new ShuffleNames();
         this.applications = new Applications(shuffles, deployment.limits(), observer);
         this.catalog = new Catalog(
-                deployment, executor -> new Store(executor, applications, shuffles, deployment.quota(), observer));
+                deployment,
+                layout,
+                executor -> new Store(executor, applications, shuffles, deployment.quota(), observer));
         this.calls = new SparkCalls(deployment, catalog, applications, shuffles);
         this.callsByFramework = Map.of("spark", calls, SentLines.FRAMEWORK, new SentLines(catalog, calls::opening));
     }
@@ -45,7 +53,7 @@ public final class SparkAdapter implements Adapter {
                     .watch(
                             logs.root(),
                             TreeWatcher.Writes.ALL,
-                            new LogTailer(ExecutorLog.FILE_NAME, log -> reader(logs, log)));
+                            new LogTailer(layout.logName(), layout::isForeign, log -> reader(logs, log)));
         }
     }
 
@@ -84,10 +92,25 @@ public final class SparkAdapter implements Adapter {
     }
 
     private LogTailer.Reader reader(Volume logs, Path log) {
-        String application = LogTailer.applicationOf(log);
+        return new LogTailer.Reader() {
+            private Optional<ExecutorLog> known = Optional.empty();
+
+            @Override
+            public void line(String text, boolean old) {
+                known = known.or(() -> layout.applicationOf(log).map(application -> logOf(application, logs, log)));
+                known.ifPresent(reader -> reader.line(text, old));
+            }
+        };
+    }
+
+    private ExecutorLog logOf(String application, Volume logs, Path log) {
+        if (layout.isOfPods()) {
+            logs.onLoop(() -> applications.reducersOf(application).registered());
+        }
         return new ExecutorLog(
+                application,
                 log,
-                listing -> logs.onLoop(() -> catalog.listed(listing)),
+                listing -> logs.onLoop(() -> catalog.logged(listing, () -> {})),
                 line -> logs.onLoop(() -> applications.reducersOf(application).logged(line, System.nanoTime())));
     }
 }

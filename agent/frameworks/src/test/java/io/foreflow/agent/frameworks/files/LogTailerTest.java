@@ -32,7 +32,10 @@ class LogTailerTest {
         try (Inotify inotify = new Inotify();
                 TreeWatcher watcher = new TreeWatcher(
                         inotify, new Shares(100, application -> {}), new Shares(100, application -> {}))) {
-            watcher.watch(root, TreeWatcher.Writes.ALL, new LogTailer("stderr", log -> (text, old) -> lines.add(text)));
+            watcher.watch(
+                    root,
+                    TreeWatcher.Writes.ALL,
+                    new LogTailer("stderr", entry -> false, log -> (text, old) -> lines.add(text)));
             watcher.reviewEvery(Duration.ofMillis(20));
             await().until(() -> !lines.isEmpty() && watcher.watches() == 3);
             assertThat(lines).containsExactly("running");

@@ -33,7 +33,7 @@ class ExecutorLogTest {
     void hearsTheSameWhateverSurroundsTheMessagesAndHoweverTheyAreWritten(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
         List<Object> heard = new ArrayList<>();
-        ExecutorLog log = new ExecutorLog(Path.of("app/0/stderr"), heard::add, heard::add);
+        ExecutorLog log = new ExecutorLog("app", Path.of("app/0/stderr"), heard::add, heard::add);
         String pattern = PATTERNS.get(random.nextInt(PATTERNS.size()));
         StringBuilder text = new StringBuilder();
         for (String message : MESSAGES) {
@@ -43,7 +43,7 @@ class ExecutorLogTest {
         byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
         Path file = Files.createTempFile("log", "");
         try {
-            LogTailer tailer = new LogTailer(file.getFileName().toString(), path -> log);
+            LogTailer tailer = new LogTailer(file.getFileName().toString(), entry -> false, path -> log);
             tailer.appeared(file, false);
             for (int at = 0, end; at < bytes.length; at = end) {
                 end = Math.min(bytes.length, at + 1 + random.nextInt(random.nextBoolean() ? 30 : 3000));
@@ -72,7 +72,7 @@ class ExecutorLogTest {
     void damagedLinesGiveAtMostOneExecutorAndNoNegativeNumber(@ForAll long seed) {
         Random random = new Random(seed);
         List<Object> heard = new ArrayList<>();
-        ExecutorLog log = new ExecutorLog(Path.of("app/0/stderr"), heard::add, heard::add);
+        ExecutorLog log = new ExecutorLog("app", Path.of("app/0/stderr"), heard::add, heard::add);
         for (int lines = 0; lines < 20; lines++) {
             StringBuilder line = new StringBuilder(MESSAGES.get(random.nextInt(MESSAGES.size())));
             for (int left = random.nextInt(4); left > 0; left--) {

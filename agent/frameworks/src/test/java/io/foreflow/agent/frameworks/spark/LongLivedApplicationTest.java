@@ -24,7 +24,7 @@ class LongLivedApplicationTest implements Observer {
     private final ShuffleNames shuffles = new ShuffleNames();
     private final Applications applications = new Applications(shuffles, deployment.limits(), this);
     private final List<Store> stores = new ArrayList<>();
-    private final Catalog catalog = new Catalog(deployment, executor -> {
+    private final Catalog catalog = new Catalog(deployment, Layout.HOST, executor -> {
         stores.add(new Store(executor, applications, shuffles, deployment.quota(), this));
         return stores.get(stores.size() - 1);
     });

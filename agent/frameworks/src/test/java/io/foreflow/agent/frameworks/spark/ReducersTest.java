@@ -14,7 +14,7 @@ class ReducersTest {
     private final Reducers reducers = new Reducers(new Profiles(), new StartedReducers(heard));
     private long nowNanos;
     private final ExecutorLog log =
-            new ExecutorLog(Path.of("app/0/stderr"), listing -> {}, line -> reducers.logged(line, nowNanos));
+            new ExecutorLog("app", Path.of("app/0/stderr"), listing -> {}, line -> reducers.logged(line, nowNanos));
 
     @Test
     void predictsAPlainStageFromItsLogAndReportsEachReducerOnce() {

@@ -1,0 +1,99 @@
+package io.foreflow.agent.frameworks.kubernetes;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import io.foreflow.common.Json;
+import io.foreflow.common.kubernetes.ApiServer;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Which node each executor's address is on. That comes from the endpoints of the chart's Service of executors, which hold no
+ * secret, as pods' descriptions do, and are right under every network plugin, as nodes' ranges are not. Safe from any thread.
+ */
+public final class PodAddresses implements AutoCloseable {
+    private static final int WATCH_SECONDS = 600;
+    private static final int PATIENCE_SECONDS = 5;
+
+    /** A watch that names no version begins with every slice that there is. */
+    private static final String WATCH = "/apis/discovery.k8s.io/v1/endpointslices?watch=true"
+            + "&labelSelector=foreflow.io/executors&timeoutSeconds=" + WATCH_SECONDS;
+
+    private final ScheduledExecutorService watcher =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("pod-addresses", true));
+
+    /** Nodes, by slice and address. */
+    private volatile Map<String, Map<String, String>> slices = Map.of();
+
+    /** The last watch's, which serve until this one has caught up. */
+    private volatile Map<String, Map<String, String>> earlier = Map.of();
+
+    private volatile Optional<String> problem = Optional.empty();
+
+    public void follow(ApiServer api) {
+        watcher.scheduleWithFixedDelay(
+                () -> {
+                    try {
+                        watch(api);
+                    } catch (IOException | RuntimeException e) {
+                        problem = Optional.of(e.toString());
+                    }
+                },
+                0,
+                PATIENCE_SECONDS,
+                TimeUnit.SECONDS);
+    }
+
+    public Optional<String> nodeOf(InetAddress pod) {
+        String address = NetUtil.toAddressString(pod);
+        return Stream.concat(slices.values().stream(), earlier.values().stream())
+                .flatMap(nodes -> Stream.ofNullable(nodes.get(address)))
+                .findFirst();
+    }
+
+    /** Why the last watch failed, until another has begun. */
+    public Optional<String> problem() {
+        return problem;
+    }
+
+    private void watch(ApiServer api) throws IOException {
+        URLConnection connection = URI.create(api.url() + WATCH).toURL().openConnection();
+        api.authorize(connection);
+        connection.setConnectTimeout(1000 * PATIENCE_SECONDS);
+        connection.setReadTimeout(1000 * (WATCH_SECONDS + PATIENCE_SECONDS));
+        try (var stream = connection.getInputStream()) {
+            problem = Optional.empty();
+            earlier = slices;
+            slices = new ConcurrentHashMap<>();
+            MappingIterator<JsonNode> events =
+                    Json.MAPPER.readerFor(JsonNode.class).readValues(stream);
+            events.forEachRemaining(this::apply);
+        }
+    }
+
+    private void apply(JsonNode event) {
+        Map<String, String> nodes = new HashMap<>();
+        event.at("/object/endpoints")
+                .forEach(pod -> nodes.put(
+                        pod.at("/addresses/0").asText(), pod.path("nodeName").asText()));
+        boolean deleted = event.path("type").asText().equals("DELETED");
+        slices.compute(event.at("/object/metadata/uid").asText(), (slice, old) -> deleted ? null : nodes);
+    }
+
+    @Override
+    public void close() {
+        watcher.shutdownNow();
+    }
+}
