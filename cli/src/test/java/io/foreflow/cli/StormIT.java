@@ -62,7 +62,7 @@ class StormIT {
 
     @Test
     void moreThanAControllerHoldsIsRefused() throws IOException {
-        Ended storm = storm("--fetches=9000000");
+        Ended storm = storm("--fetches=33000000");
 
         assertThat(storm.status()).isEqualTo(2);
         assertThat(storm.output()).contains("lower --fetches or --live");

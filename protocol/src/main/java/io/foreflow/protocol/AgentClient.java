@@ -4,6 +4,7 @@ import io.foreflow.common.history.History;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Address;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.TopologySummary;
@@ -13,7 +14,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +42,7 @@ public final class AgentClient implements Reports, AutoCloseable {
         start(guidance, end -> {});
     }
 
-    /** Also tells {@code acknowledged} each new sequence number below which every live transfer is durable. */
-    public void start(Guidance guidance, LongConsumer acknowledged) {
+    public void start(Guidance guidance, AgentReceiver.Acknowledgements acknowledged) {
         AgentReceiver agent = new AgentReceiver(host, guidance, connections.surroundings(history), System.nanoTime());
         agent.onAcknowledged(acknowledged);
         connections.beforeEachFlush(() -> agent.flush(System.nanoTime()));
@@ -72,8 +71,14 @@ public final class AgentClient implements Reports, AutoCloseable {
 
     @Override
     public void announce(Transfers transfers) {
-        receiver().announce(transfers, System.nanoTime());
-        connections.flushSoon();
+        receiver().announce(transfers);
+        flushSoon();
+    }
+
+    @Override
+    public void bind(Destinations destinations) {
+        receiver().bind(destinations);
+        flushSoon();
     }
 
     @Override
@@ -115,6 +120,11 @@ public final class AgentClient implements Reports, AutoCloseable {
 
     public void topologyChanged(TopologySummary summary) {
         receiver().topologyChanged(summary);
+    }
+
+    private void flushSoon() {
+        receiver().startWaiting(System.nanoTime());
+        connections.flushSoon();
     }
 
     private AgentReceiver receiver() {

@@ -5,17 +5,21 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Cause;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.Join;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Refusal;
+import io.foreflow.wire.Report;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +49,16 @@ public final class AgentReceiver extends Receiver implements Reports {
     public record Counts(
             long acknowledged, long acknowledgedEnd, int backlog, long dropped, long refusals, long announcedAgain) {}
 
-    private record Sent(UnacknowledgedReports.Offer offer, long sentNanos) {}
+    /** Hears what has become durable. */
+    public interface Acknowledgements {
+        /** {@link Counts#acknowledgedEnd} has risen to this. */
+        void below(long endSequence);
+
+        /** The destination that this block was bound to is durable, and so is the block. */
+        default void bound(long sequence) {}
+    }
+
+    private record Sent(UnacknowledgedReports.Offer offer, Destinations stated, long sentNanos) {}
 
     /** Acknowledged or not. Beyond the backlog's limit the oldest are forgotten here too. */
     private final TransferTable live = new TransferTable();
@@ -54,7 +67,11 @@ public final class AgentReceiver extends Receiver implements Reports {
     private UnacknowledgedReports backlog = new UnacknowledgedReports();
 
     private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private final Bindings bindings = new Bindings();
     private final Waiting waiting;
+
+    /** By {@link Bindings#nextSerial}. */
+    private final Waiting bindingsWaiting;
 
     /** Of this session. */
     private int reportsAcknowledged;
@@ -62,7 +79,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     /** From a refusal until nothing is in flight, since the leader refuses whatever follows a refused report. */
     private boolean draining;
 
-    private LongConsumer acknowledgements = end -> {};
+    private Acknowledgements acknowledgements = end -> {};
 
     private boolean hasUntimedTransfers;
 
@@ -75,6 +92,12 @@ public final class AgentReceiver extends Receiver implements Reports {
     /** The highest that {@link #acknowledgedEnd} has been, which falls when a ledger cancels or loses transfers. */
     private long onceAcknowledgedEnd;
 
+    /** Bindings with lower serials may have been acknowledged before, by a ledger that has since gone back. */
+    private long restoredSerialEnd;
+
+    /** The log's position, by the last word of a leader that had resumed this agent. */
+    private long committed;
+
     private long refusals;
     private long announcedAgain;
 
@@ -82,6 +105,7 @@ public final class AgentReceiver extends Receiver implements Reports {
         super(new NodeId(NodeId.Role.AGENT, host), surroundings, nowNanos);
         this.guidance = guidance;
         this.waiting = new Waiting(safeguards.patienceNanos());
+        this.bindingsWaiting = new Waiting(safeguards.patienceNanos());
         this.retryNanos = nowNanos;
     }
 
@@ -96,10 +120,20 @@ public final class AgentReceiver extends Receiver implements Reports {
         enqueue(transfers);
     }
 
-    /** The same, for a caller whose flush may be a long turn of its loop away. The wait is timed from now. */
-    void announce(Transfers transfers, long nowNanos) {
-        announce(transfers);
-        startWaiting(nowNanos);
+    @Override
+    public void bind(Destinations destinations) {
+        live.bind(destinations);
+        for (int i = 0; i < destinations.getSequenceCount(); i++) {
+            long loggedAt = destinations.getLoggedAt(i);
+            // Other leaders' positions are nowhere near this one's.
+            boolean isLogged = isResumed() && Math.abs(committed - loggedAt) < Protocol.REDUCER_KEPT_ENTRIES;
+            bindings.add(destinations.getSequence(i), destinations.getHost(i), isLogged ? loggedAt : 0);
+        }
+        hasUntimedTransfers = true;
+        if (history.isKept()) {
+            recordRuns(
+                    "bound", SequenceRanges.of(destinations.getSequenceList()).pairs());
+        }
     }
 
     private void enqueue(Transfers transfers) {
@@ -107,6 +141,13 @@ public final class AgentReceiver extends Receiver implements Reports {
         hasUntimedTransfers = true;
         long first = transfers.getFirstSequence();
         recordRuns("announced", List.of(List.of(first, first + transfers.getSizeBytesCount())));
+        if (history.isKept()) {
+            SequenceRanges unbound = new SequenceRanges();
+            IntStream.range(0, transfers.getDestinationCount())
+                    .filter(row -> transfers.getDestination(row) == UNBOUND)
+                    .forEach(row -> unbound.add(first + row));
+            recordRuns("unbound", unbound.pairs());
+        }
     }
 
     /** Nothing waits for an ending, so it travels with the next announcement or renewal. */
@@ -114,6 +155,7 @@ public final class AgentReceiver extends Receiver implements Reports {
     public void ended(Endings endings) {
         live.remove(endings.getSequenceCount(), endings::getSequence);
         backlog.add(endings);
+        bindings.end(endings);
         if (history.isKept()) {
             Object sequences = SequenceRanges.of(endings.getSequenceList()).pairs();
             String cause = lowerCase(endings.getCause());
@@ -154,8 +196,7 @@ public final class AgentReceiver extends Receiver implements Reports {
         }
     }
 
-    /** Tells the listener of each rise of {@link Counts#acknowledgedEnd}. */
-    public void onAcknowledged(LongConsumer listener) {
+    public void onAcknowledged(Acknowledgements listener) {
         acknowledgements = listener;
     }
 
@@ -165,8 +206,8 @@ public final class AgentReceiver extends Receiver implements Reports {
     }
 
     @Override
-    long acknowledgedEnd() {
-        return acknowledgedEnd;
+    Join.Builder witness() {
+        return Join.newBuilder().setAcknowledgedEnd(acknowledgedEnd).setCommitted(committed);
     }
 
     @Override
@@ -176,7 +217,7 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     @Override
     boolean isRestoring() {
-        return backlog.transfers().hasAnyBetween(0, onceAcknowledgedEnd);
+        return backlog.transfers().hasAnyBetween(0, onceAcknowledgedEnd) || bindings.oldestSerial() < restoredSerialEnd;
     }
 
     @Override
@@ -196,7 +237,11 @@ public final class AgentReceiver extends Receiver implements Reports {
             offerAgainFrom(resume.getNextSequence());
         }
         acknowledgeBelow(resume.getNextSequence());
-        endLeftovers(resume);
+        if (resume.getGoneBack()) {
+            endLeftovers(resume);
+            bindAgain();
+        }
+        committed = resume.getCommitted();
         // Whatever is left waits for this leader from now.
         hasUntimedTransfers = true;
         guidance.resumed(nowNanos);
@@ -218,13 +263,16 @@ public final class AgentReceiver extends Receiver implements Reports {
     }
 
     @Override
-    void stamped(int reports, long nowNanos) {
+    void stamped(int reports, long position, long nowNanos) {
+        committed = Math.max(committed, position);
         for (; reports - reportsAcknowledged > 0; reportsAcknowledged++) {
-            UnacknowledgedReports.Offer offer = inFlight.removeFirst().offer();
-            acknowledgeBelow(offer.endSequence());
-            backlog.forgetEndings(offer);
+            Sent sent = inFlight.removeFirst();
+            acknowledgeBelow(sent.offer().endSequence());
+            acknowledge(sent.stated());
+            backlog.forgetEndings(sent.offer());
             rewindIfIdle();
         }
+        acknowledge(bindings.takeImplied(acknowledgedEnd, committed));
         flush(nowNanos);
     }
 
@@ -241,6 +289,8 @@ public final class AgentReceiver extends Receiver implements Reports {
     @Override
     void sessionEnded() {
         waiting.clear();
+        bindingsWaiting.clear();
+        bindings.stateAll();
         inFlight.clear();
         reportsAcknowledged = 0;
         rewindIfIdle();
@@ -261,7 +311,10 @@ public final class AgentReceiver extends Receiver implements Reports {
     long patienceNanos(long nowNanos) {
         long reportNanos =
                 inFlight.isEmpty() ? 0 : nowNanos - inFlight.getFirst().sentNanos();
-        return safeguards.patienceNanos() - Math.max(reportNanos, waiting.longestNanos(backlog.transfers(), nowNanos));
+        long announcementNanos = Math.max(
+                waiting.longestNanos(backlog.transfers().firstLiveFrom(0), nowNanos),
+                bindingsWaiting.longestNanos(bindings.oldestSerial(), nowNanos));
+        return safeguards.patienceNanos() - Math.max(reportNanos, announcementNanos);
     }
 
     /** The ledger has never heard of these numbers, so they need no new name, and what it still holds can stay. */
@@ -295,24 +348,40 @@ public final class AgentReceiver extends Receiver implements Reports {
         backlog.add(over.build());
     }
 
-    private void startWaiting(long nowNanos) {
+    /** Such a ledger may also lack any reducer, and any destination that was stated. */
+    private void bindAgain() {
+        live.forEach((sequence, shuffle, partition, destination) -> {
+            if (destination != UNBOUND) {
+                bindings.add(sequence, destination, 0);
+            }
+        });
+        restoredSerialEnd = bindings.nextSerial();
+    }
+
+    /** Times what has been announced or bound from now, for a caller whose flush may be a long turn of its loop away. */
+    void startWaiting(long nowNanos) {
         if (hasUntimedTransfers && isResumed()) {
             hasUntimedTransfers = false;
             waiting.announced(backlog.transfers().nextSequence(), nowNanos);
+            bindingsWaiting.announced(bindings.nextSerial(), nowNanos);
         }
     }
 
     private boolean mayAnnounce(long nowNanos) {
         return !draining
                 && inFlight.size() < IN_FLIGHT_MAX
-                && backlog.hasTransfersToOffer()
+                && (backlog.hasTransfersToOffer() || bindings.hasUnsent())
                 && nowNanos - retryNanos >= 0;
     }
 
     private void offer(long nowNanos) {
         UnacknowledgedReports.Offer offer = backlog.offer(mayAnnounce(nowNanos));
-        send(ToController.newBuilder().setReport(offer.report()).setFollowsReport(!inFlight.isEmpty()));
-        inFlight.addLast(new Sent(offer, nowNanos));
+        Destinations stated = bindings.offer(backlog.offeredEnd());
+        Report report = stated.getSequenceCount() == 0
+                ? offer.report()
+                : offer.report().toBuilder().setDestinations(stated).build();
+        send(ToController.newBuilder().setReport(report).setFollowsReport(!inFlight.isEmpty()));
+        inFlight.addLast(new Sent(offer, stated, nowNanos));
     }
 
     private void refused(Refusal refusal, long nowNanos) {
@@ -332,6 +401,7 @@ public final class AgentReceiver extends Receiver implements Reports {
         if (inFlight.isEmpty()) {
             draining = false;
             backlog.rewind();
+            bindings.rewind();
         }
     }
 
@@ -346,7 +416,25 @@ public final class AgentReceiver extends Receiver implements Reports {
         if (endSequence > acknowledgedEnd) {
             acknowledgedEnd = endSequence;
             onceAcknowledgedEnd = Math.max(onceAcknowledgedEnd, endSequence);
-            acknowledgements.accept(endSequence);
+            acknowledgements.below(endSequence);
+        }
+    }
+
+    private void acknowledge(Destinations durable) {
+        List<List<Long>> pairs = new ArrayList<>();
+        for (int i = 0; i < durable.getSequenceCount(); i++) {
+            long sequence = durable.getSequence(i);
+            // A block that has been forgotten may have overflowed the backlog.
+            if (bindings.settle(sequence) && sequence >= forgottenEnd) {
+                acknowledgements.bound(sequence);
+                if (history.isKept()) {
+                    pairs.add(List.of(sequence, (long) durable.getHost(i)));
+                }
+            }
+        }
+        if (!pairs.isEmpty()) {
+            history.record(
+                    "binding_acknowledged", "incarnation", incarnation(), "term", heldTerm(), "destinations", pairs);
         }
     }
 

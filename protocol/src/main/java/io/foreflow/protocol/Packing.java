@@ -2,6 +2,7 @@ package io.foreflow.protocol;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.wire.Transfers;
+import java.util.stream.IntStream;
 
 /**
  * Shrinks announcements, whose bytes the leader must take in and send to each replica. Packed, a transfer takes under five
@@ -37,6 +38,13 @@ public final class Packing {
                 .orElse(batch);
     }
 
+    /** Packs it only if that rounds no size. */
+    public static Transfers packExactly(Transfers batch) {
+        return IntStream.range(0, batch.getSizeBytesCount()).allMatch(row -> isRound(batch.getSizeBytes(row)))
+                ? pack(batch)
+                : batch;
+    }
+
     public static Transfers unpack(Transfers batch) throws InvalidProtocolBufferException {
         if (batch.getPacked().isEmpty()) {
             return batch;
@@ -53,13 +61,17 @@ public final class Packing {
         return rows.build();
     }
 
+    static boolean isRound(long sizeBytes) {
+        return sizeOf(codeOf(sizeBytes)) == sizeBytes;
+    }
+
     /** A small floating-point number that rises with the size, and is 0 only for 0. */
-    private static long codeOf(long sizeBytes) {
+    static long codeOf(long sizeBytes) {
         int dropped = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(sizeBytes) - SIZE_BITS);
         return ((long) dropped << (SIZE_BITS - 1)) + (sizeBytes >>> dropped);
     }
 
-    private static long sizeOf(long code) {
+    static long sizeOf(long code) {
         long dropped = Math.max(0, (code >>> (SIZE_BITS - 1)) - 1);
         return (code - (dropped << (SIZE_BITS - 1))) << dropped;
     }

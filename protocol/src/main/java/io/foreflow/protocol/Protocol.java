@@ -17,6 +17,9 @@ public final class Protocol {
     /** A leader ends a session that has sent no nonce for this long. A receiver that was away for longer starts from a snapshot. */
     public static final long SESSION_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** The ledger keeps a reducer for this many entries, which take minutes, and then while its shuffle has transfers. */
+    public static final int REDUCER_KEPT_ENTRIES = 1 << 16;
+
     public static final int TO_CONTROLLER_MAX_BYTES = 2 << 20;
     public static final int FROM_CONTROLLER_MAX_BYTES = 16 << 20;
 

@@ -64,9 +64,6 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     /** Not stored: after a start, the first answer to a fresh nonce comes from the current leader, and sets it. */
     private Epoch held = Epoch.NONE;
 
-    /** The epoch in the last join that was answered. */
-    private Epoch resumedJoin = Epoch.NONE;
-
     private @Nullable Session session;
 
     /** Whether the subclass was last told that guidance applies. */
@@ -91,9 +88,9 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         this.renewals = new Renewals(random, nowNanos);
     }
 
-    /** Leaders have acknowledged this incarnation's transfers below this number. */
-    long acknowledgedEnd() {
-        return 0;
+    /** A join that says how far leaders have told this receiver that their ledger has got. */
+    Join.Builder witness() {
+        return Join.newBuilder();
     }
 
     /** Whether the ledger has cancelled transfers of this incarnation that are still live. */
@@ -118,8 +115,8 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     /** Takes an item of the feed, in the same way. */
     void advised(Advice item, long nowNanos) {}
 
-    /** This many of the session's reports are committed. */
-    void stamped(int acknowledged, long nowNanos) {}
+    /** This many of the session's reports are committed, and so is the leader's log up to this position. */
+    void stamped(int acknowledged, long committed, long nowNanos) {}
 
     abstract void lapsed(long nowNanos);
 
@@ -298,15 +295,12 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         current.received++;
         if (message.hasKeys()) {
             current.use(message.getKeys());
-            current.joined = held;
+
             send(ToController.newBuilder()
-                    .setJoin(Join.newBuilder()
+                    .setJoin(witness()
                             .setTerm(held.term())
                             .setSequence(held.sequence())
-                            .setIncarnation(incarnation)
-                            .setAcknowledgedEnd(acknowledgedEnd())
-                            .setResumedTerm(resumedJoin.term())
-                            .setResumedSequence(resumedJoin.sequence())));
+                            .setIncarnation(incarnation)));
         } else if (current.resumed) {
             told(message, nowNanos);
         } else if (message.hasResume() && isCancelledBy(message.getResume())) {
@@ -316,7 +310,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             reincarnated();
         } else if (message.hasResume()) {
             current.resumed = true;
-            resumedJoin = current.joined;
+
             history.record("session_began", "controller", current.controller, "term", held.term());
             boolean leased = beginLease(current, nowNanos);
             resumed(message.getResume(), nowNanos);
@@ -355,7 +349,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             excerpt.getItemsList().forEach(item -> advised(item, nowNanos));
         }
         if (current.resumed) {
-            stamped(stamp.acknowledged(), nowNanos);
+            stamped(stamp.acknowledged(), excerpt.getCommitted(), nowNanos);
             if (!guided && beginLease(current, nowNanos)) {
                 restored(nowNanos);
             }

@@ -1,6 +1,5 @@
 package io.foreflow.protocol;
 
-import io.foreflow.common.model.Epoch;
 import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.feed.Seal;
 import io.foreflow.protocol.feed.Stamp;
@@ -22,7 +21,7 @@ final class Session {
 
     long sent;
     long received;
-    Epoch joined = Epoch.NONE;
+
     boolean resumed;
 
     /** It has had the feed's items below this. */

@@ -1,10 +1,12 @@
 package io.foreflow.protocol;
 
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live transfers of one agent's incarnation, by sequence number: the agent's own backlog, and its book in the
@@ -14,11 +16,27 @@ public final class TransferTable {
     /** So many fit in a message, and cover up to 32 million transfers. */
     private static final int RESUME_PAGES_MAX = 1 << 19;
 
+    /** Hears of each transfer that comes, as 1, or goes, as -1. */
+    public interface Census {
+        void count(long shuffle, int change);
+    }
+
+    /** One live transfer. */
+    public interface Visitor {
+        void visit(long sequence, long shuffle, int partition, int destination);
+    }
+
     /** In order, and none of them empty. */
     private final ArrayList<TransferPage> pages = new ArrayList<>();
 
     private long nextSequence;
     private int size;
+    private @Nullable Census census;
+
+    /** Call while it is empty. Its copies count nothing. */
+    public void countIn(Census next) {
+        census = next;
+    }
 
     /** One past the highest sequence number ever added or skipped. */
     public long nextSequence() {
@@ -47,12 +65,14 @@ public final class TransferTable {
     }
 
     /** What a leader whose ledger holds this table tells the agent that joins it. */
-    public Resume toResume() {
+    public Resume.Builder toResume(boolean goneBack) {
         Resume.Builder resume =
                 Resume.newBuilder().setNextSequence(nextSequence).setOldestLiveSequence(firstLiveFrom(0));
-        pages.stream().limit(RESUME_PAGES_MAX).forEach(page -> resume.addLiveBase(page.base())
-                .addLiveBits(page.live()));
-        return resume.build();
+        if (goneBack) {
+            pages.stream().limit(RESUME_PAGES_MAX).forEach(page -> resume.addLiveBase(page.base())
+                    .addLiveBits(page.live()));
+        }
+        return resume.setGoneBack(goneBack);
     }
 
     boolean hasAnyBetween(long from, long end) {
@@ -74,6 +94,18 @@ public final class TransferTable {
             from = to;
         }
         skipTo(end);
+    }
+
+    /** Skips those that are not live. */
+    public void bind(Destinations destinations) {
+        for (int i = 0; i < destinations.getSequenceCount(); i++) {
+            long sequence = destinations.getSequence(i);
+            int position = positionOf(TransferPage.baseOf(sequence));
+            if (position >= 0 && sequence < nextSequence) {
+                TransferPage page = pages.get(position);
+                pages.set(position, page.withDestination((int) (sequence - page.base()), destinations.getHost(i)));
+            }
+        }
     }
 
     /** Refuses sequence numbers below this one from now on. */
@@ -99,7 +131,7 @@ public final class TransferTable {
     public void removeBelow(long sequence) {
         int whole = 0;
         for (; whole < pages.size() && pages.get(whole).base() < TransferPage.baseOf(sequence); whole++) {
-            size -= pages.get(whole).size();
+            count(pages.get(whole), pages.get(whole).live(), -1);
         }
         pages.subList(0, whole).clear();
         if (!pages.isEmpty() && pages.get(0).base() < sequence) {
@@ -110,7 +142,7 @@ public final class TransferTable {
     /** Drops the oldest transfers, a page at a time, until at most {@code sizeMax} are left. */
     public void trimTo(int sizeMax) {
         while (size > sizeMax) {
-            size -= pages.remove(0).size();
+            removeBelow(pages.get(0).base() + TransferPage.SLOTS);
         }
     }
 
@@ -137,6 +169,20 @@ public final class TransferTable {
         return oldest(size);
     }
 
+    public void forEach(Visitor visitor) {
+        for (Transfers batch : all()) {
+            for (int row = 0; row < batch.getSizeBytesCount(); row++) {
+                if (batch.getSizeBytes(row) > 0) {
+                    visitor.visit(
+                            batch.getFirstSequence() + row,
+                            batch.getShuffles(batch.getShuffle(row)),
+                            batch.getPartition(row),
+                            batch.getDestination(row));
+                }
+            }
+        }
+    }
+
     /** The live sequence numbers below a limit. */
     public SequenceRanges runsBelow(long limit) {
         SequenceRanges runs = new SequenceRanges();
@@ -161,8 +207,17 @@ public final class TransferTable {
         return copy;
     }
 
+    private void count(TransferPage page, long slots, int change) {
+        size += change * Long.bitCount(slots);
+        for (long rest = slots; rest != 0 && census != null; rest &= rest - 1) {
+            census.count(page.shuffle(Long.numberOfTrailingZeros(rest)), change);
+        }
+    }
+
     private void replace(int position, TransferPage page) {
-        size += page.size() - pages.get(position).size();
+        TransferPage old = pages.get(position);
+        count(page, page.live() & ~old.live(), 1);
+        count(old, old.live() & ~page.live(), -1);
         if (page.size() == 0) {
             pages.remove(position);
         } else {

@@ -31,7 +31,7 @@ final class UnacknowledgedReports {
     /** Transfers below this are in such reports. */
     private long inFlightEnd;
 
-    private long offeredEnd;
+    private long everOfferedEnd;
     private long dropped;
     private int nextOfferMax = REPORT_TRANSFERS_MAX;
 
@@ -60,6 +60,11 @@ final class UnacknowledgedReports {
         return transfers.hasAnyBetween(inFlightEnd, Long.MAX_VALUE);
     }
 
+    /** No transfer below this waits to be offered. */
+    long offeredEnd() {
+        return hasTransfersToOffer() ? transfers.firstLiveFrom(inFlightEnd) : Long.MAX_VALUE;
+    }
+
     boolean hasEndings() {
         return !endings.isEmpty();
     }
@@ -75,7 +80,7 @@ final class UnacknowledgedReports {
         transfers.remove(ended.getSequenceCount(), ended::getSequence);
         for (int i = 0; i < ended.getSequenceCount(); i++) {
             // An offer may have been committed even though its answer never came.
-            if (ended.getSequence(i) < offeredEnd) {
+            if (ended.getSequence(i) < everOfferedEnd) {
                 endings.computeIfAbsent(ended.getCause(), cause -> new LongArrayList())
                         .add(ended.getSequence(i));
             }
@@ -92,7 +97,7 @@ final class UnacknowledgedReports {
         }
         nextOfferMax = withTransfers ? REPORT_TRANSFERS_MAX : nextOfferMax;
         inFlightEnd = Math.max(inFlightEnd, endSequence);
-        offeredEnd = Math.max(offeredEnd, endSequence);
+        everOfferedEnd = Math.max(everOfferedEnd, endSequence);
         endings.forEach((cause, sequences) -> {
             int from = endingsInFlight.getOrDefault(cause, 0);
             int to = Math.min(sequences.size(), from + REPORT_ENDINGS_MAX);

@@ -27,10 +27,9 @@ final class Waiting {
         batches.addLast(new Batch(endSequence, nowNanos));
     }
 
-    /** 0 if nothing waits. */
-    long longestNanos(TransferTable unacknowledged, long nowNanos) {
-        while (!batches.isEmpty()
-                && !unacknowledged.hasAnyBetween(0, batches.getFirst().endSequence())) {
+    /** 0 if nothing waits. All below {@code oldestUnacknowledged} have been acknowledged, or have ended. */
+    long longestNanos(long oldestUnacknowledged, long nowNanos) {
+        while (!batches.isEmpty() && batches.getFirst().endSequence() <= oldestUnacknowledged) {
             batches.removeFirst();
         }
         return batches.isEmpty() ? 0 : nowNanos - batches.getFirst().sinceNanos();

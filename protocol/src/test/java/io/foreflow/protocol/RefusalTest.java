@@ -77,7 +77,8 @@ class RefusalTest implements ControllerLinks, Guidance {
     @Test
     void anAnnouncementIsTimedFromWhenItWasMadeThoughItsFlushIsLate() {
         beginSession();
-        agent.announce(Batches.of(0, 1), nowNanos);
+        agent.announce(Batches.of(0, 1));
+        agent.startWaiting(nowNanos);
         nowNanos += MILLISECONDS.toNanos(100);
         agent.flush(nowNanos);
 

@@ -2,7 +2,10 @@ package io.foreflow.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.plan.Reports;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Transfers;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,13 +51,48 @@ class TransferTableTest {
         }
     }
 
+    @Property(tries = 50, seed = "1")
+    void anOutputsBlocksShareOneRunAndComeBackAsTheyWentIn(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        BatchWriter out = new BatchWriter();
+        for (int row = 0; row < TransferPage.SLOTS; row++) {
+            out.add(
+                    row,
+                    row / 20,
+                    row % 20 * 200 + random.nextInt(200),
+                    Reports.UNBOUND,
+                    row / 40,
+                    random.nextLong(1, 1L << 50));
+        }
+        Transfers blocks = Packing.unpack(Packing.pack(out.finish().get(0)));
+        TransferTable table = new TransferTable();
+        table.add(blocks);
+        TransferTable frozen = table.copy();
+        table.bind(Destinations.newBuilder()
+                .addSequence(21)
+                .addHost(9)
+                .addSequence(64)
+                .addHost(9)
+                .build());
+
+        assertThat(TransferPage.empty(0)
+                        .plus(blocks, 0, 30)
+                        .plus(blocks, 30, 64)
+                        .runs())
+                .hasSize(4 * 3);
+        assertThat(frozen.all()).containsExactly(blocks);
+        assertThat(table.all())
+                .containsExactly(blocks.toBuilder().setDestination(21, 9).build());
+    }
+
     @Test
     void aStragglerDoesNotPinItsPage() {
         Transfers batch = Batches.of(0, TransferPage.SLOTS);
         TransferPage page =
                 TransferPage.empty(0).plus(batch, 0, TransferPage.SLOTS).minus(~(1L << 17));
 
-        assertThat(page.cells()).hasSize(3);
+        assertThat(page.runs()).hasSize(3);
+        assertThat(page.cells()).hasSize(1);
     }
 
     @Test

@@ -3,16 +3,24 @@ package io.foreflow.agent.scheduler;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.SequenceTable;
 import io.foreflow.wire.Cause;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Transfers;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** This host's live transfers, and the batches that announce, start and end them. */
+/**
+ * This host's live transfers, and the batches that announce, bind, start and end them. An output's large blocks are announced
+ * as it is written, and each is bound once its destination is known. Any other transfer is announced with its destination.
+ */
 final class Announcements {
     static final int UNCHOSEN = -1;
 
@@ -26,6 +34,14 @@ final class Announcements {
     private static final long LIVE = Long.MIN_VALUE;
     private static final int BATCH_ROWS_MAX = 16_384;
 
+    /** Half of what the ledger holds by default. Hosts have equal shares, and announce further blocks only with their reducers. */
+    private static final int CLUSTER_UNBOUND_MAX = 32_000_000;
+
+    private static final int HOST_UNBOUND_MAX = 125_000;
+
+    /** It bounds the work for one output. So many large blocks would take several gigabytes. */
+    private static final int OUTPUT_PARTITIONS_MAX = 4096;
+
     private final Reports reports;
     private final SequenceTable rows = new SequenceTable(2);
     /** The fast transfers that have started, and the leader's choice for each. */
@@ -33,7 +49,11 @@ final class Announcements {
 
     private final Map<Cause, Endings.Builder> endings = new EnumMap<>(Cause.class);
     private Transfers.@Nullable Builder batch;
+    private final Destinations.Builder bound = Destinations.newBuilder();
+    private LongSet boundSequences = new LongOpenHashSet();
     private Observation.@Nullable Builder starts;
+    private int unbound;
+    private int unboundMax;
     private long nextSequence;
     private boolean hasUrgentEnding;
     private OptionalLong endingsSinceNanos = OptionalLong.empty();
@@ -42,21 +62,48 @@ final class Announcements {
         this.reports = reports;
     }
 
-    long announce(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
-        if (batch == null) {
-            batch = Transfers.newBuilder().setFirstSequence(nextSequence);
+    void fitCluster(int hosts) {
+        unboundMax = Math.min(HOST_UNBOUND_MAX, CLUSTER_UNBOUND_MAX / hosts);
+    }
+
+    void announceBlocks(LocalOutput output, long largeBytes) {
+        long firstSequence = nextSequence;
+        int[] partitions = IntStream.range(0, Math.min(OUTPUT_PARTITIONS_MAX, output.file.partitions()))
+                .filter(partition -> output.sizeBytes(partition) >= largeBytes)
+                .limit(Math.max(0, unboundMax - unbound))
+                .toArray();
+        for (int partition : partitions) {
+            addRow(output, partition, partition + 1, Reports.UNBOUND);
         }
-        batch.addShuffle(indexOf(batch, output.shuffle.id.key()))
-                .addPartition(firstPartition)
-                .addDestination(destination)
-                .addDisk(output.file.disk())
-                .addSizeBytes(output.file.sizeBytes(firstPartition, endPartition));
-        long sequence = nextSequence++;
+        output.unbound = new UnboundBlocks(firstSequence, partitions);
+        output.shuffle.unbound += partitions.length;
+        unbound += partitions.length;
+    }
+
+    /** Ends those of these blocks that have no destination, and now will have none. */
+    void dropUnbound(LocalOutput output, int firstPartition, int endPartition, Cause cause) {
+        long sequence;
+        while ((sequence = takeUnbound(output, firstPartition, endPartition)) != Read.UNANNOUNCED) {
+            end(sequence, cause);
+        }
+    }
+
+    long announce(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
+        long sequence = endPartition - firstPartition == 1
+                ? takeUnbound(output, firstPartition, endPartition)
+                : Read.UNANNOUNCED;
+        if (sequence == Read.UNANNOUNCED) {
+            dropUnbound(output, firstPartition, endPartition, Cause.MISPREDICTED);
+            sequence = addRow(output, firstPartition, endPartition, destination);
+        } else {
+            Reducer logged = output.shuffle.logged.get(firstPartition);
+            bound.addSequence(sequence)
+                    .addHost(destination)
+                    .addLoggedAt(logged != null && logged.getHost() == destination ? logged.getLoggedAt() : 0);
+            boundSequences.add(sequence);
+        }
         rows.add(sequence, shape(endPartition - firstPartition, destination));
         rows.set(sequence, ANNOUNCED_NANOS, nowNanos);
-        if (batch.getSizeBytesCount() == BATCH_ROWS_MAX) {
-            sendBatch();
-        }
         return sequence;
     }
 
@@ -73,7 +120,7 @@ final class Announcements {
     }
 
     boolean isSent(long sequence) {
-        return batch == null || sequence < batch.getFirstSequence();
+        return (batch == null || sequence < batch.getFirstSequence()) && !boundSequences.contains(sequence);
     }
 
     long announcedNanos(long sequence) {
@@ -122,6 +169,11 @@ final class Announcements {
                 ? 0
                 : ENDINGS_WAIT_NANOS - (nowNanos - endingsSinceNanos.orElse(nowNanos));
         sendBatch();
+        if (!boundSequences.isEmpty()) {
+            reports.bind(bound.build());
+            bound.clear();
+            boundSequences = new LongOpenHashSet();
+        }
         if (waitNanos <= 0) {
             endings.values().forEach(ended -> reports.ended(ended.build()));
             endings.clear();
@@ -135,6 +187,30 @@ final class Announcements {
             starts = null;
         }
         return endings.isEmpty() ? Long.MAX_VALUE : waitNanos;
+    }
+
+    private long takeUnbound(LocalOutput output, int firstPartition, int endPartition) {
+        long sequence = output.unbound == null ? Read.UNANNOUNCED : output.unbound.take(firstPartition, endPartition);
+        if (sequence != Read.UNANNOUNCED) {
+            output.shuffle.unbound--;
+            unbound--;
+        }
+        return sequence;
+    }
+
+    private long addRow(LocalOutput output, int firstPartition, int endPartition, int destination) {
+        if (batch == null) {
+            batch = Transfers.newBuilder().setFirstSequence(nextSequence);
+        }
+        batch.addShuffle(indexOf(batch, output.shuffle.id.key()))
+                .addPartition(firstPartition)
+                .addDestination(destination)
+                .addDisk(output.file.disk())
+                .addSizeBytes(output.file.sizeBytes(firstPartition, endPartition));
+        if (batch.getSizeBytesCount() == BATCH_ROWS_MAX) {
+            sendBatch();
+        }
+        return nextSequence++;
     }
 
     private void sendBatch() {

@@ -27,6 +27,10 @@ final class LocalOutput {
     @Nullable
     Blocks blocks;
 
+    /** Only {@link Announcements} changes it. */
+    @Nullable
+    UnboundBlocks unbound;
+
     /** Null while none is. */
     private @Nullable AskedBlocks asked;
 

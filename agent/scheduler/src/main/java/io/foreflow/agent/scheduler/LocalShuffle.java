@@ -1,6 +1,7 @@
 package io.foreflow.agent.scheduler;
 
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -31,6 +32,12 @@ final class LocalShuffle {
     int earlierReads;
     /** How many of those repeats this host's own logs have shown. */
     int stagesRepeatingHere;
+
+    /** The news of those reducers that the ledger gives a partition's unbound blocks to. */
+    final Int2ObjectOpenHashMap<Reducer> logged = new Int2ObjectOpenHashMap<>(0);
+
+    /** How many of its blocks are announced, and have no destination yet. */
+    int unbound;
 
     /** How many predictions of its outputs await their fetches. */
     int awaited;

@@ -60,6 +60,7 @@ public final class PredictiveScheduler implements HostScheduler {
                 settings.announce() == Announce.PREDICTIONS,
                 settings.largeFetch().bytes());
         announcements = new Announcements(reports);
+        announcements.fitCluster(hosts);
         predictor = new Predictor(settings, host, announcements, history, chores);
         guide = new Guide(announcements, topology, host, settings.assignments());
         news = new ReducerNews(inventory, predictor::reducerKnown, this::readAheadFor);
@@ -305,6 +306,7 @@ public final class PredictiveScheduler implements HostScheduler {
     @Override
     public void topologyChanged(Topology topology) {
         hosts = topology.hosts().size();
+        announcements.fitCluster(hosts);
         guide.topologyChanged(topology);
     }
 

@@ -4,6 +4,7 @@ import io.foreflow.agent.scheduler.Chores.Kind;
 import io.foreflow.agent.scheduler.SchedulerSettings.Announce;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Block;
+import io.foreflow.common.plan.Reducers;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Reducer;
@@ -75,7 +76,12 @@ final class Predictor {
         }
         servesOwnHost |= output.file.isFetchedByOwnHost();
         LocalShuffle shuffle = output.shuffle;
-        shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes(output));
+        long partitionMaxBytes = partitionMaxBytes(output);
+        shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes);
+        // The ledger would give an old file's blocks to reducers that are long done.
+        if (partitionMaxBytes >= largeBytes && !output.file.isOlderThanWatch()) {
+            announcements.announceBlocks(output, largeBytes);
+        }
         if (shuffle.partitionMaxBytes >= largeBytes) {
             sawLarge(nowNanos);
         }
@@ -83,6 +89,7 @@ final class Predictor {
     }
 
     void outputRemoved(LocalOutput output) {
+        announcements.dropUnbound(output, 0, Integer.MAX_VALUE, Cause.OUTPUT_REMOVED);
         if (output.lastAwaitedUpTo(Integer.MAX_VALUE) != LocalOutput.NONE) {
             chores.add(
                     Kind.CANCEL_OUTPUT,
@@ -96,6 +103,13 @@ final class Predictor {
     void reducerKnown(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
         readAgain(shuffle, reducer.getEarlierReads());
         if (isWorthPredicting(shuffle, reducer.getFirstPartition(), reducer.getEndPartition())) {
+            if (Reducers.bindsBlocks(reducer)) {
+                // The planner keeps to the first attempt, whose news a new leader may repeat.
+                shuffle.logged.merge(
+                        reducer.getFirstPartition(),
+                        reducer,
+                        (first, next) -> first.getHost() == next.getHost() ? next : first);
+            }
             readers.sighted(shuffle, reducer, nowNanos);
         }
     }
@@ -116,12 +130,13 @@ final class Predictor {
         shuffle.split.remove(firstPartition);
         Chore walk = Chore.over(
                 shuffle.outputs,
-                (output, nowNanos) -> cancel(output, firstPartition, firstPartition + 1, Cause.REDUCER_GONE));
+                (output, nowNanos) -> giveUp(output, firstPartition, firstPartition + 1, Cause.REDUCER_GONE));
         chores.add(
                 Kind.CANCEL_REDUCER,
                 shuffle,
                 firstPartition,
-                walk.asLongAs(() -> shuffle.awaited > 0 && !Readers.isKnown(shuffle, firstPartition)));
+                walk.asLongAs(
+                        () -> shuffle.awaited + shuffle.unbound > 0 && !Readers.isKnown(shuffle, firstPartition)));
     }
 
     /**
@@ -137,6 +152,7 @@ final class Predictor {
         }
         askedBy(destination);
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
+            announcements.dropUnbound(read.output, block.firstPartition(), block.endPartition(), Cause.MISPREDICTED);
             return false;
         }
         int first = block.firstPartition();
@@ -198,7 +214,7 @@ final class Predictor {
 
     void sentEarlier(LocalOutput output, Block block) {
         if (mayConcern(output, block)) {
-            cancel(output, block.firstPartition(), block.endPartition(), Cause.COMPLETED);
+            giveUp(output, block.firstPartition(), block.endPartition(), Cause.COMPLETED);
             output.markFetched(block.firstPartition(), block.endPartition());
         }
     }
@@ -358,9 +374,10 @@ final class Predictor {
 
     private void predict(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
         if (destination == Fetch.UNKNOWN_HOST) {
-            cancel(output, firstPartition, endPartition, Cause.MISPREDICTED);
+            giveUp(output, firstPartition, endPartition, Cause.MISPREDICTED);
             return;
         } else if (endPartition > output.file.partitions() || (destination == host && !servesOwnHost)) {
+            announcements.dropUnbound(output, firstPartition, endPartition, Cause.REDUCER_GONE);
             return;
         }
         // A request for several partitions leaves out the empty ones at either end.
@@ -388,6 +405,11 @@ final class Predictor {
             output.await(first, announcements.announce(output, first, end, destination, nowNanos));
             announcedBytes += sizeBytes;
         }
+    }
+
+    private void giveUp(LocalOutput output, int first, int end, Cause cause) {
+        cancel(output, first, end, cause);
+        announcements.dropUnbound(output, first, end, cause);
     }
 
     private void cancel(LocalOutput output, int first, int end, Cause cause) {

@@ -12,6 +12,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Transfers;
@@ -254,6 +255,9 @@ class CacheHost implements HostScheduler.Actions, Reports {
 
     @Override
     public void announce(Transfers transfers) {}
+
+    @Override
+    public void bind(Destinations destinations) {}
 
     @Override
     public void ended(Endings endings) {}

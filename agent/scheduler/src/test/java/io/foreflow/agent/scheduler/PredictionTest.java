@@ -10,9 +10,12 @@ import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.settings.Rate;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Cause;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
@@ -42,12 +45,67 @@ class PredictionTest {
         host.run(2);
 
         assertThat(sizes()).containsExactly(10 * MB, 20 * MB);
-        assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 0));
+        assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 5));
         assertThat(host.scheduler.counts().predictedShare()).isEqualTo(1);
         assertThat(host.scheduler.counts().predictedPrecision()).isBetween(0.33, 0.34);
         assertThat(host.scheduler.counts().leads().figures())
                 .containsEntry("prediction_lead_mean_s", 2.0)
                 .containsEntry("prediction_lead_1s_to_10s", 1.0);
+    }
+
+    @Test
+    void largeBlocksAreAnnouncedAsTheyAreWrittenUnlessTheirReducersMayBeLongDone() {
+        host.scheduler.outputWritten(
+                new ListedOutput(Shuffle.of("job", 1), 0, 0, 5, partition -> partition % 2 * (30 * MB)), 0);
+        host.scheduler.outputWritten(
+                new ListedOutput(Shuffle.of("job", 2), 0, 0, 5, partition -> 30 * MB) {
+                    @Override
+                    public boolean isOlderThanWatch() {
+                        return true;
+                    }
+                },
+                0);
+        host.run(0.01);
+
+        assertThat(host.unbound).hasSize(1002);
+        assertThat(host.unbound.get(1001L).getPartitionList()).containsExactly(3);
+        assertThat(host.announced).isEmpty();
+    }
+
+    @Test
+    void aBindingLeansOnlyOnThePartitionsFirstLoggedReducer() {
+        Reducer.Builder reducer = Reducer.newBuilder()
+                .setShuffle(output.shuffle().key())
+                .setFirstPartition(5)
+                .setEndPartition(6);
+        host.advise(Advice.newBuilder().addReducers(reducer.setHost(REMOTE).setLoggedAt(71)));
+        host.request(output, 6);
+        host.advise(Advice.newBuilder().addReducers(reducer.setHost(3).setLoggedAt(72)));
+        host.write(0, 10 * MB);
+        host.run(0.01);
+
+        assertThat(host.bindings).flatMap(Destinations::getSequenceList).containsExactly(5L, 6L, 1006L, 1007L);
+        assertThat(host.bindings).flatMap(Destinations::getHostList).containsExactly(REMOTE, REMOTE, 3, REMOTE);
+        assertThat(host.bindings).flatMap(Destinations::getLoggedAtList).containsExactly(71L, 0L, 0L, 0L);
+    }
+
+    @Test
+    void blocksBeyondAHostsShareOfTheLedgerAreAnnouncedWithTheirReducers() {
+        host.scheduler.topologyChanged(Topology.uniform(400, 40, 2, new Rate(MB), new Rate(MB), 4000));
+        host.write(0, 20 * MB);
+        host.write(0, 30 * MB);
+        host.relay(output, 5, REMOTE);
+
+        assertThat(host.unbound).hasSize(1998);
+        assertThat(sizes()).containsExactlyInAnyOrder(10 * MB, 20 * MB, 30 * MB);
+    }
+
+    @Test
+    void aBlockThatItsReducerReadsFromTheDiskItselfIsEnded() {
+        host.relay(output, 7, 0);
+
+        assertThat(host.unbound).hasSize(999).doesNotContainKey(7L);
+        assertThat(host.announced).isEmpty();
     }
 
     @Test
@@ -85,7 +143,8 @@ class PredictionTest {
         host.relay(output, 1, REMOTE);
         host.request(new Block(output, 0, 4), REMOTE);
 
-        assertThat(host.endings).containsExactly(ending(Cause.MISPREDICTED, 0));
+        assertThat(host.endings).containsExactly(ending(Cause.MISPREDICTED, 1));
+        assertThat(host.unbound).hasSize(996);
         assertThat(sizes()).containsExactly(10 * MB, 40 * MB);
     }
 
@@ -94,7 +153,7 @@ class PredictionTest {
         host.relay(output, 1, REMOTE);
         host.request(new Block(output, 1, 2), 3);
 
-        assertThat(host.endings).containsExactly(ending(Cause.MISPREDICTED, 0));
+        assertThat(host.endings).containsExactly(ending(Cause.MISPREDICTED, 1));
         assertThat(host.announced.get(1).getDestinationList()).containsExactly(3);
     }
 
@@ -120,7 +179,8 @@ class PredictionTest {
         host.scheduler.outputRemoved(output, 0);
         host.run(0.01);
 
-        assertThat(host.endings).containsExactly(ending(Cause.REDUCER_GONE, 0), ending(Cause.OUTPUT_REMOVED, 1));
+        assertThat(host.endings).containsExactly(ending(Cause.REDUCER_GONE, 1), ending(Cause.OUTPUT_REMOVED, 2));
+        assertThat(host.unbound).isEmpty();
     }
 
     @Test
@@ -130,7 +190,7 @@ class PredictionTest {
         host.scheduler.ended(host.request(hadoops, 5), false, 0);
         host.run(1);
         assertThat(sizes()).containsExactly(10 * MB, 30 * MB);
-        assertThat(host.endings).containsExactly(ending(Cause.REDUCER_GONE, 0));
+        assertThat(host.endings).containsExactly(ending(Cause.REDUCER_GONE, 5));
 
         host.request(hadoops, 5);
         host.run(1);
@@ -153,7 +213,7 @@ class PredictionTest {
 
         host.scheduler.ended(again, true, host.nowNanos);
         host.run(1);
-        assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 0));
+        assertThat(host.endings).containsExactly(ending(Cause.COMPLETED, 1005));
     }
 
     private static MapOutput hadoopsOutput() {
@@ -196,7 +256,7 @@ class PredictionTest {
 
         host.run(0.01);
         host.scheduler.assigned(
-                Assignments.newBuilder().addSequence(0).addLabel(1).build(), host.nowNanos);
+                Assignments.newBuilder().addSequence(1001).addLabel(1).build(), host.nowNanos);
         host.run(0.01);
         assertThat(pull.steering.label()).isEqualTo(1);
         assertThat(host.scheduler.counts().moves()).isEqualTo(1);
@@ -221,14 +281,14 @@ class PredictionTest {
         host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
         Pull pull = host.request(host.write(1, 1000 * MB), 1);
         host.scheduler.assigned(
-                Assignments.newBuilder().addSequence(0).addLabel(1).build(), host.nowNanos);
+                Assignments.newBuilder().addSequence(1001).addLabel(1).build(), host.nowNanos);
         host.scheduler.lapsed(host.nowNanos);
         host.observations.clear();
 
         host.scheduler.resumed(host.nowNanos);
         host.run(0.01);
         assertThat(pull.steering).isEqualTo(Steering.DEFAULT);
-        assertThat(host.observations).flatMap(Observation::getStartedList).containsExactly(0L);
+        assertThat(host.observations).flatMap(Observation::getStartedList).containsExactly(1001L);
 
         host.advise(Advice.newBuilder().setPlan(SECOND_SPINE_ONLY));
         assertThat(pull.steering.label()).isEqualTo(2);

@@ -10,6 +10,7 @@ import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Size;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
@@ -18,6 +19,8 @@ import io.foreflow.wire.Transfers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 
 /** Host 0 of two racks of two, with one fluid disk, stepped by hand. */
@@ -42,8 +45,16 @@ final class TestHost implements HostScheduler.Actions, Reports {
     final PredictiveScheduler scheduler;
     final List<Pull> running = new ArrayList<>();
     final List<Pull> released = new ArrayList<>();
+
+    /** The transfers that have been given a destination, one to a batch, whether they were announced with it or bound to it. */
     final List<Transfers> announced = new ArrayList<>();
+
+    final Map<Long, Transfers> unbound = new TreeMap<>();
+    final List<Destinations> bindings = new ArrayList<>();
+
+    /** Of the transfers in {@link #announced}. */
     final List<Endings> endings = new ArrayList<>();
+
     final List<Observation> observations = new ArrayList<>();
     final List<Block> readAhead = new ArrayList<>();
     final List<Block> dropped = new ArrayList<>();
@@ -173,12 +184,39 @@ final class TestHost implements HostScheduler.Actions, Reports {
 
     @Override
     public void announce(Transfers transfers) {
-        announced.add(transfers);
+        for (int row = 0; row < transfers.getSizeBytesCount(); row++) {
+            Transfers one = Transfers.newBuilder()
+                    .setFirstSequence(transfers.getFirstSequence() + row)
+                    .addPartition(transfers.getPartition(row))
+                    .addDestination(transfers.getDestination(row))
+                    .addSizeBytes(transfers.getSizeBytes(row))
+                    .build();
+            if (one.getDestination(0) == UNBOUND) {
+                unbound.put(one.getFirstSequence(), one);
+            } else {
+                announced.add(one);
+            }
+        }
+    }
+
+    @Override
+    public void bind(Destinations destinations) {
+        bindings.add(destinations);
+        for (int i = 0; i < destinations.getSequenceCount(); i++) {
+            announced.add(unbound.remove(destinations.getSequence(i)).toBuilder()
+                    .setDestination(0, destinations.getHost(i))
+                    .build());
+        }
     }
 
     @Override
     public void ended(Endings ended) {
-        endings.add(ended);
+        List<Long> predicted = new ArrayList<>(ended.getSequenceList());
+        predicted.removeIf(sequence -> unbound.remove(sequence) != null);
+        if (!predicted.isEmpty()) {
+            endings.add(
+                    ended.toBuilder().clearSequence().addAllSequence(predicted).build());
+        }
     }
 
     @Override

@@ -2,8 +2,8 @@ package io.foreflow.controller.planner;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.plan.Reducers;
 import io.foreflow.controller.planner.demand.DiskReadings;
-import io.foreflow.controller.planner.demand.ReducerState;
 import io.foreflow.controller.planner.demand.ShuffleState;
 import io.foreflow.controller.planner.demand.Shuffles;
 import io.foreflow.controller.planner.jobs.Foresight;
@@ -20,8 +20,10 @@ import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Cause;
 import io.foreflow.wire.Counters;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import java.util.BitSet;
@@ -131,7 +133,11 @@ public final class ClusterPlanner implements Planner {
             pulse.run();
         }
         for (int i = 0; i < observation.getReducersCount(); i++) {
-            shuffles.hinted(observation.getReducers(i), nowNanos);
+            Reducer reducer = observation.getReducers(i);
+            shuffles.hinted(reducer, nowNanos);
+            if (Reducers.bindsBlocks(reducer)) {
+                readBy(reducer.getShuffle(), reducer.getFirstPartition(), reducer.getHost(), nowNanos);
+            }
         }
         for (int i = 0; i < observation.getStartedCount(); i++) {
             routing.fastFlows.started(host, observation.getStarted(i));
@@ -156,14 +162,31 @@ public final class ClusterPlanner implements Planner {
         for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
             long sequence = transfers.getFirstSequence() + i;
             long sizeBytes = transfers.getSizeBytes(i);
-            int destination = transfers.getDestination(i);
-            if (ledger.row(host, sequence) == 0 && sizeBytes > 0 && layout.isHost(destination)) {
-                ReducerState reducer = ledger.reducer(
-                        named[transfers.getShuffle(i)], transfers.getPartition(i), destination, nowNanos);
-                if (reducer != null) {
-                    ledger.add(host, sequence, reducer, routing.paths.labelOf(host, sequence, destination), sizeBytes);
-                }
+            if (ledger.row(host, sequence) == 0 && sizeBytes > 0) {
+                routing.matching.add(
+                        host,
+                        sequence,
+                        named[transfers.getShuffle(i)],
+                        transfers.getPartition(i),
+                        transfers.getDestination(i),
+                        sizeBytes,
+                        nowNanos);
             }
+        }
+    }
+
+    @Override
+    public void bound(int host, Destinations destinations, long nowNanos) {
+        for (int i = 0; i < destinations.getSequenceCount(); i++) {
+            routing.matching.bind(host, destinations.getSequence(i), destinations.getHost(i), nowNanos);
+        }
+    }
+
+    @Override
+    public void readBy(long shuffle, int partition, int host, long nowNanos) {
+        if (layout.isHost(host)) {
+            routing.matching.readBy(shuffles.touch(shuffle, nowNanos), partition, host, nowNanos);
+            pulse.run();
         }
     }
 

@@ -5,6 +5,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Rules;
@@ -50,6 +51,12 @@ public interface Planner {
 
     /** Makes the transfers live. They need no answer, since their places follow from the plan. */
     void announced(int host, Transfers transfers, long nowNanos);
+
+    /** Gives blocks their destinations, whatever reducers imply. May name transfers that the planner never saw. */
+    void bound(int host, Destinations destinations, long nowNanos);
+
+    /** A partition's unbound blocks go to this host, unless they have a reader already. {@link #observed} implies it. */
+    void readBy(long shuffle, int partition, int host, long nowNanos);
 
     /** May name transfers that the planner never saw. */
     void ended(int host, Endings endings, long nowNanos);

@@ -29,6 +29,8 @@ public final class Beats {
     }
 
     public void beat(List<Subscriber> subscribers) {
+        // First, so that the excerpts have a position which covers every acknowledgement.
+        subscribers.forEach(Subscriber::takeAcknowledgements);
         long end = feed.endOfBeat(position);
         send(subscribers, Subscriber.Need.LATEST, position, end);
         send(subscribers, Subscriber.Need.NOTHING, 0, 0);

@@ -33,6 +33,7 @@ public final class Feed {
     private @Nullable Item plan;
     private long newsBytes;
     private long end;
+    private long committed;
 
     /** Of its excerpts' cipher. */
     public ByteString key() {
@@ -55,6 +56,16 @@ public final class Feed {
         }
     }
 
+    /** The log is committed up to here. All agents wait to hear that of reducers, so then it counts as an empty item. */
+    public synchronized void committed(long position, boolean hasReducers) {
+        committed = position;
+        end += hasReducers ? 1 : 0;
+    }
+
+    public synchronized long committed() {
+        return committed;
+    }
+
     /** Where the beat ends that starts here. */
     synchronized long endOfBeat(long start) {
         int bytes = 0;
@@ -69,7 +80,8 @@ public final class Feed {
 
     /** The news comes as one item. A plan never waits behind news, so it may be from beyond the excerpt's end. */
     synchronized Excerpt.Builder excerpt(long start, long excerptEnd) {
-        Excerpt.Builder excerpt = Excerpt.newBuilder().setStart(start).setEnd(excerptEnd);
+        Excerpt.Builder excerpt =
+                Excerpt.newBuilder().setStart(start).setEnd(excerptEnd).setCommitted(committed);
         if (start < excerptEnd && plan != null && plan.number() >= start) {
             excerpt.addItems(plan.advice());
         }

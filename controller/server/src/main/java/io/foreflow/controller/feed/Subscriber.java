@@ -100,13 +100,19 @@ public final class Subscriber {
         return need;
     }
 
+    void takeAcknowledgements() {
+        int now = acknowledged.get();
+        owed |= now != stampedAcknowledged;
+        stampedAcknowledged = now;
+    }
+
     boolean isOwedAStamp() {
-        return hasKeys() && (owed || acknowledged.get() != stampedAcknowledged);
+        return hasKeys() && owed;
     }
 
     void send(Beats.Shared excerpt) {
         owed = false;
-        stampedAcknowledged = acknowledged.get();
+
         if (need == Need.SNAPSHOT) {
             need = Need.LATEST;
             snapshotSequence = excerpt.sequence();

@@ -203,10 +203,12 @@ public final class Controller implements StateMachine {
         }
         Term term = held.term();
         term.admission.room.settle(ledger::catchUp);
-        for (Session session = term.awaitingBook.poll(); session != null; session = term.awaitingBook.poll()) {
+        for (PeerEvent.Joined joined = term.awaitingBook.poll(); joined != null; joined = term.awaitingBook.poll()) {
+            Session session = joined.session();
             TransferTable live =
                     session.isAgent() ? ledger.bookOf(session.host()).transfers() : new TransferTable();
-            term.inbox.add(new PeerEvent.Resumed(session, live));
+            boolean goneBack = session.isAgent() && ledger.hasGoneBack(session.host(), joined.join());
+            term.inbox.add(new PeerEvent.Resumed(session, live, goneBack));
             parts.wakeLeader().run();
         }
     }
@@ -291,8 +293,9 @@ public final class Controller implements StateMachine {
         Admission admission = new Admission(new LedgerRoom(parts.transfersMax(), ledger::size));
         Term term =
                 new Term(number, log.replicaCount(), admission, parts.planners().get(), parts.wakeLeader());
-        Planning planning = new Planning(term, parts, meters, agentReports, watchdog.planning);
-        Proposals proposals = new Proposals(log, number, meters, parts.wakeLeader());
+        Planning planning = new Planning(
+                term, new EarlierTransfers(ledger::readers), parts, meters, agentReports, watchdog.planning);
+        Proposals proposals = new Proposals(log, term, meters, parts.wakeLeader());
         return new Tenure(term, new LeaderLoop(term, ledger, proposals, planning, meters, watchdog, parts), planning);
     }
 

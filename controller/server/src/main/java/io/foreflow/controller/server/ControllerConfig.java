@@ -25,7 +25,7 @@ public record ControllerConfig(
         @Setting(
                 value = "The most live transfers. Beyond it announcements are refused. The default fits a 4 GB"
                         + " heap.",
-                byDefault = "16000000",
+                byDefault = "64000000",
                 min = 1)
         long transfersMax,
 

@@ -2,9 +2,13 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.common.plan.Reducers;
+import io.foreflow.controller.ledger.Book;
 import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.Advice;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Transfers;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -44,7 +48,7 @@ final class LeaderLoop {
     private final long electedNanos;
     private final ShardOutbox outbox = new ShardOutbox();
     private final Queue<Owed> owed = new ArrayDeque<>();
-    private final Queue<Session> joiners = new ArrayDeque<>();
+    private final Queue<PeerEvent.Joined> joiners = new ArrayDeque<>();
     private final List<PeerEvent> forPlanner = new ArrayList<>();
     private Roster roster;
     private boolean active;
@@ -151,8 +155,22 @@ final class LeaderLoop {
             owed.add(new Owed(report, nowNanos));
             proposals.add(changeOf(session).setReport(report.encoded()), this::acknowledgeOldest, nowNanos);
         } else {
+            if (admitted instanceof PeerEvent.Observed observed
+                    && observed.observation().getReducersCount() > 0) {
+                tell(term.planner.news(observed.observation()), nowNanos);
+            }
             forPlanner.add(admitted);
         }
+    }
+
+    /** Holders wait for news of reducers, so it waits neither for the planning thread nor for its own commit. */
+    private void tell(Advice news, long nowNanos) {
+        Advice.Builder told = Advice.newBuilder();
+        for (Reducer reducer : news.getReducersList()) {
+            boolean isLogged = Reducers.bindsBlocks(reducer) && ledger.hasRoomForReducers();
+            told.addReducers(reducer.toBuilder().setLoggedAt(isLogged ? proposals.add(reducer, nowNanos) : 0));
+        }
+        term.publish(told.build(), nowNanos);
     }
 
     /**
@@ -177,9 +195,9 @@ final class LeaderLoop {
                     .setJoined(true)
                     .setJoin(joined.join().toByteString())
                     .setAtSeconds(wallClock.instant().getEpochSecond());
-            proposals.add(change, committed -> joiners.add(session), nowNanos);
+            proposals.add(change, committed -> joiners.add(joined), nowNanos);
         } else {
-            joiners.add(session);
+            joiners.add(joined);
         }
     }
 
@@ -187,7 +205,9 @@ final class LeaderLoop {
         if (sessionTable.isCurrent(resumed.session())) {
             outbox.send(
                     resumed.session(),
-                    FromController.newBuilder().setResume(resumed.live().toResume()));
+                    FromController.newBuilder()
+                            .setResume(
+                                    resumed.live().toResume(resumed.goneBack()).setCommitted(term.feed.committed())));
             forPlanner.add(resumed);
         }
     }
@@ -209,7 +229,7 @@ final class LeaderLoop {
         if (host < roster.hosts()) {
             planning.gaveUpOn(host, nowNanos);
         }
-        Ledger.Book book = ledger.bookOf(host);
+        Book book = ledger.bookOf(host);
         history.record("agent_silent", "term", term.number, "host", host, "incarnation", book.incarnation());
         if (book.transfers().size() > 0) {
             LOG.warn(

@@ -236,10 +236,7 @@ public final class Peer {
             }
             case OBSERVATION -> {
                 require(current.resumed && current.isAgent(), message);
-                // Holders wait for this news, so it does not wait for the planning thread.
-                if (message.getObservation().getReducersCount() > 0) {
-                    current.term.publish(current.term.planner.news(message.getObservation()), nowNanos);
-                }
+
                 submitSoftState(new PeerEvent.Observed(current, withShortNames(message.getObservation()), bytes));
             }
             case COUNTERS -> {
@@ -286,8 +283,7 @@ public final class Peer {
             for (Transfers batch : batches) {
                 current.nextSequence = batch.getFirstSequence() + batch.getSizeBytesCount();
             }
-            shard.submit(new PeerEvent.Reported(
-                    current, report.toByteString(), transfers, batches, report.getEndingsList()));
+            shard.submit(new PeerEvent.Reported(current, report.toByteString(), transfers, batches, report));
         } catch (BadMessageException | RuntimeException e) {
             admission.dropped(bytes, reserved);
             throw e;

@@ -3,9 +3,9 @@ package io.foreflow.controller.server;
 import com.google.protobuf.ByteString;
 import io.foreflow.protocol.TransferTable;
 import io.foreflow.wire.Counters;
-import io.foreflow.wire.Endings;
 import io.foreflow.wire.Join;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Report;
 import io.foreflow.wire.Transfers;
 import java.util.List;
 
@@ -21,7 +21,7 @@ sealed interface PeerEvent {
     record Joined(Session session, Join join) implements PeerEvent {}
 
     /** From the ledger's thread: the transfers that a session which has joined starts with. */
-    record Resumed(Session session, TransferTable live) implements PeerEvent {}
+    record Resumed(Session session, TransferTable live, boolean goneBack) implements PeerEvent {}
 
     /** The agent has found all of its acknowledged transfers in the ledger, or has put them back. */
     record ConfirmedLedger(Session session) implements PeerEvent {}
@@ -29,7 +29,7 @@ sealed interface PeerEvent {
     record Left(Session session) implements PeerEvent {}
 
     /** A report that was admitted. Its count of transfers leaves out its batches' holes. */
-    record Reported(Session session, ByteString encoded, int transfers, List<Transfers> batches, List<Endings> endings)
+    record Reported(Session session, ByteString encoded, int transfers, List<Transfers> batches, Report report)
             implements Admitted {
         @Override
         public int bytes() {

@@ -45,7 +45,7 @@ final class Planning implements Planner.Output {
     private final Progress progress;
     private final Queue<Input> inbox = new ConcurrentLinkedQueue<>();
     private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
-    private final EarlierTransfers earlier = new EarlierTransfers();
+    private final EarlierTransfers earlier;
     private final ShardOutbox outbox = new ShardOutbox();
     private Supplier<Planner> planners;
 
@@ -57,6 +57,7 @@ final class Planning implements Planner.Output {
 
     Planning(
             Term term,
+            EarlierTransfers earlier,
             Controller.Parts parts,
             Meters meters,
             ObjIntConsumer<AgentReport> agentReports,
@@ -65,6 +66,7 @@ final class Planning implements Planner.Output {
         this.wake = parts.wakePlanner();
         this.progress = progress;
         this.term = term;
+        this.earlier = earlier;
         this.planners = parts.planners();
         this.meters = meters;
         this.agentReports = agentReports;
@@ -117,6 +119,7 @@ final class Planning implements Planner.Output {
             LOG.error("The planner failed; every session starts again with a new one", e);
             List.copyOf(sessions.values()).forEach(this::remove);
             term.planner = planners.get();
+            earlier.startAgain();
             term.planner.onProgress(this::pulse);
         }
         outbox.flush();
@@ -194,10 +197,11 @@ final class Planning implements Planner.Output {
         Session session = event.session();
         Planner planner = term.planner;
         if (event instanceof PeerEvent.Reported report) {
-            report.endings().forEach(endings -> planner.ended(session.host(), endings, nowNanos));
             if (!earlier.absorb(report)) {
                 report.batches().forEach(batch -> planner.announced(session.host(), batch, nowNanos));
             }
+            planner.bound(session.host(), report.report().getDestinations(), nowNanos);
+            report.report().getEndingsList().forEach(endings -> planner.ended(session.host(), endings, nowNanos));
         } else if (event instanceof PeerEvent.Observed observed) {
             planner.observed(session.host(), observed.observation(), nowNanos);
             if (observed.observation().hasReport()) {

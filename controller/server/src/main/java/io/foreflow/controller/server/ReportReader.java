@@ -2,7 +2,9 @@ package io.foreflow.controller.server;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.foreflow.common.plan.Reports;
 import io.foreflow.protocol.Packing;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Report;
 import io.foreflow.wire.Transfers;
@@ -40,6 +42,11 @@ final class ReportReader {
         }
         for (Endings endings : report.getEndingsList()) {
             require(isAnAgentsCause(endings), "a cause that no agent may give");
+        }
+        Destinations stated = report.getDestinations();
+        require(stated.getHostCount() == stated.getSequenceCount(), "columns of unequal length");
+        for (int i = 0; i < stated.getHostCount(); i++) {
+            require(isBelow(stated.getHost(i), Reports.UNBOUND), "a destination out of range");
         }
         return batches;
     }

@@ -19,8 +19,8 @@ final class Term {
     final Queue<PeerEvent> inbox = new ConcurrentLinkedQueue<>();
 
     /** From the leader loop to the ledger's thread: sessions whose join is committed, and whose lease may begin. */
-    final Queue<Session> awaitingBook = new ConcurrentLinkedQueue<>();
-    /** The planning thread owns it, and replaces it if it fails. Shards call only {@link Planner#news}. */
+    final Queue<PeerEvent.Joined> awaitingBook = new ConcurrentLinkedQueue<>();
+    /** The planning thread owns it, and replaces it if it fails. The leader loop calls only {@link Planner#news}. */
     volatile Planner planner;
 
     private final Runnable wakeLeader;

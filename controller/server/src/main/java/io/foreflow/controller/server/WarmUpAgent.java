@@ -2,11 +2,13 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.plan.Reports;
 import io.foreflow.protocol.AgentClient;
 import io.foreflow.protocol.BatchWriter;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Demand;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
@@ -52,14 +54,29 @@ final class WarmUpAgent implements Guidance {
         client.ended(endings.build());
         observe();
         BatchWriter batch = new BatchWriter();
-        for (int rows = random.nextInt(1, random.nextInt(4) == 0 ? 20 : ROWS_MAX); rows > 0; rows--) {
-            long shuffle = shuffle(random.nextInt(SHUFFLES_AT_ONCE)).key();
-            int partition = random.nextInt(PARTITIONS);
-            long sizeBytes = random.nextLong(1, 1L << random.nextInt(1, 37));
-            batch.add(nextSequence, shuffle, partition, hostOf(shuffle, partition), random.nextInt(4), sizeBytes);
-            nextSequence += random.nextInt(200) == 0 ? 2 : 1;
+        Destinations.Builder stated = Destinations.newBuilder();
+        for (int outputs = random.nextInt(1, random.nextInt(4) == 0 ? 3 : 2 * ROWS_MAX / PARTITIONS);
+                outputs > 0;
+                outputs--) {
+            addOutput(batch, stated);
         }
         batch.finish().forEach(client::announce);
+        client.bind(stated.build());
+    }
+
+    private void addOutput(BatchWriter batch, Destinations.Builder stated) {
+        long shuffle = shuffle(random.nextInt(SHUFFLES_AT_ONCE)).key();
+        int disk = random.nextInt(4);
+        boolean isUnbound = random.nextInt(4) > 0;
+        for (int partition = random.nextInt(PARTITIONS); partition < PARTITIONS; partition++) {
+            long sizeBytes = random.nextLong(1, 1L << random.nextInt(1, 37));
+            int destination = hostOf(shuffle, partition);
+            batch.add(nextSequence, shuffle, partition, isUnbound ? Reports.UNBOUND : destination, disk, sizeBytes);
+            if (isUnbound && random.nextInt(20) == 0) {
+                stated.addSequence(nextSequence).addHost(destination).addLoggedAt(0);
+            }
+            nextSequence += random.nextInt(200) == 0 ? 2 : 1;
+        }
     }
 
     @Override

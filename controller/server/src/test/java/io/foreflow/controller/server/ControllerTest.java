@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
+import io.foreflow.controller.ledger.Book;
 import io.foreflow.controller.planner.ClusterPlanner;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
@@ -420,7 +421,7 @@ class ControllerTest {
         byte[] old = snapshot();
         agent.announce(3, 4);
         rig.pass(20);
-        Ledger.Book book = ledger.bookOf(0);
+        Book book = ledger.bookOf(0);
 
         rig.controller.restore(new ByteArrayInputStream(old));
         rig.controller.startLeading(2);
@@ -436,7 +437,6 @@ class ControllerTest {
         Ledger copy = new Ledger(History.NONE);
         copy.restore(new ByteArrayInputStream(snapshot()));
         assertThat(copy.loss()).isEqualTo(ledger.loss()).matches(Ledger.Loss::recovering);
-        assertThat(copy.bookOf(0).opened()).isEqualTo(book.opened());
     }
 
     @Test

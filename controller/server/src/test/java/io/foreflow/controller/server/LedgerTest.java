@@ -89,10 +89,10 @@ class LedgerTest {
 
     @Test
     void refusesALaterFormat() {
-        byte[] entry = LedgerEntry.newBuilder().setFormat(3).build().toByteArray();
+        byte[] entry = LedgerEntry.newBuilder().setFormat(4).build().toByteArray();
 
         ledger.post(entry);
-        assertThatThrownBy(ledger::catchUp).hasMessageContaining("format 3");
+        assertThatThrownBy(ledger::catchUp).hasMessageContaining("format 4");
     }
 
     /** The files were written once, by the first version. Never write them again. */

@@ -6,8 +6,10 @@ import io.foreflow.lab.checker.Transfers.Source;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Compares what each new leader knows, before any agent has spoken to it, with what earlier leaders acknowledged. */
 record DurabilityCheck(Recording recording, Transfers transfers, long skewUs, VerdictBuilder findings) {
@@ -16,8 +18,10 @@ record DurabilityCheck(Recording recording, Transfers transfers, long skewUs, Ve
     void run() {
         findings.counted("leaders_checked", recording.all("leader_knows").size());
         findings.counted("transfers_across_failovers", 0);
+        findings.counted("bindings_across_failovers", 0);
         findings.counted("cancellations_checked", recording.all("cancelled").size());
         recording.all("leader_knows").forEach(this::checkLeader);
+        recording.all("leader_knows").forEach(this::checkDestinations);
         recording.all("cancelled").forEach(this::checkCause);
     }
 
@@ -32,7 +36,7 @@ record DurabilityCheck(Recording recording, Transfers transfers, long skewUs, Ve
         transfers.forEach((source, lives) -> {
             // By term and not by time: an old leader's acknowledgement may still be on its way.
             List<Long> owed = lives.entrySet().stream()
-                    .filter(entry -> isOwed(entry.getValue(), term, atUs))
+                    .filter(entry -> entry.getValue().acknowledgedTerm < term && isLive(entry.getValue(), atUs))
                     .map(Map.Entry::getKey)
                     .toList();
             findings.counted("transfers_across_failovers", owed.size());
@@ -50,8 +54,37 @@ record DurabilityCheck(Recording recording, Transfers transfers, long skewUs, Ve
         });
     }
 
-    private static boolean isOwed(Life life, long term, long atUs) {
-        return life.acknowledgedTerm < term && life.endedUs > atUs && life.cancelledUs > atUs;
+    private void checkDestinations(HistoryEvent leader) {
+        Map<Source, HistoryEvent> books = new HashMap<>();
+        leader.field("books").forEach(fields -> books.put(Source.ofBook(leader.part(fields)), leader.part(fields)));
+        transfers.forEach((source, lives) -> {
+            Set<Transfers.Destination> owed = new LinkedHashSet<>();
+            lives.forEach((sequence, life) -> {
+                if (life.bindingTerm < leader.term() && isLive(life, leader.atUs() + skewUs)) {
+                    owed.add(new Transfers.Destination(sequence, life.destination));
+                }
+            });
+            findings.counted("bindings_across_failovers", owed.size());
+            HistoryEvent book = books.get(source);
+            if (book != null && !owed.isEmpty()) {
+                Transfers.Destination.listedIn(book).forEach(owed::remove);
+            }
+            if (!owed.isEmpty()) {
+                findings.violation(
+                        Promise.DURABILITY,
+                        leader,
+                        "the leader of term %d lacks the acknowledged destinations of %d transfers of %s, from sequence %d"
+                                .formatted(
+                                        leader.term(),
+                                        owed.size(),
+                                        source.agent(),
+                                        owed.iterator().next().sequence()));
+            }
+        });
+    }
+
+    private static boolean isLive(Life life, long atUs) {
+        return life.endedUs > atUs && life.cancelledUs > atUs;
     }
 
     private void checkCause(HistoryEvent cancellation) {

@@ -31,6 +31,7 @@ record EvidenceCheck(Recording recording, List<Fault> faults, VerdictBuilder fin
         require("lease_began", "epoch_accepted", "node", HistoryEvent::node);
         require("epoch_accepted", "receiver_started", "node", HistoryEvent::node);
         require("acknowledged", "announced", "node", HistoryEvent::node);
+        require("binding_acknowledged", "bound", "node", HistoryEvent::node);
         require("fault_ended", "fault_began", "fault", event -> event.number("fault"));
         recording.all("saw_marks").forEach(this::requireSteered);
         requireAFinishedJob();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Looks for an agent that still obeys a controller more than 200 ms after it ceased to be prompt. */
 final class FallbackCheck {
@@ -49,7 +50,8 @@ final class FallbackCheck {
             DEEDS.keySet().forEach(deed -> checkFault(fault, deed));
         });
         DEEDS.keySet().forEach(deed -> recording.all(deed).forEach(this::checkHeardLately));
-        recording.all("announced").forEach(this::checkAnswered);
+        recording.all("announced").forEach(event -> checkAnswered(event, life -> life.acknowledgedUs));
+        recording.all("bound").forEach(event -> checkAnswered(event, life -> life.bindingUs));
         recording.all("lease_began").forEach(this::checkRulesCleared);
     }
 
@@ -125,13 +127,13 @@ final class FallbackCheck {
     }
 
     /** A leader that refuses, or whose disk is stuck, may still renew leases. Only a new session starts the wait again. */
-    private void checkAnswered(HistoryEvent announced) {
+    private void checkAnswered(HistoryEvent announced, ToLongFunction<Transfers.Life> acknowledgedUs) {
         String agent = announced.node();
         LongSummaryStatistics answeredUs = new LongSummaryStatistics();
         transfers.update(
                 Source.ofAgent(announced),
                 announced,
-                life -> answeredUs.accept(Math.min(life.acknowledgedUs, life.endedUs)));
+                life -> answeredUs.accept(Math.min(acknowledgedUs.applyAsLong(life), life.endedUs)));
         long endUs = recording.between(agent, "receiver_started", announced.atUs(), answeredUs.getMax()).stream()
                 .mapToLong(HistoryEvent::atUs)
                 .findFirst()

@@ -56,7 +56,7 @@ final class PredictionCheck {
             transfers.update(Transfers.Source.ofAgent(event), event, announced::add);
         }
         long pending = announced.stream()
-                .filter(life -> life.endedUs == Transfers.NEVER && life.cancelledUs == Transfers.NEVER)
+                .filter(life -> !life.unbound && life.endedUs == Transfers.NEVER && life.cancelledUs == Transfers.NEVER)
                 .count();
         findings.counted("predictions_pending", pending);
         // A fetch that was given up ends its transfer as a cancellation does.
@@ -65,7 +65,8 @@ final class PredictionCheck {
         LongAdder unfinished = new LongAdder();
         recording.all("ended").stream()
                 .filter(ending -> !ending.text("cause").equals("completed"))
-                .forEach(ending -> ending.forEachSequence(sequence -> unfinished.increment()));
+                .forEach(ending -> transfers.update(
+                        Transfers.Source.ofAgent(ending), ending, life -> unfinished.add(life.unbound ? 0 : 1)));
         findings.counted("predictions_cancelled", Math.max(0, unfinished.sum() - abandoned));
     }
 

@@ -1,6 +1,8 @@
 package io.foreflow.lab.checker;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -21,12 +23,30 @@ final class Transfers {
         }
     }
 
+    record Destination(long sequence, long host) {
+        static List<Destination> listedIn(HistoryEvent event) {
+            List<Destination> listed = new ArrayList<>();
+            event.field("destinations")
+                    .forEach(pair -> listed.add(
+                            new Destination(pair.path(0).asLong(), pair.path(1).asLong())));
+            return listed;
+        }
+    }
+
     /** The first time that each thing happened to one transfer. */
     static final class Life {
         long acknowledgedTerm = NEVER;
         long acknowledgedUs = NEVER;
         long endedUs = NEVER;
         long cancelledUs = NEVER;
+
+        /** It was announced with no destination, and has not been bound to one. */
+        boolean unbound;
+
+        // For a block that was bound.
+        long bindingTerm = NEVER;
+        long bindingUs = NEVER;
+        long destination;
     }
 
     private final Map<Source, Map<Long, Life>> lives = new HashMap<>();
@@ -37,6 +57,16 @@ final class Transfers {
                 life.acknowledgedTerm = Math.min(life.acknowledgedTerm, event.term());
                 life.acknowledgedUs = Math.min(life.acknowledgedUs, event.atUs());
             });
+        }
+        recording.all("unbound").forEach(event -> update(Source.ofAgent(event), event, life -> life.unbound = true));
+        recording.all("bound").forEach(event -> update(Source.ofAgent(event), event, life -> life.unbound = false));
+        for (HistoryEvent event : recording.all("binding_acknowledged")) {
+            for (Destination bound : Destination.listedIn(event)) {
+                Life life = lifeOf(Source.ofAgent(event), bound.sequence());
+                life.bindingTerm = Math.min(life.bindingTerm, event.term());
+                life.bindingUs = Math.min(life.bindingUs, event.atUs());
+                life.destination = bound.host();
+            }
         }
         for (HistoryEvent event : recording.all("ended")) {
             update(Source.ofAgent(event), event, life -> life.endedUs = Math.min(life.endedUs, event.atUs()));
@@ -53,7 +83,10 @@ final class Transfers {
 
     /** Visits each transfer that the event lists. */
     void update(Source source, HistoryEvent listing, Consumer<Life> action) {
-        Map<Long, Life> bySequence = lives.computeIfAbsent(source, key -> new TreeMap<>());
-        listing.forEachSequence(sequence -> action.accept(bySequence.computeIfAbsent(sequence, key -> new Life())));
+        listing.forEachSequence(sequence -> action.accept(lifeOf(source, sequence)));
+    }
+
+    private Life lifeOf(Source source, long sequence) {
+        return lives.computeIfAbsent(source, key -> new TreeMap<>()).computeIfAbsent(sequence, key -> new Life());
     }
 }

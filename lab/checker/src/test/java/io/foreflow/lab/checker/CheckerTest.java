@@ -323,6 +323,26 @@ class CheckerTest {
         assertThat(judge(late).evidence()).containsEntry("placement_gap_max_ms", 511.0);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"[[1,7]] | false", "[[1,6],[1,7]] | false", "[[1,6],[2,7]] | true", "[] | true"})
+    void aLeaderMustKnowWhereAnAcknowledgedBlockWasBoundTo(String known, boolean broken) throws IOException {
+        String bound = CLEAN.replace("[[1,3]]}]", "[[1,3]],'destinations':" + known + "}]") + """
+        920 agent0 bound 'incarnation':5,'sequences':[[0,2]]
+        930 agent0 binding_acknowledged 'incarnation':5,'term':1,'destinations':[[0,4],[1,7]]
+        """;
+        assertThat(judge(bound).violations()).hasSize(broken ? 1 : 0);
+        assertThat(judge(bound).breaks(Promise.DURABILITY)).isEqualTo(broken);
+    }
+
+    @Test
+    void aBindingIsAnAnnouncementThatNeedsItsOwnAnswer() throws IOException {
+        assertThat(judge(CLEAN + "920 agent0 bound 'incarnation':5,'sequences':[[1,2]]\n")
+                        .breaks(Promise.FALLBACK))
+                .isTrue();
+    }
+
     @Test
     void silenceJustifiesACancellationOnlyAfterTwoMinutes() throws IOException {
         String silence = """

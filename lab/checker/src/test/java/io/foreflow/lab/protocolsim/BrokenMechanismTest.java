@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Plays one story twice. With the product as it is, nobody objects. With one mechanism broken, both the simulation's own
@@ -28,9 +29,10 @@ class BrokenMechanismTest {
     @TempDir
     Path histories;
 
-    @Test
-    void acknowledgingBeforeTheCommitLosesTransfers() {
-        compare(Sabotage.ACKNOWLEDGE_BEFORE_COMMIT, Promise.DURABILITY, 3, world -> {
+    @ParameterizedTest
+    @EnumSource(names = {"ACKNOWLEDGE_BEFORE_COMMIT", "NO_LOGGED_REDUCERS", "NO_WAIT_FOR_REDUCERS"})
+    void acknowledgingBeforeTheCommitLosesTransfers(Sabotage sabotage) {
+        compare(sabotage, Promise.DURABILITY, 3, world -> {
             IntStream.range(0, 10).forEach(job -> world.time.after(20 * MS * job, world.jobs::submit));
             world.time.runFor(60 * MS);
             cutFromPeers(world, List.of(world.leader().orElseThrow()), 10 * SECOND);

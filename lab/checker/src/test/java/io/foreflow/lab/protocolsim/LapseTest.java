@@ -59,12 +59,12 @@ class LapseTest {
         world.relays.forEach(relay -> relay.play(RelayMachine.Trick.DROPS_FRAMES_WITH_ITEMS, SECOND));
         world.agents.forEach(world.jobs::leaveWaiting);
         world.time.runFor(SECOND);
-        assertThat(leader.controller.ledger().size()).isEqualTo(world.agents.size());
+        assertThat(world.tally.bindings).isEqualTo(world.agents.size());
 
         world.time.runFor(200 * MS);
 
         assertThat(world.allLeasedAfter(0)).isTrue();
-        assertThat(leader.controller.ledger().size()).isEqualTo(2L * world.agents.size());
+        assertThat(world.tally.bindings).isEqualTo(2L * world.agents.size());
         assertThat(world.tally.sessions).isEqualTo(sessions);
     }
 

@@ -22,13 +22,27 @@ import java.util.stream.LongStream;
 final class Promises {
     private static final long FALLBACK_NANOS = 200 * MS;
 
-    private record Transfer(String agent, long incarnation, long sequence) {}
+    /** A transfer's block, or else its binding to a destination. Each is acknowledged by itself. */
+    private record Transfer(String agent, long incarnation, long sequence, boolean isBinding) {
+        Transfer binding() {
+            return new Transfer(agent, incarnation, sequence, true);
+        }
+    }
 
     /** What a new leader knew: each agent's incarnation, and the live transfers. */
-    private record Knowledge(Map<String, Long> incarnations, Set<Transfer> transfers) {
-        void add(Object host, long incarnation, Object sequences) {
-            incarnations.put("agent" + host, incarnation);
-            transfers.addAll(Promises.transfers("agent" + host, incarnation, sequences));
+    private record Knowledge(
+            Map<String, Long> incarnations, Set<Transfer> transfers, Set<Map.Entry<Transfer, Long>> destinations) {
+        static Knowledge of(List<?> books) {
+            Knowledge known = new Knowledge(new HashMap<>(), new HashSet<>(), new HashSet<>());
+            for (Object each : books) {
+                Map<?, ?> book = (Map<?, ?>) each;
+                String agent = "agent" + book.get("host");
+                long incarnation = (Long) book.get("incarnation");
+                known.incarnations.put(agent, incarnation);
+                known.transfers.addAll(Promises.transfers(agent, incarnation, book.get("sequences")));
+                known.destinations.addAll(bindings(agent, incarnation, book.get("destinations")));
+            }
+            return known;
         }
     }
 
@@ -37,6 +51,7 @@ final class Promises {
     private final Consumer<Violation> onViolation;
     private final Map<String, List<Long>> incarnations = new HashMap<>();
     private final Map<Transfer, Long> acknowledgedInTerm = new HashMap<>();
+    private final Map<Transfer, Long> boundTo = new HashMap<>();
     private final NavigableMap<Long, Knowledge> leaders = new TreeMap<>();
     private final Map<String, Epoch> heldEpochs = new HashMap<>();
     private final Map<Integer, Long> digests = new HashMap<>();
@@ -90,14 +105,7 @@ final class Promises {
 
     /** This must hold even when more is lost than the replicas can guard against. */
     void presentedAsComplete(long term, Ledger ledger) {
-        Knowledge knowledge = new Knowledge(new HashMap<>(), new HashSet<>());
-        for (int host = 0; host < World.TOPOLOGY.hosts().size(); host++) {
-            Ledger.Book book = ledger.bookOf(host);
-            knowledge.add(
-                    host,
-                    book.incarnation(),
-                    book.transfers().runsBelow(Long.MAX_VALUE).pairs());
-        }
+        Knowledge knowledge = Knowledge.of(ledger.describe());
         acknowledgedInTerm.forEach((transfer, since) -> {
             if (since <= term && !givenUpIn(term).contains(transfer.agent()) && lacks(knowledge, transfer)) {
                 broken(
@@ -115,7 +123,19 @@ final class Promises {
                         .computeIfAbsent(event.node(), node -> new ArrayList<>())
                         .add(event.number("incarnation"));
             case "acknowledged" -> transfers(event).forEach(transfer -> acknowledged(transfer, event.number("term")));
-            case "ended" -> transfers(event).forEach(acknowledgedInTerm::remove);
+            case "binding_acknowledged" ->
+                bindings(event).forEach(bound -> {
+                    tally.bindings++;
+                    boundTo.put(bound.getKey(), bound.getValue());
+                    waitingAt(event.node()).remove(bound.getKey());
+                    acknowledged(bound.getKey(), event.number("term"));
+                });
+            case "ended" ->
+                transfers(event).forEach(transfer -> {
+                    acknowledgedInTerm.remove(transfer);
+                    acknowledgedInTerm.remove(transfer.binding());
+                    waitingAt(event.node()).remove(transfer.binding());
+                });
             case "leader_knows" -> elected(event);
             case "cancelled" -> cancelled((Map<?, ?>) event.get("book"), event.get("cause"));
             case "agent_silent" -> givenUpIn(event.number("term")).add("agent" + event.get("host"));
@@ -132,6 +152,7 @@ final class Promises {
         switch (event.name()) {
             case "receiver_started" -> waiting.clear();
             case "announced" -> transfers(event).forEach(transfer -> waiting.put(transfer, time.now()));
+            case "bound" -> transfers(event).forEach(transfer -> waiting.put(transfer.binding(), time.now()));
             case "acknowledged", "ended" -> transfers(event).forEach(waiting::remove);
             case "session_began" -> {
                 tally.sessions++;
@@ -156,11 +177,7 @@ final class Promises {
     private void elected(Event event) {
         tally.terms++;
         long term = event.number("term");
-        Knowledge knowledge = new Knowledge(new HashMap<>(), new HashSet<>());
-        for (Object each : (List<?>) event.get("books")) {
-            Map<?, ?> book = (Map<?, ?>) each;
-            knowledge.add(book.get("host"), (Long) book.get("incarnation"), book.get("sequences"));
-        }
+        Knowledge knowledge = Knowledge.of((List<?>) event.get("books"));
         if (leaders.put(term, knowledge) != null) {
             broken(Promise.EPOCHS, "term " + term + " is led twice");
         }
@@ -181,7 +198,10 @@ final class Promises {
         List<Long> lives = incarnations.get(transfer.agent());
         boolean superseded =
                 lives.indexOf(knowledge.incarnations().get(transfer.agent())) > lives.indexOf(transfer.incarnation());
-        return !superseded && !knowledge.transfers().contains(transfer);
+        return !superseded
+                && !(transfer.isBinding()
+                        ? knowledge.destinations().contains(Map.entry(transfer, boundTo.get(transfer)))
+                        : knowledge.transfers().contains(transfer));
     }
 
     private Set<String> givenUpIn(long term) {
@@ -207,6 +227,19 @@ final class Promises {
         }
     }
 
+    private static List<Map.Entry<Transfer, Long>> bindings(Event event) {
+        return bindings(event.node(), event.number("incarnation"), event.get("destinations"));
+    }
+
+    private static List<Map.Entry<Transfer, Long>> bindings(String agent, long incarnation, Object pairs) {
+        return ((List<?>) pairs)
+                .stream()
+                        .map(pair -> (List<?>) pair)
+                        .map(pair -> Map.entry(
+                                new Transfer(agent, incarnation, (Long) pair.get(0), true), (Long) pair.get(1)))
+                        .toList();
+    }
+
     private static List<Transfer> transfers(Event event) {
         return transfers(event.node(), event.number("incarnation"), event.get("sequences"));
     }
@@ -216,7 +249,7 @@ final class Promises {
                 .stream()
                         .map(pair -> (List<?>) pair)
                         .flatMapToLong(pair -> LongStream.range((Long) pair.get(0), (Long) pair.get(1)))
-                        .mapToObj(sequence -> new Transfer(agent, incarnation, sequence))
+                        .mapToObj(sequence -> new Transfer(agent, incarnation, sequence, false))
                         .toList();
     }
 }

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.controller.server.Completeness;
 import io.foreflow.controller.server.Ledger;
 import io.foreflow.lab.protocolsim.Weather.Spell;
+import io.foreflow.wire.Transfers;
 import io.foreflow.wire.replica.Appended;
 import io.foreflow.wire.replica.PeerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,7 +89,8 @@ class RevertedMachineTest {
     @ValueSource(ints = {0, 10})
     void ifOnlyTheDeadLeaderHasHeardFromItSinceTheAgentPutsTheTransfersBack(int secondsAway) {
         forgetWhatItSaysTo(List.of(leader));
-        Ledger.Book book = leader.controller.ledger().bookOf(0);
+        Map<String, Object> book = leader.controller.ledger().describe().get(0);
+        List<Transfers> blocks = withoutDestinations(leader.controller.ledger());
         long term = leader.controller.leadership().term();
         world.agents.get(0).life.pause(secondsAway * SECOND);
         leader.kill(true);
@@ -99,13 +102,19 @@ class RevertedMachineTest {
 
         Ledger ledger = world.leader().orElseThrow().controller.ledger();
         assertThat(ledger.loss().atSeconds()).isPositive();
-        assertThat(ledger.bookOf(0).incarnation()).isEqualTo(book.incarnation());
-        assertThat(ledger.bookOf(0).transfers().all())
-                .isEqualTo(book.transfers().all());
+        assertThat(ledger.describe().get(0)).isEqualTo(book);
+        assertThat(withoutDestinations(ledger)).isEqualTo(blocks);
         bringTheLeaderBackAfter(SECOND);
         // Before any agent had spoken, which no design can prevent.
         assertThat(violations.get(0)).hasMessageContaining("lacks the acknowledged");
         assertThat(violations).allMatch(violation -> violation.promise == Violation.Promise.DURABILITY);
+    }
+
+    /** An agent states the destinations that it puts back, where reducers had implied them. */
+    private static List<Transfers> withoutDestinations(Ledger ledger) {
+        return ledger.bookOf(0).transfers().all().stream()
+                .map(batch -> batch.toBuilder().clearDestination().build())
+                .toList();
     }
 
     /** Returns at the moment when the machine has gone back. */

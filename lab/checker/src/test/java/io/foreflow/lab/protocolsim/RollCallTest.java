@@ -2,11 +2,11 @@ package io.foreflow.lab.protocolsim;
 
 import static io.foreflow.controller.server.Completeness.COMPLETE;
 import static io.foreflow.controller.server.Completeness.RECOVERING;
-import static io.foreflow.controller.server.Completeness.UNCONFIRMED;
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.controller.server.Completeness;
 import io.foreflow.controller.server.Ledger;
 import io.foreflow.lab.protocolsim.Violation.Promise;
 import io.foreflow.lab.protocolsim.Weather.Spell;
@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -85,14 +86,16 @@ class RollCallTest {
         assertThat(world.controllers).noneMatch(each -> each.controller.completeness() == RECOVERING);
     }
 
-    @Test
-    void aLossThatOnlyAbsentAgentsKnowOfLeavesTheLedgerUnconfirmed() {
+    /** The first two agents hold the transfers, and all four have heard how far the log had got. */
+    @ParameterizedTest
+    @CsvSource({"4, UNCONFIRMED", "2, RECOVERING"})
+    void anyAgentCanShowALossAndTheLedgerIsUnconfirmedWhileNoneDoes(int absent, Completeness said) {
         start(0, Sabotage.NONE);
-        world.agents.subList(0, 2).forEach(agent -> cutOff(agent, 10 * SECOND));
+        world.agents.subList(0, absent).forEach(agent -> cutOff(agent, 10 * SECOND));
         Loss.MOST_RESTORED.strike(world, backups, Instant.EPOCH);
 
         world.time.runFor(9 * SECOND);
-        assertThat(world.leaderSays(UNCONFIRMED)).isTrue();
+        assertThat(world.leaderSays(said)).isTrue();
 
         awaitWholeLedger(5 * SECOND);
     }

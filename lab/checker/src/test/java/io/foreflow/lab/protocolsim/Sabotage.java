@@ -1,5 +1,7 @@
 package io.foreflow.lab.protocolsim;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import io.foreflow.controller.raft.ReplicaStatus;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.logic.Positions;
@@ -10,6 +12,7 @@ import io.foreflow.protocol.Safeguards;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.Excerpt;
 import io.foreflow.wire.FromController;
+import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.ToController;
 import io.foreflow.wire.replica.PeerMessage;
 import java.nio.ByteBuffer;
@@ -22,6 +25,10 @@ import java.util.function.UnaryOperator;
 enum Sabotage {
     NONE,
     ACKNOWLEDGE_BEFORE_COMMIT,
+    /** Entries lose their reducers on the way to the log. */
+    NO_LOGGED_REDUCERS,
+    /** Frames call a reducer committed as soon as they tell of it. */
+    NO_WAIT_FOR_REDUCERS,
     /** Every answer to a probe claims an empty log and no term, so a replica starts from its own disk alone. */
     NO_VOTE_GUARD,
     /** A directory does not say which replicas it belongs to. */
@@ -100,17 +107,25 @@ enum Sabotage {
         }
         ToController.Builder trusting = message.toBuilder().clearDoubtsLedger();
         if (message.hasJoin()) {
-            trusting.getJoinBuilder().clearAcknowledgedEnd();
+            trusting.getJoinBuilder().clearAcknowledgedEnd().clearCommitted();
         }
         return trusting.build();
     }
 
     FromController onControllerMessage(FromController message, Wiretap tap) {
-        if (!message.hasFrame() || (this != NO_GAP_CHECK && this != NO_MESSAGE_COUNT)) {
+        if (!message.hasFrame() || (this != NO_GAP_CHECK && this != NO_MESSAGE_COUNT && this != NO_WAIT_FOR_REDUCERS)) {
             return message;
         }
         Stamp stamp = tap.stampOf(message.getFrame()).orElseThrow();
         Excerpt excerpt = tap.excerptOf(message.getFrame());
+        if (this == NO_WAIT_FOR_REDUCERS) {
+            return tap.forge(
+                    stamp,
+                    excerpt.toBuilder()
+                            .setCommitted(excerpt.getCommitted() + 100)
+                            .build(),
+                    true);
+        }
         return this == NO_GAP_CHECK
                 ? tap.forge(stamp, excerpt.toBuilder().clearStart().build(), true)
                 : tap.forge(new Stamp(stamp.nonce(), 0, stamp.acknowledged()), excerpt, true);
@@ -136,7 +151,9 @@ enum Sabotage {
         return new ReplicatedLog() {
             @Override
             public CompletableFuture<Void> append(long term, byte[] entry) {
-                return unless(ACKNOWLEDGE_BEFORE_COMMIT, log.append(term, entry));
+                return unless(
+                        ACKNOWLEDGE_BEFORE_COMMIT,
+                        log.append(term, Sabotage.this == NO_LOGGED_REDUCERS ? withoutReducers(entry) : entry));
             }
 
             @Override
@@ -176,6 +193,13 @@ enum Sabotage {
                 log.close();
             }
         };
+    }
+
+    private static byte[] withoutReducers(byte[] entry) {
+        return assertDoesNotThrow(() -> LedgerEntry.parseFrom(entry)).toBuilder()
+                .clearReducers()
+                .build()
+                .toByteArray();
     }
 
     private CompletableFuture<Void> unless(Sabotage hasty, CompletableFuture<Void> honest) {

@@ -8,6 +8,7 @@ final class Tally {
     long faults;
     long terms;
     long sessions;
+    long bindings;
     long leases;
     long restores;
     long lies;

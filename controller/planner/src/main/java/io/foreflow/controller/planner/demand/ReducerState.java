@@ -1,5 +1,8 @@
 package io.foreflow.controller.planner.demand;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
 /** One reducer's live transfers, added up. */
 public final class ReducerState {
     public final ShuffleState shuffle;
@@ -7,6 +10,9 @@ public final class ReducerState {
     public final int host;
     /** Its place in the ledger, which is all that a transfer stores of it. */
     public final int index;
+
+    /** For a stand-in, whose host is {@link Reports#UNBOUND}: the names of the blocks that have waited for it. */
+    public @Nullable LongArrayList blocks;
 
     public int transfers;
     public long remainingBytes;

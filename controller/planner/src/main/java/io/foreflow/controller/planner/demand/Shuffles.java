@@ -99,6 +99,7 @@ public final class Shuffles {
             pulse.run();
             if (shuffle.remainingBytes == 0
                     && shuffle.reducers.isEmpty()
+                    && shuffle.awaited.isEmpty()
                     && nowNanos - shuffle.activeNanos > IDLE_MAX_NANOS) {
                 all.remove();
                 shared.remove(shuffle.key);
@@ -109,6 +110,7 @@ public final class Shuffles {
                 if (nowNanos - reducer.activeNanos > IDLE_MAX_NANOS) {
                     reducer.activeNanos = nowNanos;
                     shuffle.hints.remove(reducer.partition);
+                    shuffle.readers.remove(reducer.partition);
                     gone.addGone(Reducer.newBuilder()
                             .setShuffle(shuffle.key)
                             .setFirstPartition(reducer.partition)

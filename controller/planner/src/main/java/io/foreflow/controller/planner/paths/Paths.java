@@ -2,6 +2,7 @@ package io.foreflow.controller.planner.paths;
 
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Labels;
+import io.foreflow.common.plan.Reports;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
 import io.foreflow.wire.StandingPlan;
@@ -67,6 +68,9 @@ public final class Paths {
 
     /** The label by which the plan and the leaf's rules route a transfer. */
     public int labelOf(int host, long sequence, int destinationHost) {
+        if (destinationHost == Reports.UNBOUND) {
+            return Steering.HASHED;
+        }
         int source = layout.rackOf(host);
         int destination = layout.rackOf(destinationHost);
         int label = Labels.of(plan, source, destination, host, sequence);

@@ -18,6 +18,7 @@ public final class Routing {
 
     public final TransferLoad ledger;
     public final Paths paths;
+    public final Matching matching;
     public final FastFlows fastFlows;
 
     private final FlatTopology layout;
@@ -37,6 +38,7 @@ public final class Routing {
         ledger = new TransferLoad(layout);
         links = new Links(layout, ledger);
         paths = new Paths(layout, ledger);
+        matching = new Matching(layout, ledger, paths);
         fastFlows = new FastFlows(layout, ledger, links, paths);
         relabelling = new Relabelling(layout, ledger, paths, fastFlows);
         weights = new SpineWeights(layout, links, ledger, () -> {});

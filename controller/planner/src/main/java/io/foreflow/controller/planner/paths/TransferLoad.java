@@ -1,10 +1,12 @@
 package io.foreflow.controller.planner.paths;
 
 import io.foreflow.common.model.Steering;
+import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.SequenceTable;
 import io.foreflow.controller.planner.demand.ReducerState;
 import io.foreflow.controller.planner.demand.ShuffleState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,9 +59,9 @@ public final class TransferLoad {
 
     /** Null when the ledger is full. */
     @Nullable
-    public ReducerState reducer(ShuffleState shuffle, int partition, int host, long nowNanos) {
+    ReducerState reducer(ShuffleState shuffle, int partition, int host, long nowNanos) {
         long id = ReducerState.idOf(partition, host);
-        ReducerState reducer = shuffle.reducers.get(id);
+        ReducerState reducer = listOf(shuffle, host).get(id);
         if (reducer != null || (freeIndexes.isEmpty() && reducers.size() == REDUCERS_MAX)) {
             return reducer;
         }
@@ -70,12 +72,12 @@ public final class TransferLoad {
         reducer = new ReducerState(shuffle, partition, host, freeIndexes.popInt());
         reducer.activeNanos = nowNanos;
         reducers.set(reducer.index, reducer);
-        shuffle.reducers.put(id, reducer);
-        shuffle.reducersAnnounced++;
+        listOf(shuffle, host).put(id, reducer);
+        shuffle.reducersAnnounced += host == Reports.UNBOUND ? 0 : 1;
         return reducer;
     }
 
-    public void add(int host, long sequence, ReducerState reducer, int label, long sizeBytes) {
+    void add(int host, long sequence, ReducerState reducer, int label, long sizeBytes) {
         long row = (long) reducer.index << REDUCER_SHIFT
                 | (long) label << LABEL_SHIFT
                 | Float.floatToRawIntBits((float) sizeBytes);
@@ -98,7 +100,7 @@ public final class TransferLoad {
             }
         }
         if (reducer.transfers == 0) {
-            reducer.shuffle.reducers.remove(ReducerState.idOf(reducer.partition, reducer.host));
+            listOf(reducer.shuffle, reducer.host).remove(ReducerState.idOf(reducer.partition, reducer.host));
             reducers.set(reducer.index, null);
             freeIndexes.add(reducer.index);
         }
@@ -177,10 +179,17 @@ public final class TransferLoad {
         return (row & STARTED) != 0;
     }
 
+    private static Long2ObjectMap<ReducerState> listOf(ShuffleState shuffle, int host) {
+        return host == Reports.UNBOUND ? shuffle.awaited : shuffle.reducers;
+    }
+
     private void charge(int host, ReducerState reducer, long row, int sign) {
         long bytes = sign * sizeOf(row);
-        transfers += sign;
         reducer.transfers += sign;
+        if (reducer.host == Reports.UNBOUND) {
+            return;
+        }
+        transfers += sign;
         reducer.remainingBytes += bytes;
         int source = layout.rackOf(host);
         int destination = layout.rackOf(reducer.host);

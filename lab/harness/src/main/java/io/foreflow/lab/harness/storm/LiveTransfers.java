@@ -3,6 +3,7 @@ package io.foreflow.lab.harness.storm;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.SequenceTable;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Transfers;
 import java.util.OptionalLong;
@@ -31,6 +32,7 @@ final class LiveTransfers {
 
     private static final long LABEL = 0xff;
     private static final long LIVE = 1 << 8;
+    private static final long ACKNOWLEDGED = 1 << 9;
     private static final long PLACED = 1 << 10;
     private static final long ONCE_PLACED = 1 << 11;
 
@@ -39,40 +41,50 @@ final class LiveTransfers {
     private final SequenceTable rows = new SequenceTable(3);
     private @Nullable Plan plan;
     private long nextSequence;
-    private long acknowledgedEnd;
-    /** Every live transfer below this is placed. */
-    private long placedEnd;
+    private int unacknowledged;
+    private int unplaced;
 
     LiveTransfers(Reports reports, Leaf leaf) {
         this.reports = reports;
         this.leaf = leaf;
     }
 
-    /** Numbers the batch's rows and returns the first number. Each row keeps a tag for its owner. */
-    long announce(Transfers batch, IntUnaryOperator tagOfRow, long nowNanos) {
+    /** Announces a map output's blocks, which have no destinations. Returns the first one's number. */
+    long announce(Transfers blocks) {
         long first = nextSequence;
-        for (int row = 0; row < batch.getSizeBytesCount(); row++) {
-            rows.add(
-                    nextSequence,
-                    (long) tagOfRow.applyAsInt(row) << 32 | (long) batch.getDestination(row) << 16 | LIVE);
-            tryPath(nextSequence++, nowNanos);
-        }
-        reports.announce(batch.toBuilder().setFirstSequence(first).build());
+        nextSequence += blocks.getSizeBytesCount();
+        reports.announce(blocks.toBuilder().setFirstSequence(first).build());
         return first;
+    }
+
+    /** Makes transfers of announced blocks. Each keeps a tag for its owner. */
+    void bind(Destinations destinations, IntUnaryOperator tagOfRow, long nowNanos) {
+        for (int row = 0; row < destinations.getSequenceCount(); row++) {
+            rows.add(
+                    destinations.getSequence(row),
+                    (long) tagOfRow.applyAsInt(row) << 32 | (long) destinations.getHost(row) << 16 | LIVE);
+            unacknowledged++;
+            unplaced++;
+            tryPath(destinations.getSequence(row), nowNanos);
+        }
+        reports.bind(destinations);
     }
 
     void end(Endings endings) {
         for (int i = 0; i < endings.getSequenceCount(); i++) {
-            rows.remove(endings.getSequence(i));
+            long state = rows.remove(endings.getSequence(i));
+            unacknowledged -= (state & (LIVE | ACKNOWLEDGED)) == LIVE ? 1 : 0;
+            unplaced -= (state & (LIVE | PLACED)) == LIVE ? 1 : 0;
         }
         reports.ended(endings);
     }
 
-    void acknowledgedBelow(long sequence, long nowNanos) {
-        for (; acknowledgedEnd < Math.min(sequence, nextSequence); acknowledgedEnd++) {
-            if (state(acknowledgedEnd) != 0) {
-                rows.set(acknowledgedEnd, ACKNOWLEDGED_NANOS, nowNanos);
-            }
+    /** Its block and its destination are both durable. */
+    void acknowledged(long sequence, long nowNanos) {
+        if ((state(sequence) & (LIVE | ACKNOWLEDGED)) == LIVE) {
+            rows.set(sequence, STATE, state(sequence) | ACKNOWLEDGED);
+            rows.set(sequence, ACKNOWLEDGED_NANOS, nowNanos);
+            unacknowledged--;
         }
     }
 
@@ -85,34 +97,29 @@ final class LiveTransfers {
 
     /** Paths that were known before their rules count from now. */
     void rulesInstalled(long nowNanos) {
-        for (long sequence = placedEnd; sequence < nextSequence; sequence++) {
-            if ((state(sequence) & (LIVE | PLACED)) == LIVE) {
-                tryPath(sequence, nowNanos);
-            }
+        if (unplaced > 0 && plan != null) {
+            rows.forEach(sequence -> {
+                if (!isPlaced(sequence)) {
+                    tryPath(sequence, nowNanos);
+                }
+            });
         }
     }
 
     void lapsed() {
         plan = null;
-        rows.forEach(sequence -> {
-            rows.set(sequence, STATE, state(sequence) & ~PLACED);
-            placedEnd = Math.min(placedEnd, sequence);
-        });
-    }
-
-    long nextSequence() {
-        return nextSequence;
-    }
-
-    boolean arePlacedBelow(long sequence) {
-        while (placedEnd < sequence && (state(placedEnd) & (LIVE | PLACED)) != LIVE) {
-            placedEnd++;
+        if (unplaced < rows.size()) {
+            rows.forEach(sequence -> rows.set(sequence, STATE, state(sequence) & ~PLACED));
+            unplaced = rows.size();
         }
-        return placedEnd >= sequence;
     }
 
-    boolean areAnsweredBelow(long sequence) {
-        return acknowledgedEnd >= sequence && arePlacedBelow(sequence);
+    boolean areAllPlaced() {
+        return unplaced == 0;
+    }
+
+    boolean areAllAnswered() {
+        return unplaced == 0 && unacknowledged == 0;
     }
 
     boolean isPlaced(long sequence) {
@@ -127,7 +134,7 @@ final class LiveTransfers {
     }
 
     OptionalLong acknowledgedNanos(long sequence) {
-        return sequence >= acknowledgedEnd
+        return (state(sequence) & ACKNOWLEDGED) == 0
                 ? OptionalLong.empty()
                 : OptionalLong.of(rows.get(sequence, ACKNOWLEDGED_NANOS));
     }
@@ -153,6 +160,7 @@ final class LiveTransfers {
             rows.set(sequence, PLACED_NANOS, nowNanos);
         }
         rows.set(sequence, STATE, (state(sequence) & ~LABEL) | label | PLACED | ONCE_PLACED);
+        unplaced--;
     }
 
     private long state(long sequence) {

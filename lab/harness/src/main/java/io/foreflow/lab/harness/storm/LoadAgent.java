@@ -4,6 +4,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Labels;
 import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.AgentReceiver;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Demand;
@@ -19,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Plays one host's part in the storms and the night, through the agent's own client. Its event loop owns it. */
-final class LoadAgent implements Guidance {
+final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements {
     /** How long before a storm its sizes are known, when they come first. The driver leaves at least this much time. */
     static final long SIZES_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -27,7 +28,6 @@ final class LoadAgent implements Guidance {
     static final long COMPLETION_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private static final int COMPLETION_STEPS = 8;
-    private static final long NO_LEASE = -1;
 
     /** An event loop spins while a deadline is near, and a finer grid would keep every loop spinning. */
     private static final long COMPLETION_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -44,8 +44,8 @@ final class LoadAgent implements Guidance {
 
     /** The last of this session. */
     private @Nullable StandingPlan plan;
-    /** The transfers below this were announced before the present lease. */
-    private long resumedSequence = NO_LEASE;
+
+    private boolean leased;
 
     LoadAgent(int host, Topology topology, AgentClient client, LiveTransfers.Leaf leaf) {
         this.host = host;
@@ -55,7 +55,16 @@ final class LoadAgent implements Guidance {
     }
 
     void start() {
-        client.start(this, sequence -> transfers.acknowledgedBelow(sequence, System.nanoTime()));
+        client.start(this, this);
+    }
+
+    /** A block is no transfer until it is bound. */
+    @Override
+    public void below(long endSequence) {}
+
+    @Override
+    public void bound(long sequence) {
+        transfers.acknowledged(sequence, System.nanoTime());
     }
 
     void join(NightPlayer player) {
@@ -124,7 +133,7 @@ final class LoadAgent implements Guidance {
 
     @Override
     public void restored(long nowNanos) {
-        resumedSequence = transfers.nextSequence();
+        leased = true;
         if (plan != null) {
             follow(plan, true, nowNanos);
         }
@@ -134,10 +143,13 @@ final class LoadAgent implements Guidance {
     public void advised(Advice advice, long nowNanos) {
         if (advice.hasPlan()) {
             StandingPlan next = advice.getPlan();
-            if (resumedSequence != NO_LEASE) {
+            if (leased) {
                 follow(next, plan == null || !haveSamePaths(plan, next), nowNanos);
             }
             plan = next;
+        }
+        for (int i = 0; i < advice.getReducersCount() && !live.isEmpty(); i++) {
+            live.getLast().heard(advice.getReducers(i));
         }
         if (night != null) {
             night.advised(advice, nowNanos);
@@ -154,7 +166,7 @@ final class LoadAgent implements Guidance {
     public void lapsed(long nowNanos) {
         transfers.lapsed();
         outages.lapsed(nowNanos);
-        resumedSequence = NO_LEASE;
+        leased = false;
         if (night != null) {
             night.lapsed();
         }
@@ -165,12 +177,8 @@ final class LoadAgent implements Guidance {
         notePlacement(nowNanos);
     }
 
-    /** Later transfers do not count, or a host that never stops announcing might never have recovered. */
     private void notePlacement(long nowNanos) {
-        if (outages.isOngoing()
-                && resumedSequence != NO_LEASE
-                && plan != null
-                && transfers.arePlacedBelow(resumedSequence)) {
+        if (outages.isOngoing() && leased && plan != null && transfers.areAllPlaced()) {
             outages.recovered(nowNanos);
         }
     }

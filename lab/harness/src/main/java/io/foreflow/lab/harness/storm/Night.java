@@ -46,9 +46,8 @@ final class Night {
      *
      * @param dueNanos from the night's start
      * @param runNanos for how long it goes on fetching
-     * @param blockBytes its median block, if its shuffle's are large
      */
-    record Start(long dueNanos, int shuffle, int partition, int host, long runNanos, double blockBytes) {}
+    record Start(long dueNanos, int shuffle, int partition, int host, long runNanos) {}
 
     private record Launch(long dueNanos, int shuffle) {}
 
@@ -94,6 +93,11 @@ final class Night {
     /** Every shuffle has a holder, however few the hosts. */
     boolean holds(int host, int shuffle) {
         return shuffle % hosts == host || randomFor(host, shuffle).nextDouble() < holdersShare[shuffle];
+    }
+
+    /** The median block of a partition, if its shuffle's are large. */
+    double blockBytes(int shuffle, int partition) {
+        return BLOCK_MEDIAN_BYTES * Math.exp(randomFor(~partition, shuffle).nextGaussian());
     }
 
     /** For what one host decides alone. */
@@ -161,8 +165,7 @@ final class Night {
                     launch.shuffle(),
                     numbers.size() - 1,
                     (hottestHost + (int) (Math.pow(random.nextDouble(), HOST_SKEW) * hosts)) % hosts,
-                    (long) (RUN_MEDIAN_NANOS * Math.exp(RUN_SIGMA * random.nextGaussian())),
-                    BLOCK_MEDIAN_BYTES * Math.exp(random.nextGaussian())));
+                    (long) (RUN_MEDIAN_NANOS * Math.exp(RUN_SIGMA * random.nextGaussian()))));
         }
         drawnNanos += SECOND_NANOS;
     }

@@ -4,11 +4,14 @@ import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.lab.harness.storm.NightScore.Milestone;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import java.util.ArrayDeque;
@@ -20,7 +23,7 @@ import java.util.stream.IntStream;
 
 /**
  * Plays one host's part in a night, knowing of the controller only what an agent's scheduler does. It tells of reducers that
- * start here, and acts on other hosts' reducers only once it has heard of them. Large blocks are then announced, and placed by
+ * start here, and acts on other hosts' reducers only once it has heard of them. Large blocks, which it has announced before, are then placed by
  * the plan's paths. Small blocks keep to hashed routing, and are paced by the standing plan's row for their shuffle.
  */
 final class NightHost {
@@ -31,12 +34,27 @@ final class NightHost {
     private static final double BLOCK_SIGMA = 0.5;
     private static final long SEQUENCE_MASK = 0xffff_ffffL;
 
+    /** A night's shuffles never end, so a holder writes each in map outputs of up to this many partitions. The first are smaller. */
+    private static final int OUTPUT_MAX_BLOCKS = 256;
+
+    private static final int OUTPUT_MIN_BLOCKS = 8;
+
     private final Night night;
     private final NightScore score;
     private final Reports reports;
     private final LiveTransfers transfers;
     private final SplittableRandom random;
     private final SoftState softState;
+
+    /** It writes an output when this part of the one before is left, so that holders do not all write at once. */
+    private final double lead;
+
+    /** By shuffle. */
+    private final int[] writtenPartitions = new int[Night.SHUFFLES];
+
+    /** The sequence numbers of the blocks whose reducers have not been heard of, by {@link #blockOf}. */
+    private final Long2LongMap unbound = new Long2LongOpenHashMap();
+
     private final BitSet held = new BitSet();
     /** The held shuffles that the plan of the present lease has a row for. */
     private final BitSet planned = new BitSet();
@@ -58,6 +76,7 @@ final class NightHost {
                 .forEach(held::set);
         held.stream().forEach(score::addHolder);
         this.softState = new SoftState(night, held.stream().toArray(), reports, random.split());
+        this.lead = random.nextDouble();
     }
 
     /** Tells all its soft state, at the start and under each new lease. */
@@ -81,6 +100,7 @@ final class NightHost {
     void advised(Advice advice, long nowNanos) {
 
         IntArrayList large = new IntArrayList();
+        Destinations.Builder destinations = Destinations.newBuilder();
         for (int i = 0; i < advice.getReducersCount(); i++) {
             int reducer = night.numberOf(advice.getReducers(i), score.nightNanos(nowNanos));
             if (reducer == Night.NONE || heard.get(reducer) || !held.get(shuffleOf(reducer))) {
@@ -90,12 +110,16 @@ final class NightHost {
             score.reached(Milestone.HEARD, reducer, nowNanos);
             if (Night.hasLargeBlocks(shuffleOf(reducer))) {
                 large.add(reducer);
+                destinations
+                        .addSequence(takeBlock(night.start(reducer)))
+                        .addHost(advice.getReducers(i).getHost())
+                        .addLoggedAt(advice.getReducers(i).getLoggedAt());
             } else if (!paceByPlan(reducer, nowNanos)) {
                 awaitingPlan.add(reducer);
             }
         }
         if (!large.isEmpty()) {
-            announce(large, nowNanos);
+            transfers.bind(destinations.build(), large::getInt, nowNanos);
         }
     }
 
@@ -126,7 +150,7 @@ final class NightHost {
 
     /** Whether all that it has heard of is placed and acknowledged. */
     boolean isAnswered() {
-        return awaitingPlan.isEmpty() && transfers.areAnsweredBelow(transfers.nextSequence());
+        return awaitingPlan.isEmpty() && transfers.areAllAnswered();
     }
 
     /** Scores the transfers that are still live, and leaves nothing of the night with the controller. */
@@ -135,6 +159,7 @@ final class NightHost {
         while (!endings.isEmpty()) {
             retire(endings.dequeueLong() & SEQUENCE_MASK, ended);
         }
+        unbound.values().longStream().sorted().forEach(ended::addSequence);
         transfers.end(ended.build());
         softState.withdraw();
     }
@@ -160,25 +185,43 @@ final class NightHost {
         return paced;
     }
 
-    private void announce(IntArrayList reducers, long nowNanos) {
-        Transfers.Builder batch = Transfers.newBuilder();
-        long sequence = transfers.nextSequence();
-        for (int row = 0; row < reducers.size(); row++) {
-            Night.Start start = night.start(reducers.getInt(row));
-            long key = night.shuffle(start.shuffle()).key();
-            if (!batch.getShufflesList().contains(key)) {
-                batch.addShuffles(key);
-            }
-            batch.addShuffle(batch.getShufflesList().indexOf(key))
-                    .addPartition(start.partition())
-                    .addDestination(start.host())
-                    .addDisk(random.nextInt(Storm.DISKS))
-                    .addSizeBytes(BLOCK_MIN_BYTES
-                            + (long) (start.blockBytes() * Math.exp(BLOCK_SIGMA * random.nextGaussian())));
-            long endMillis = TimeUnit.NANOSECONDS.toMillis(start.dueNanos() + random.nextLong(start.runNanos()));
-            endings.enqueue(endMillis << 32 | (sequence + row));
+    private long takeBlock(Night.Start start) {
+        while (start.partition() >= writtenPartitions[start.shuffle()] - lead * blocksOfNextOutput(start.partition())) {
+            writeOutput(start.shuffle());
         }
-        transfers.announce(batch.build(), reducers::getInt, nowNanos);
+        long sequence = unbound.remove(blockOf(start.shuffle(), start.partition()));
+        long endMillis = TimeUnit.NANOSECONDS.toMillis(start.dueNanos() + random.nextLong(start.runNanos()));
+        endings.enqueue(endMillis << 32 | sequence);
+        return sequence;
+    }
+
+    private void writeOutput(int shuffle) {
+        int first = writtenPartitions[shuffle];
+        int count = blocksOfNextOutput(first);
+        int disk = random.nextInt(Storm.DISKS);
+        Transfers.Builder blocks =
+                Transfers.newBuilder().addShuffles(night.shuffle(shuffle).key());
+        for (int row = 0; row < count; row++) {
+            double bytes = night.blockBytes(shuffle, first + row) * Math.exp(BLOCK_SIGMA * random.nextGaussian());
+            blocks.addShuffle(0)
+                    .addPartition(first + row)
+                    .addDestination(Reports.UNBOUND)
+                    .addDisk(disk)
+                    .addSizeBytes(BLOCK_MIN_BYTES + (long) bytes);
+        }
+        long sequence = transfers.announce(blocks.build());
+        for (int row = 0; row < count; row++) {
+            unbound.put(blockOf(shuffle, first + row), sequence + row);
+        }
+        writtenPartitions[shuffle] += count;
+    }
+
+    private static int blocksOfNextOutput(int partitions) {
+        return Math.max(OUTPUT_MIN_BLOCKS, Math.min(OUTPUT_MAX_BLOCKS, partitions));
+    }
+
+    private static long blockOf(int shuffle, int partition) {
+        return (long) shuffle << 32 | partition;
     }
 
     private void retire(long sequence, Endings.Builder ended) {

@@ -1,8 +1,10 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.common.plan.Reports;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Transfers;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -23,8 +25,8 @@ final class Storm {
     private static final double HOTTEST_BLOCK_BYTES = 100e6;
     private static final long BLOCK_MIN_BYTES = 2_000_000;
 
-    /** One map's output, and the transfers from it. */
-    record Output(long offsetNanos, Shuffle shuffle, Transfers transfers) {}
+    /** One map's output: its blocks, and the host of each partition's reducer. */
+    record Output(long offsetNanos, Shuffle shuffle, Transfers transfers, IntList reducerHosts) {}
 
     private record Exchange(Shuffle shuffle, int[] reducerHosts) {}
 
@@ -66,7 +68,11 @@ final class Storm {
             long map = host + (long) i * hosts;
             int blocks = (int) ((map + 1) * spec.fetches() / maps - map * spec.fetches() / maps);
             Exchange exchange = exchanges.get(popularity.draw(random));
-            outputs.add(new Output(offsetsNanos[i], exchange.shuffle(), blocks(exchange, blocks, random)));
+            outputs.add(new Output(
+                    offsetsNanos[i],
+                    exchange.shuffle(),
+                    blocks(exchange, blocks, random),
+                    IntList.of(exchange.reducerHosts())));
         }
         return outputs;
     }
@@ -94,7 +100,7 @@ final class Storm {
             double bytes = HOTTEST_BLOCK_BYTES * Math.pow(partition + 1, -PARTITION_SKEW);
             batch.addShuffle(0)
                     .addPartition(partition)
-                    .addDestination(exchange.reducerHosts()[partition])
+                    .addDestination(Reports.UNBOUND)
                     .addDisk(disk)
                     .addSizeBytes(BLOCK_MIN_BYTES + (long) (bytes * Math.exp(random.nextGaussian())));
         }

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 @Command(name = "storm", description = "Time storms against three controller processes.", sortOptions = false)
 public final class StormCommand implements Callable<Integer> {
     /** What a controller takes by default. */
-    private static final int LIVE_MAX = 16_000_000;
+    private static final int LIVE_MAX = 64_000_000;
 
     private static final int REDUCERS_PER_SECOND_MAX = 100_000;
 

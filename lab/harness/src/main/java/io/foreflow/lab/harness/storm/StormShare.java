@@ -1,7 +1,11 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.wire.Demand;
+import io.foreflow.wire.Destinations;
+import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Transfers;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -22,7 +26,12 @@ final class StormShare {
 
     private final long[] dueNanos;
     private final long[] announcedNanos;
+
+    /** By shuffle and partition: where the log has the reducer, once its news has come. */
+    private final Long2ObjectMap<long[]> loggedAt = new Long2ObjectOpenHashMap<>();
+
     private int announced;
+    private int answered;
 
     StormShare(List<Storm.Output> outputs, LiveTransfers transfers) {
         this.transfers = transfers;
@@ -35,6 +44,8 @@ final class StormShare {
         this.dueNanos = new long[size];
         this.announcedNanos = new long[size];
         this.demands = demandsOf(outputs);
+        outputs.forEach(output -> loggedAt.put(
+                output.shuffle().key(), new long[output.reducerHosts().size()]));
     }
 
     static List<Demand> demandsOf(List<Storm.Output> outputs) {
@@ -55,14 +66,28 @@ final class StormShare {
         return demands;
     }
 
+    void heard(Reducer reducer) {
+        long[] byPartition = loggedAt.get(reducer.getShuffle());
+        if (byPartition != null) {
+            byPartition[reducer.getFirstPartition()] = reducer.getLoggedAt();
+        }
+    }
+
     /** Takes the outputs in their order. */
     void announce(Storm.Output output, long wasDueNanos, long nowNanos) {
-        long sequence = transfers.announce(output.transfers(), row -> 0, nowNanos);
+        long sequence = transfers.announce(output.transfers());
+        long[] logged = loggedAt.get(output.shuffle().key());
+        Destinations.Builder destinations = Destinations.newBuilder();
         for (int row = 0; row < output.transfers().getSizeBytesCount(); row++, announced++) {
             sequences[announced] = sequence + row;
             dueNanos[announced] = wasDueNanos;
             announcedNanos[announced] = nowNanos;
+            destinations
+                    .addSequence(sequence + row)
+                    .addHost(output.reducerHosts().getInt(row))
+                    .addLoggedAt(logged[row]);
         }
+        transfers.bind(destinations.build(), row -> 0, nowNanos);
     }
 
     int announced() {
@@ -74,7 +99,11 @@ final class StormShare {
     }
 
     boolean isAnswered() {
-        return announced == size && (size == 0 || transfers.areAnsweredBelow(sequences[size - 1] + 1));
+        while (answered < announced
+                && transfers.acknowledgedNanos(sequences[answered]).isPresent()) {
+            answered++;
+        }
+        return answered == size && transfers.areAllPlaced();
     }
 
     /** A fetch that still lacks either answer counts with the time that it has waited so far. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.lab.harness.storm.NightScore.Milestone;
 import io.foreflow.wire.Advice;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
@@ -30,7 +31,7 @@ class NightHostTest {
     private boolean leafHasRules = true;
 
     private final class Host implements Reports {
-        final List<Transfers> announced = new ArrayList<>();
+        final List<Destinations> bound = new ArrayList<>();
         final List<Long> ended = new ArrayList<>();
         final List<Reducer> told = new ArrayList<>();
         final LiveTransfers transfers =
@@ -42,8 +43,11 @@ class NightHostTest {
         }
 
         @Override
-        public void announce(Transfers batch) {
-            announced.add(batch);
+        public void announce(Transfers batch) {}
+
+        @Override
+        public void bind(Destinations destinations) {
+            bound.add(destinations);
         }
 
         @Override
@@ -71,7 +75,7 @@ class NightHostTest {
 
         void isAnswered(int plannedMillis, int acknowledgedMillis) {
             transfers.follow((destination, sequence) -> ROUTED, after(large, plannedMillis));
-            transfers.acknowledgedBelow(1, after(large, acknowledgedMillis));
+            transfers.acknowledged(0, after(large, acknowledgedMillis));
         }
     }
 
@@ -90,7 +94,7 @@ class NightHostTest {
 
         assertThat(millisTo(Milestone.HEARD, small)).isEqualTo(30);
         assertThat(millisTo(Milestone.PLACED, small)).isEqualTo(70);
-        assertThat(quick.announced).isEmpty();
+        assertThat(quick.bound).isEmpty();
     }
 
     @Test
@@ -104,10 +108,10 @@ class NightHostTest {
     }
 
     @Test
-    void largeBlocksAreAnnouncedOnNewsAndTheirTwoAnswersAreTimedApart() {
+    void largeBlocksAreBoundOnNewsAndTheirTwoAnswersAreTimedApart() {
         quick.hears(large, 5);
         quick.isAnswered(10, 400);
-        assertThat(slow.announced).isEmpty();
+        assertThat(slow.bound).isEmpty();
         slow.hears(large, 300);
         slow.isAnswered(310, 320);
 

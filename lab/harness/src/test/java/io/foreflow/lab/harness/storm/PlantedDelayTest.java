@@ -51,7 +51,7 @@ class PlantedDelayTest {
     }
 
     @Test
-    void aSlowNetworkShowsOnceForNewsAndTwiceForAnAnswer() {
+    void aSlowNetworkShowsInNewsAndInAcknowledgements() {
         LoadGroup group = begin(delayed(controller.address(), 15));
 
         NightReport report = finish(group, true);
@@ -59,7 +59,7 @@ class PlantedDelayTest {
         assertThat(report.reducersTimed()).isEqualTo(400);
         assertThat(report.violations()).isEmpty();
         assertThat(report.placedMs().p50()).isGreaterThanOrEqualTo(30);
-        assertThat(report.acknowledgedMs().p50()).isGreaterThanOrEqualTo(60);
+        assertThat(report.acknowledgedMs().p50()).isGreaterThanOrEqualTo(30);
     }
 
     @Test

@@ -9,7 +9,9 @@ import io.foreflow.lab.emulator.switches.RuleTable;
 import io.foreflow.protocol.BatchWriter;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +36,7 @@ class TallyTest {
     @Test
     void latencyRunsFromWhenItWasDueToTheLaterAnswer() {
         transfers.follow(labels(1, 1), 12 * MS);
-        transfers.acknowledgedBelow(3, 15 * MS);
+        LongStream.range(0, 3).forEach(sequence -> transfers.acknowledged(sequence, 15 * MS));
         transfers.follow(labels(1, 1, 1), 40 * MS);
 
         Latency latency = outcome().delays().latencyTo(Delays.Stage.ANSWERED);
@@ -45,7 +47,7 @@ class TallyTest {
     @Test
     void aPathWithoutARuleAndAMissingAnswerAreNotCounted() {
         transfers.follow(labels(1, 2), 12 * MS);
-        transfers.acknowledgedBelow(2, 15 * MS);
+        LongStream.range(0, 2).forEach(sequence -> transfers.acknowledged(sequence, 15 * MS));
 
         assertThat(outcome().assigned()).isEqualTo(1);
         assertThat(outcome().acknowledged()).isEqualTo(2);
@@ -101,8 +103,8 @@ class TallyTest {
     private static Storm.Output threeTransfers() {
         BatchWriter batch = new BatchWriter();
         for (int row = 0; row < 3; row++) {
-            batch.add(row, 1, row, 3, 0, 1000);
+            batch.add(row, 1, row, Reports.UNBOUND, 0, 1000);
         }
-        return new Storm.Output(0, Shuffle.of("a", 0), batch.finish().get(0));
+        return new Storm.Output(0, Shuffle.of("a", 0), batch.finish().get(0), IntList.of(3, 3, 3));
     }
 }

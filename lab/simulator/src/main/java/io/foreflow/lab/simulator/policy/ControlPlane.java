@@ -10,8 +10,10 @@ import io.foreflow.lab.simulator.fetch.Racks;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Counters;
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
+import io.foreflow.wire.Reducer;
 import io.foreflow.wire.Rules;
 import io.foreflow.wire.Transfers;
 import java.util.ArrayList;
@@ -47,6 +49,9 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
     private @Nullable Advice plan;
 
     private boolean planning;
+
+    /** It stands for the position of every reducer that this leader logs. */
+    private long term = 1;
     /** As the hub knows it. */
     private boolean inOffice;
 
@@ -104,6 +109,7 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
             planning = nowInOffice;
             planner = planning ? planner : planners.get();
             plan = planning ? plan : null;
+            term += planning ? 0 : 1;
         });
     }
 
@@ -186,6 +192,9 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
         private LiveTransfers live = new LiveTransfers();
         private long liveCount;
 
+        /** The term of this session, once news has shown it. */
+        private long heardTerm;
+
         Agent(int host, SimulatedSession session) {
             this.host = host;
             this.session = session;
@@ -193,10 +202,15 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
 
         /** In the controller's zone. */
         void advise(Advice advice) {
-            session.toNode(() -> gates.get(host).advised(advice));
+            long ledTerm = term;
+            session.toNode(() -> {
+                heardTerm = ledTerm;
+                gates.get(host).advised(advice);
+            });
         }
 
         void resume() {
+            heardTerm = 0;
             live.batches().forEach(this::send);
             gates.get(host).resumed();
         }
@@ -211,6 +225,16 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
         }
 
         @Override
+        public void bind(Destinations destinations) {
+            if (mayLoseLeases) {
+                live.bind(destinations);
+            }
+            if (heardTerm == 0 || destinations.getLoggedAtList().stream().anyMatch(loggedAt -> loggedAt != heardTerm)) {
+                session.toController(() -> planner.bound(host, destinations, clock.nowNanos()));
+            }
+        }
+
+        @Override
         public void ended(Endings endings) {
             liveCount -= endings.getSequenceCount();
             if (mayLoseLeases) {
@@ -222,7 +246,9 @@ final class ControlPlane implements CentralPolicy, Planner.Output {
         @Override
         public void observed(Observation observation) {
             session.toController(() -> {
-                news.mergeFrom(planner.news(observation));
+                for (Reducer reducer : planner.news(observation).getReducersList()) {
+                    news.addReducers(reducer.toBuilder().setLoggedAt(term));
+                }
                 planner.observed(host, observation, clock.nowNanos());
             });
         }

@@ -1,9 +1,11 @@
 package io.foreflow.lab.simulator.policy;
 
+import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Transfers;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** What the replicated log would hold of one agent: its announced batches, with holes where transfers have ended. */
@@ -30,6 +32,15 @@ final class LiveTransfers {
 
     void add(Transfers transfers) {
         batches.put(transfers.getFirstSequence(), new Batch(transfers));
+    }
+
+    void bind(Destinations destinations) {
+        for (int i = 0; i < destinations.getSequenceCount(); i++) {
+            long sequence = destinations.getSequence(i);
+            Transfers.Builder rows =
+                    Objects.requireNonNull(batches.floorEntry(sequence)).getValue().rows;
+            rows.setDestination((int) (sequence - rows.getFirstSequence()), destinations.getHost(i));
+        }
     }
 
     void end(Endings endings) {

@@ -1,0 +1,63 @@
+package io.foreflow.controller.planner.paths;
+
+import io.foreflow.common.plan.Reports;
+import io.foreflow.controller.planner.demand.ReducerState;
+import io.foreflow.controller.planner.demand.ShuffleState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
+
+/** Matches the blocks that holders announce with the reducers that start, whichever comes first, and places the transfers. */
+public final class Matching {
+    /** A waiting block's name is its sequence number above its host. */
+    private static final int HOST_BITS = Character.SIZE;
+
+    private final FlatTopology layout;
+    private final TransferLoad ledger;
+    private final Paths paths;
+
+    Matching(FlatTopology layout, TransferLoad ledger, Paths paths) {
+        this.layout = layout;
+        this.ledger = ledger;
+        this.paths = paths;
+    }
+
+    /** For a transfer that is not live. Its destination may be {@link Reports#UNBOUND}. */
+    public void add(
+            int host, long sequence, ShuffleState shuffle, int partition, int stated, long sizeBytes, long nowNanos) {
+        int destination = stated == Reports.UNBOUND ? shuffle.readers.getOrDefault(partition, stated) : stated;
+        boolean waits = destination == Reports.UNBOUND;
+        ReducerState reducer =
+                waits || layout.isHost(destination) ? ledger.reducer(shuffle, partition, destination, nowNanos) : null;
+        if (reducer == null) {
+            return;
+        }
+        ledger.add(host, sequence, reducer, paths.labelOf(host, sequence, destination), sizeBytes);
+        if (waits) {
+            reducer.blocks = Objects.requireNonNullElseGet(reducer.blocks, LongArrayList::new);
+            reducer.blocks.add(sequence << HOST_BITS | host);
+        }
+    }
+
+    public void readBy(ShuffleState shuffle, int partition, int destination, long nowNanos) {
+        shuffle.readers.putIfAbsent(partition, destination);
+        ReducerState standIn = shuffle.awaited.get(ReducerState.idOf(partition, Reports.UNBOUND));
+        if (standIn == null) {
+            return;
+        }
+        Objects.requireNonNull(standIn.blocks).forEach((long name) -> {
+            long row = ledger.row((char) name, name >>> HOST_BITS);
+            if (row != 0 && ledger.reducerOf(row) == standIn) {
+                bind((char) name, name >>> HOST_BITS, destination, nowNanos);
+            }
+        });
+    }
+
+    public void bind(int host, long sequence, int destination, long nowNanos) {
+        long row = ledger.row(host, sequence);
+        ReducerState old = row == 0 ? null : ledger.reducerOf(row);
+        if (old != null && old.host != destination) {
+            ledger.end(host, sequence, false, nowNanos);
+            add(host, sequence, old.shuffle, old.partition, destination, TransferLoad.sizeOf(row), nowNanos);
+        }
+    }
+}

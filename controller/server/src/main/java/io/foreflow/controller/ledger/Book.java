@@ -1,0 +1,35 @@
+package io.foreflow.controller.ledger;
+
+import io.foreflow.protocol.Packing;
+import io.foreflow.protocol.TransferTable;
+import io.foreflow.wire.StoredBook;
+import java.util.Map;
+
+/** What one host's current incarnation has announced. */
+public record Book(long incarnation, TransferTable transfers) {
+    Book copy() {
+        return new Book(incarnation, transfers.copy());
+    }
+
+    /** As histories have it. */
+    Map<String, Object> describe(int host) {
+        return Map.of(
+                "host",
+                host,
+                "incarnation",
+                incarnation,
+                "sequences",
+                transfers.runsBelow(Long.MAX_VALUE).pairs());
+    }
+
+    public StoredBook toStored(int host) {
+        StoredBook.Builder stored = StoredBook.newBuilder()
+                .setHost(host)
+                .setIncarnation(incarnation)
+                .setNextSequence(transfers.nextSequence());
+        transfers
+                .all()
+                .forEach(batch -> stored.addTransfers(Packing.packExactly(batch).toByteString()));
+        return stored.build();
+    }
+}

@@ -1,0 +1,93 @@
+package io.foreflow.controller.ledger;
+
+import com.google.protobuf.CodedInputStream;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.StoredReducers;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * Which host reads each partition. With the blocks in the {@link Books}, a reducer stands for all of its transfers. Two attempts
+ * at one task are both kept, so no later reducer takes an acknowledged transfer away.
+ */
+public final class LoggedReducers {
+    /** About 70 MB. Further reducers are not logged, and their holders state each destination. */
+    private static final int SIZE_MAX = 4_000_000;
+
+    private record Batch(StoredReducers reducers, long dueEntry) {}
+
+    /** The first is due first. */
+    private final Deque<Batch> batches = new ArrayDeque<>();
+
+    private final LongPredicate hasTransfers;
+    private final AtomicInteger size = new AtomicInteger();
+    private long entries;
+
+    /** @param hasTransfers whether a shuffle has any in the ledger */
+    public LoggedReducers(LongPredicate hasTransfers) {
+        this.hasTransfers = hasTransfers;
+    }
+
+    /** Those whose shuffles pass a test. */
+    public static StoredReducers select(StoredReducers reducers, LongPredicate shuffles) {
+        StoredReducers.Builder selected = StoredReducers.newBuilder();
+        for (int i = 0; i < reducers.getShuffleCount(); i++) {
+            if (shuffles.test(reducers.getShuffle(i))) {
+                selected.addShuffle(reducers.getShuffle(i))
+                        .addPartition(reducers.getPartition(i))
+                        .addHost(reducers.getHost(i));
+            }
+        }
+        return selected.build();
+    }
+
+    /** Safe from any thread. */
+    public boolean hasRoom() {
+        return size.get() < SIZE_MAX;
+    }
+
+    public void apply(StoredReducers reducers) {
+        keep(reducers, Protocol.REDUCER_KEPT_ENTRIES);
+    }
+
+    /** Call after each entry that has a position. */
+    public void age() {
+        entries++;
+        while (!batches.isEmpty() && batches.getFirst().dueEntry() <= entries) {
+            StoredReducers due = batches.removeFirst().reducers();
+            size.addAndGet(-due.getShuffleCount());
+            apply(select(due, hasTransfers));
+        }
+    }
+
+    /** The batches as they are now, oldest first. Each is made only when it is read, on any thread. */
+    public List<Supplier<StoredReducers>> snapshot() {
+        long now = entries;
+        return batches.stream()
+                .<Supplier<StoredReducers>>map(batch -> () -> batch.reducers().toBuilder()
+                        .setEntriesLeft(batch.dueEntry() - now)
+                        .build())
+                .toList();
+    }
+
+    public void restore(CodedInputStream in, int count) throws IOException {
+        batches.clear();
+        size.set(0);
+        for (int i = 0; i < count; i++) {
+            StoredReducers stored = StoredReducers.parseFrom(in.readByteArray());
+            keep(stored, stored.getEntriesLeft());
+        }
+    }
+
+    private void keep(StoredReducers reducers, long forEntries) {
+        if (reducers.getShuffleCount() > 0) {
+            batches.addLast(new Batch(reducers, entries + forEntries));
+            size.addAndGet(reducers.getShuffleCount());
+        }
+    }
+}
