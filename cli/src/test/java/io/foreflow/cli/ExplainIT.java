@@ -10,11 +10,9 @@ import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
 import io.foreflow.controller.watch.Measured;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code explain} says of real Spark applications, against Spark's own metrics of them. */
 @Tag("long")
@@ -26,7 +24,7 @@ class ExplainIT {
     private static final double UNSEEN_SECONDS = 3;
 
     @Test
-    void agreesWithSparksFetchWaitTime(@TempDir Path events) throws IOException {
+    void agreesWithSparksFetchWaitTime() throws IOException {
         try (InstalledCluster cluster = new InstalledCluster()) {
             Ended bypassing = cluster.run(1, BYTES, "spark.shuffle.service.enabled=false");
             assertThat(bypassing.remoteBytes()).isPositive();
@@ -47,17 +45,13 @@ class ExplainIT {
 
             cluster.setMode("active");
             cluster.setDiskRate(1, SLOW_BYTES_PER_SECOND);
-            Ended encrypted = cluster.run(
-                    1,
-                    BYTES,
-                    "spark.network.crypto.enabled=true",
-                    "spark.eventLog.enabled=true",
-                    "spark.eventLog.dir=" + events);
+            Ended encrypted = cluster.run(1, BYTES, "spark.network.crypto.enabled=true");
             assertThat(measured(cluster, encrypted, "0").traffic().managedBytes())
                     .isEqualTo(encrypted.remoteBytes());
             assertThat(explain(cluster, "encrypted", encrypted)).contains("Foreflow scheduled");
-            assertThat(cluster.explain(encrypted.id(), "--event-log=" + events)).contains("/0, written by stage 0 of ");
-            assertThat(cluster.foreflow("estimate", events)).contains("2 stage(s) read");
+            assertThat(cluster.explain(encrypted.id(), "--event-log=" + cluster.lastEventLog()))
+                    .contains("/0, written by stage 0 of ");
+            assertThat(cluster.foreflow("estimate", cluster.lastEventLog())).contains("2 stage(s) read");
 
             Ended slow = cluster.run(1, BYTES);
             Measured managed = measured(cluster, slow, "0");

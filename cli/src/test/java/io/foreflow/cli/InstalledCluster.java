@@ -189,6 +189,10 @@ final class InstalledCluster implements AutoCloseable {
         return foreflow(arguments.toArray());
     }
 
+    Path lastEventLog() throws IOException {
+        return sandbox.directory("application" + (applications - 1)).resolve("events");
+    }
+
     /** Runs one application: a chain of so many shuffles, each of so many bytes. */
     Ended run(int shuffles, long bytes, String... settings) throws IOException {
         Path directory = sandbox.directory("application" + applications++);
