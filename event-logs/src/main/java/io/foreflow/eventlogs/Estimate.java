@@ -11,6 +11,8 @@ import java.util.function.ToDoubleFunction;
 final class Estimate {
     /** From this size a block costs a hard disk under a sixth more than its bytes do. */
     private static final long LARGE_BLOCK_BYTES = 10_000_000;
+    /** A task that waits less than this for each block waits for a busy server, and not for seeks. */
+    private static final double SEEK_MIN_S = 0.002;
     /** Under this share of the tasks' time, a wait is not worth a new service. */
     private static final double NOTABLE_SHARE = 0.1;
     /** Time off the processor has many causes beside disks, so it takes more of that. */
@@ -28,26 +30,33 @@ final class Estimate {
             return stage.metric(Metric.REMOTE_BYTES) / Math.max(1, stage.metric(Metric.REMOTE_BLOCKS));
         }
 
-        double smallBlocksWaitS() {
-            return blockBytes() < LARGE_BLOCK_BYTES ? seconds(Metric.FETCH_WAIT_MILLIS) : 0;
+        /** Spark does not time reads of the task's own host's blocks. They count as others do, as far as idle time allows. */
+        double blocksWaitS() {
+            double remoteS = seconds(Metric.FETCH_WAIT_MILLIS);
+            double localS = remoteS
+                    * (double) stage.metric(Metric.LOCAL_BYTES)
+                    / (double) Math.max(1, stage.metric(Metric.REMOTE_BYTES));
+            return Math.max(remoteS, Math.min(remoteS + localS, offProcessorS()));
         }
 
-        /** Its tasks' time off the processor for which Spark gives no cause. */
-        double idleS() {
-            return Math.max(
-                    0,
-                    seconds(Metric.RUN_MILLIS)
-                            - stage.metric(Metric.PROCESSOR_NANOS) / 1e9
-                            - seconds(Metric.COLLECTION_MILLIS)
-                            - seconds(Metric.FETCH_WAIT_MILLIS));
+        double seeksWaitS() {
+            boolean isSlow =
+                    seconds(Metric.FETCH_WAIT_MILLIS) >= SEEK_MIN_S * (double) stage.metric(Metric.REMOTE_BLOCKS);
+            return isSlow && blockBytes() < LARGE_BLOCK_BYTES ? blocksWaitS() : 0;
         }
 
-        /** Spark times neither a read of a table nor one of a block on the task's own host. */
+        /** Nor does it time reads of tables, so all time off the processor may be theirs. */
         double untimedReadsS() {
-            return stage.metric(Metric.INPUT_BYTES) + stage.metric(Metric.LOCAL_BYTES)
-                            > stage.metric(Metric.REMOTE_BYTES)
-                    ? idleS()
+            return stage.metric(Metric.INPUT_BYTES) > stage.metric(Metric.REMOTE_BYTES)
+                            || (stage.metric(Metric.REMOTE_BYTES) == 0 && stage.metric(Metric.LOCAL_BYTES) > 0)
+                    ? Math.max(0, offProcessorS() - blocksWaitS())
                     : 0;
+        }
+
+        private double offProcessorS() {
+            return seconds(Metric.RUN_MILLIS)
+                    - stage.metric(Metric.PROCESSOR_NANOS) / 1e9
+                    - seconds(Metric.COLLECTION_MILLIS);
         }
     }
 
@@ -61,8 +70,8 @@ final class Estimate {
 
     /** The last one is the answer. */
     List<String> lines() {
-        double small = sum(Named::smallBlocksWaitS) / runS;
-        double large = sum(named -> named.seconds(Metric.FETCH_WAIT_MILLIS)) / runS - small;
+        double small = sum(Named::seeksWaitS) / runS;
+        double other = sum(Named::blocksWaitS) / runS - small;
         double untimed = sum(Named::untimedReadsS) / runS;
         List<String> lines = new ArrayList<>(List.of(
                 String.format(
@@ -72,42 +81,41 @@ final class Estimate {
                         size(sum(named -> named.stage.metric(Metric.INPUT_BYTES))),
                         size(sum(named -> named.stage.allReadBytes())),
                         runS),
-                percent(small) + " went on waiting for shuffle blocks of under " + size(LARGE_BLOCK_BYTES),
-                percent(large) + " on waiting for larger ones",
+                percent(small) + " went on waiting for small shuffle blocks that came slowly",
+                percent(other) + " on waiting for large ones, or for ones that came too quickly for a seek",
                 percent(untimed) + " was off the processor in stages that mostly read input or their own hosts' blocks",
                 ""));
         if (small >= NOTABLE_SHARE) {
             lines.add("These waited longest for small blocks:");
             stages.stream()
-                    .filter(named -> named.smallBlocksWaitS() > 0)
-                    .sorted(Comparator.comparingDouble(Named::smallBlocksWaitS).reversed())
+                    .filter(named -> named.seeksWaitS() > 0)
+                    .sorted(Comparator.comparingDouble(Named::seeksWaitS).reversed())
                     .limit(STAGES_NAMED)
                     .forEach(named -> lines.add(String.format(
                             Locale.ROOT,
                             "  %,.0f s for blocks of %s: %s, stage %d, %s",
-                            named.smallBlocksWaitS(),
+                            named.seeksWaitS(),
                             size((double) named.blockBytes()),
                             named.application,
                             named.stage.id,
                             named.stage.query())));
             lines.add("");
         }
-        lines.add(answer(small, large, untimed));
+        lines.add(answer(small, other, untimed));
         return lines;
     }
 
-    private static String answer(double small, double large, double untimed) {
+    private static String answer(double small, double other, double untimed) {
         if (small >= NOTABLE_SHARE) {
-            return "Worth a trial, if shuffles lie on hard disks or on volumes that are limited in operations. With no wait for small blocks,"
-                    + " tasks would be " + times(small) + ", and with no wait for any read at most "
-                    + times(small + large + untimed)
+            return "Worth a trial, if shuffles lie on hard disks or on volumes that are limited in operations. With no wait for those"
+                    + " small blocks, tasks would be " + times(small)
                     + ". Foreflow gains a part of that, and none if a busy server or network caused the waits.";
         } else if (untimed >= NOTABLE_IDLE_SHARE) {
             return "Perhaps. Tasks hardly waited for small blocks. If their time off the processor went on the cluster's own hard disks,"
                     + " they could be at most " + times(small + untimed)
                     + ". Object storage, Python and a lack of cores look the same, and gain nothing.";
-        } else if (large >= NOTABLE_SHARE) {
-            return "Probably not. Disks read such large blocks well, so only choosing paths around weak or busy uplinks could help.";
+        } else if (other >= NOTABLE_SHARE) {
+            return "Probably not. These waits are not for seeks, so only choosing paths around weak or busy uplinks could help.";
         }
         return "No. These tasks hardly wait for their reads.";
     }

@@ -23,12 +23,15 @@ class EstimateTest {
     private final List<String> events =
             new ArrayList<>(List.of("{\"Event\":\"SparkListenerApplicationStart\",\"App Name\":\"etl\"}"));
 
+    private long localBytes;
+
     @ParameterizedTest
     @CsvSource({
         "100000, 50, 50, 0, 'Worth a trial.* 2.0 times as fast'",
+        "10000, 50, 50, 0, Probably not",
         "100000, 2, 95, 0, 'No\\.'",
         "50000000, 50, 50, 0, Probably not",
-        "100000, 2, 48, 9, 'Perhaps.* at most 2.1 times'",
+        "100000, 2, 48, 9, 'Perhaps.* at most 2.0 times'",
         "100000, 2, 48, 0, 'No\\.'"
     })
     void answersByWhatTasksWaitedFor(
@@ -40,15 +43,23 @@ class EstimateTest {
     }
 
     @Test
+    void countsTheBlocksOfTheTasksOwnHostAsWaitsToo(@TempDir Path logs) throws IOException {
+        localBytes = GB;
+        stage("q", 100_000, 45, 10, 0);
+
+        assertThat(estimate(logs)).contains("90% went on waiting", "10.0 times as fast");
+    }
+
+    @Test
     void namesTheThreeWorstStagesByTheirQueries(@TempDir Path logs) throws IOException {
-        stage("mild", 100_000, 10, 10, 0);
-        stage("select *\n  from größe\u001b[2J", 20_000, 80, 10, 0);
+        stage("mild", 100_000, 30, 10, 0);
+        stage("select *\n  from größe\u001b[2J", 50_000, 80, 10, 0);
         stage("x".repeat(5000), 100_000, 60, 10, 0);
         stage("", 100_000, 40, 10, 0);
 
         assertThat(estimate(logs))
                 .containsSubsequence(
-                        "80 s for blocks of 20 kB: etl", "select * from größe", "xxx...", "collect at Job.scala:7")
+                        "80 s for blocks of 50 kB: etl", "select * from größe", "xxx...", "collect at Job.scala:7")
                 .doesNotContain("mild", "\u001b")
                 .hasSizeLessThan(1200);
     }
@@ -77,6 +88,8 @@ class EstimateTest {
                 GB,
                 "shuffle.read.remoteBlocksFetched",
                 GB / blockBytes,
+                "shuffle.read.localBytesRead",
+                localBytes,
                 "input.bytesRead",
                 inputBytes);
         Map<String, Object> info = Map.of(
