@@ -26,10 +26,13 @@ public record ApiServer(
         }
     }
 
+    public boolean serves(URLConnection connection) {
+        return connection.getURL().toString().startsWith(url + "/");
+    }
+
     /** Leaves a connection to any other server as it is. The files are read each time, since the kubelet renews them. */
     public void authorize(URLConnection connection) throws IOException {
-        if (connection instanceof HttpsURLConnection https
-                && https.getURL().toString().startsWith(url + "/")) {
+        if (connection instanceof HttpsURLConnection https && serves(https)) {
             JdkSslContext trusting = (JdkSslContext) SslContextBuilder.forClient()
                     .sslProvider(SslProvider.JDK)
                     .trustManager(account.resolve("ca.crt").toFile())

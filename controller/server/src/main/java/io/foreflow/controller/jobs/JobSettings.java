@@ -1,5 +1,6 @@
 package io.foreflow.controller.jobs;
 
+import io.foreflow.common.kubernetes.ApiServer;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.controller.planner.jobs.Nights;
 import java.net.URI;
@@ -26,7 +27,11 @@ public record JobSettings(
         List<String> tags,
 
         @Setting("For sources that ask for Kerberos, as a secured ResourceManager does.")
-        Optional<KerberosSettings> kerberos) {
+        Optional<KerberosSettings> kerberos,
+
+        @Setting(
+                "For sources that list Spark's driver pods on [Kubernetes](kubernetes.md). No other source gets its token.")
+        Optional<ApiServer> kubernetes) {
 
     public JobSettings {
         for (String url : sources) {

@@ -50,7 +50,8 @@ final class JobSource {
     /** YARN says about 2 kB of each application, which as a whole tree would take a gigabyte for a large night. */
     private static final Set<String> USED_FIELDS =
             Set.of(("status apps app activeapps completedapps id name user queue state"
-                            + " startedTime finishedTime finalStatus starttime duration applicationTags")
+                            + " startedTime finishedTime finalStatus starttime duration applicationTags"
+                            + DriverPods.USED_FIELDS)
                     .split(" "));
 
     final String url;
@@ -179,7 +180,9 @@ final class JobSource {
         ObjectNode object = Json.MAPPER.createObjectNode();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             parser.nextToken();
-            if (USED_FIELDS.contains(name)) {
+            if (name.equals(DriverPods.LABELS)) {
+                object.set(name, parser.<JsonNode>readValueAsTree());
+            } else if (USED_FIELDS.contains(name)) {
                 object.set(name, readUsedFields(parser));
             } else {
                 parser.skipChildren();
@@ -189,7 +192,12 @@ final class JobSource {
     }
 
     List<JobRun> parse(JsonNode listing) throws IOException {
-        if (!listing.has("apps") && !listing.has("activeapps")) {
+        if (listing.has("items")) {
+            return listing.get("items")
+                    .valueStream()
+                    .map(pod -> DriverPods.runOf(pod, tagKeys))
+                    .toList();
+        } else if (!listing.has("apps") && !listing.has("activeapps")) {
             throw new SourceException(Cause.FORMAT, "it is neither YARN's list of applications nor a Spark master's");
         }
         List<JobRun> runs = new ArrayList<>();

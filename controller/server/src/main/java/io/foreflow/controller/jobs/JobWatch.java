@@ -71,7 +71,7 @@ public final class JobWatch implements AutoCloseable {
         health = new SourceHealth(settings.sources(), System::currentTimeMillis, status.metrics());
         threads =
                 Executors.newScheduledThreadPool(settings.sources().size() + 3, new DefaultThreadFactory("jobs", true));
-        SourceReader reader = new SourceReader(settings.kerberos());
+        SourceReader reader = new SourceReader(settings.kerberos(), settings.kubernetes());
         for (String url : settings.sources()) {
             JobSource source = new JobSource(url, reader, settings.tags());
             repeat(new Follower(source)::poll, Foresight.LISTING_PERIOD, source.isSaved() ? REST_FACTOR : 0);

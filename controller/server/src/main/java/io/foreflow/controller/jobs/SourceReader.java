@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.foreflow.common.kubernetes.ApiServer;
 import io.foreflow.controller.jobs.SourceFailure.Cause;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,8 +31,10 @@ final class SourceReader {
             Pattern.compile("(?i)(?<=://)[^/@]*(?=@)|(?<=(token|delegation|password|secret|key)=)[^&\\s]*");
 
     private final Optional<Kerberos> kerberos;
+    private final Optional<ApiServer> kubernetes;
 
-    SourceReader(Optional<KerberosSettings> kerberos) {
+    SourceReader(Optional<KerberosSettings> kerberos, Optional<ApiServer> kubernetes) {
+        this.kubernetes = kubernetes;
         this.kerberos = kerberos.map(Kerberos::new);
     }
 
@@ -82,13 +85,16 @@ final class SourceReader {
         return "'" + withoutSecrets(words.substring(0, Math.min(words.length(), QUOTED_MAX_CHARACTERS))) + "'";
     }
 
-    private static URLConnection open(URI url) throws IOException {
+    private URLConnection open(URI url) throws IOException {
         URLConnection connection = url.toURL().openConnection();
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
         connection.setRequestProperty("Accept", "application/json");
         if (connection instanceof HttpURLConnection http) {
             http.setInstanceFollowRedirects(false);
+        }
+        if (kubernetes.isPresent()) {
+            kubernetes.get().authorize(connection);
         }
         return connection;
     }
@@ -128,6 +134,9 @@ final class SourceReader {
     }
 
     private String wishOf(HttpURLConnection http) throws IOException {
+        if (kubernetes.isPresent() && kubernetes.get().serves(http)) {
+            return "does not let the service account list those pods";
+        }
         if (kerberos.isPresent() && (wantsKerberos(http) || http.getResponseCode() == HTTP_FORBIDDEN)) {
             return "does not accept " + kerberos.get().principal();
         }

@@ -45,6 +45,30 @@ class JobSourceTest {
     }
 
     @Test
+    void driverPodsAreRunsThatAreNamedByTheirLabels(@TempDir Path directory) throws IOException {
+        String pod = """
+                {"metadata": {"name": "etl-%s-driver", "namespace": "jobs", "creationTimestamp": "1970-01-01T00:00:10Z",
+                              "labels": {"spark-app-selector": "spark-%1$s", "spark-app-name": "etl", "task_id": "%1$s"}},
+                 "spec": {"containers": [{"name": "driver"}]},
+                 "status": {"phase": "%s", "containerStatuses": [{"state": {"terminated": {"finishedAt": %s}}}]}}
+                """;
+        String time = "\"1970-01-01T00:01:00Z\"";
+        List<String> pods = List.of(
+                pod.formatted("done", "Succeeded", time),
+                pod.formatted("sidecar-ended", "Running", time),
+                pod.formatted("evicted", "Failed", "null"));
+        Path file = Files.writeString(directory.resolve("pods"), "{\"items\": " + pods + "}");
+
+        assertThat(Sources.at(file.toUri().toString()).list(0, soFar -> {}))
+                .allMatch(run -> run.getUser().equals("jobs") && run.getStartMillis() == 10_000)
+                .extracting(JobRun::getId, JobRun::getName, JobRun::getEndMillis, JobRun::getFailed)
+                .containsExactly(
+                        tuple("spark-done", "etl [done]", 60_000L, false),
+                        tuple("spark-sidecar-ended", "etl [sidecar-ended]", 0L, false),
+                        tuple("spark-evicted", "etl [evicted]", 10_000L, true));
+    }
+
+    @Test
     void aSavedLogMayHaveAnyNameThatEndsInTxtAndAnotherNameIsExplained(@TempDir Path directory) throws IOException {
         Path misnamed = Files.writeString(directory.resolve("runs.bak"), "runs { id: 'a' }");
 

@@ -11,10 +11,10 @@ final class Sources {
     private Sources() {}
 
     static JobSource at(String url) {
-        return new JobSource(url, new SourceReader(Optional.empty()), TAGS);
+        return new JobSource(url, new SourceReader(Optional.empty(), Optional.empty()), TAGS);
     }
 
     static JobSettings settings(List<String> urls) {
-        return new JobSettings(urls, Nights.DAYS, TAGS, Optional.empty());
+        return new JobSettings(urls, Nights.DAYS, TAGS, Optional.empty(), Optional.empty());
     }
 }
