@@ -36,13 +36,13 @@ public final class EstimateCommand implements Callable<Integer> {
                 .filter(named -> named.seconds(Metric.RUN_MILLIS) > 0)
                 .toList();
         if (timed.size() < all.size()) {
-            warnings.add(all.size() - timed.size()
-                    + " stage(s) are left out, since the logs give no total of their tasks' time.");
+            warnings.add(
+                    all.size() - timed.size() + " stage(s) are left out, since the logs give no time for their tasks.");
         }
         warnings.forEach(warning -> command.commandLine().getErr().println("foreflow: warning: " + warning));
         if (timed.isEmpty()) {
-            throw new BadInputException(logs + ": no stage has run to its end"
-                    + (window.isNarrowed() ? " between --from and --until" : ""));
+            throw new BadInputException(
+                    logs + ": no task has run" + (window.isNarrowed() ? " between --from and --until" : ""));
         }
         // Jobs choose their names, which must not steer the terminal.
         new Estimate(timed)

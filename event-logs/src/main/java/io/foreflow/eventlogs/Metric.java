@@ -1,20 +1,22 @@
 package io.foreflow.eventlogs;
 
-/** One of the totals that Spark logs as a stage ends. */
+/** Something that Spark logs of each task, and as a total when a stage ends. */
 public enum Metric {
-    RUN_MILLIS("executorRunTime"),
-    PROCESSOR_NANOS("executorCpuTime"),
-    COLLECTION_MILLIS("jvmGCTime"),
-    FETCH_WAIT_MILLIS("shuffle.read.fetchWaitTime"),
-    REMOTE_BYTES("shuffle.read.remoteBytesRead"),
-    LOCAL_BYTES("shuffle.read.localBytesRead"),
-    REMOTE_BLOCKS("shuffle.read.remoteBlocksFetched"),
-    WRITTEN_BYTES("shuffle.write.bytesWritten"),
-    INPUT_BYTES("input.bytesRead");
+    RUN_MILLIS("executorRunTime", "/Executor Run Time"),
+    PROCESSOR_NANOS("executorCpuTime", "/Executor CPU Time"),
+    COLLECTION_MILLIS("jvmGCTime", "/JVM GC Time"),
+    FETCH_WAIT_MILLIS("shuffle.read.fetchWaitTime", "/Shuffle Read Metrics/Fetch Wait Time"),
+    REMOTE_BYTES("shuffle.read.remoteBytesRead", "/Shuffle Read Metrics/Remote Bytes Read"),
+    LOCAL_BYTES("shuffle.read.localBytesRead", "/Shuffle Read Metrics/Local Bytes Read"),
+    REMOTE_BLOCKS("shuffle.read.remoteBlocksFetched", "/Shuffle Read Metrics/Remote Blocks Fetched"),
+    WRITTEN_BYTES("shuffle.write.bytesWritten", "/Shuffle Write Metrics/Shuffle Bytes Written"),
+    INPUT_BYTES("input.bytesRead", "/Input Metrics/Bytes Read");
 
     final String accumulator;
+    final String ofTask;
 
-    Metric(String key) {
+    Metric(String key, String pointer) {
+        ofTask = pointer;
         accumulator = "internal.metrics." + key;
     }
 }

@@ -253,7 +253,7 @@ public final class SparkApplication {
                         total.path("Name").asText(), total.path("Value").asLong()));
         Stage stage = stages.computeIfAbsent(info.required("Stage ID").asInt(), key -> new Stage(info));
         stage.attemptEnded(totals, info.path("Completion Time").asLong(stage.submitMillis), info.has("Failure Reason"));
-        if (stage.allReadBytes() > 0 || stage.metric(Metric.RUN_MILLIS) > 0) {
+        if (stage.allReadBytes() > 0 || totals.getOrDefault(Metric.RUN_MILLIS.accumulator, 0L) > 0) {
             strays.remove(stage.id);
         }
     }
@@ -280,7 +280,7 @@ public final class SparkApplication {
             strays.computeIfAbsent(stageId, key -> new ArrayList<>()).add(task);
             return;
         }
-        stage.logged(task);
+        stage.logged(task, metrics);
         if (!succeeded) {
             return;
         }

@@ -64,6 +64,7 @@ public final class Stage {
     private Task counted = Task.NONE;
 
     private final long[] metrics = new long[Metric.values().length];
+    private final long[] tasksMetrics = new long[Metric.values().length];
     private String query;
     private boolean hasFailed;
     private boolean isEstimated;
@@ -99,7 +100,11 @@ public final class Stage {
                 .toArray());
     }
 
-    void logged(Task task) {
+    void logged(Task task, JsonNode measured) {
+        for (Metric metric : Metric.values()) {
+            tasksMetrics[metric.ordinal()] +=
+                    Math.max(0, measured.at(metric.ofTask).asLong());
+        }
         logged = logged.plus(task);
     }
 
@@ -117,8 +122,12 @@ public final class Stage {
         return query;
     }
 
-    /** Over the attempts that have ended. */
+    /** Of all its tasks. A job may be set to log no tasks, or no totals. */
     public long metric(Metric which) {
+        return Math.max(counted(which), tasksMetrics[which.ordinal()]);
+    }
+
+    private long counted(Metric which) {
         return metrics[which.ordinal()];
     }
 
@@ -128,11 +137,11 @@ public final class Stage {
         }
         counted = new Task(
                 "",
-                metric(Metric.REMOTE_BYTES),
-                metric(Metric.LOCAL_BYTES),
-                metric(Metric.WRITTEN_BYTES),
-                metric(Metric.RUN_MILLIS),
-                metric(Metric.FETCH_WAIT_MILLIS),
+                counted(Metric.REMOTE_BYTES),
+                counted(Metric.LOCAL_BYTES),
+                counted(Metric.WRITTEN_BYTES),
+                counted(Metric.RUN_MILLIS),
+                counted(Metric.FETCH_WAIT_MILLIS),
                 Math.max(counted.endMillis, endMillis));
         hasFailed = failed;
     }

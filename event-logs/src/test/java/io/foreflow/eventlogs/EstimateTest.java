@@ -65,13 +65,25 @@ class EstimateTest {
     }
 
     @Test
+    void addsUpTheTasksOfALogThatHasNoTotals(@TempDir Path logs) throws IOException {
+        stage("q", 100_000, 0, 100, 0);
+        events.set(2, """
+                {"Event":"SparkListenerTaskEnd","Stage ID":1,"Task End Reason":{"Reason":"Success"},\
+                "Task Info":{"Host":"h","Index":0,"Finish Time":1700000100000},\
+                "Task Metrics":{"Executor Run Time":100000,"Shuffle Write Metrics":{"Shuffle Bytes Written":0},\
+                "Shuffle Read Metrics":{"Fetch Wait Time":60000,"Remote Bytes Read":9000,"Local Bytes Read":0}}}""");
+
+        assertThat(estimate(logs)).contains("60% went on waiting");
+    }
+
+    @Test
     void saysWhatItLeftOut(@TempDir Path logs) throws IOException {
         stage("q", 100_000, 50, 50, 0);
         Files.writeString(logs.resolve("notes.txt"), "not a log\n");
 
         assertThat(estimate(logs)).contains("notes.txt", "left out", "Worth a trial");
         assertThat(estimate(logs, "--from=2030-01-01"))
-                .contains("no stage has run to its end between")
+                .contains("no task has run between")
                 .doesNotContain("No.");
     }
 
