@@ -6,6 +6,8 @@ import io.foreflow.common.plan.SequenceTable;
 import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Transfers;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.OptionalLong;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +27,14 @@ final class LiveTransfers {
         int labelOf(int destination, long sequence);
     }
 
-    // A row's words. The first is: tag (32 bits), destination (16), flags (8), label (8).
+    // A row's words. The first is: tag (32 bits), destination (16), flags (16).
     private static final int STATE = 0;
     private static final int PLACED_NANOS = 1;
     private static final int ACKNOWLEDGED_NANOS = 2;
 
-    private static final long LABEL = 0xff;
-    private static final long LIVE = 1 << 8;
-    private static final long ACKNOWLEDGED = 1 << 9;
-    private static final long PLACED = 1 << 10;
-    private static final long ONCE_PLACED = 1 << 11;
+    private static final long LIVE = 1;
+    private static final long ACKNOWLEDGED = 2;
+    private static final long ONCE_PLACED = 4;
 
     private final Reports reports;
     private final Leaf leaf;
@@ -42,7 +42,7 @@ final class LiveTransfers {
     private @Nullable Plan plan;
     private long nextSequence;
     private int unacknowledged;
-    private int unplaced;
+    private final LongSet neverPlaced = new LongOpenHashSet();
 
     LiveTransfers(Reports reports, Leaf leaf) {
         this.reports = reports;
@@ -64,8 +64,9 @@ final class LiveTransfers {
                     destinations.getSequence(row),
                     (long) tagOfRow.applyAsInt(row) << 32 | (long) destinations.getHost(row) << 16 | LIVE);
             unacknowledged++;
-            unplaced++;
-            tryPath(destinations.getSequence(row), nowNanos);
+            if (!tryPath(destinations.getSequence(row), nowNanos)) {
+                neverPlaced.add(destinations.getSequence(row));
+            }
         }
         reports.bind(destinations);
     }
@@ -74,7 +75,7 @@ final class LiveTransfers {
         for (int i = 0; i < endings.getSequenceCount(); i++) {
             long state = rows.remove(endings.getSequence(i));
             unacknowledged -= (state & (LIVE | ACKNOWLEDGED)) == LIVE ? 1 : 0;
-            unplaced -= (state & (LIVE | PLACED)) == LIVE ? 1 : 0;
+            neverPlaced.remove(endings.getSequence(i));
         }
         reports.ended(endings);
     }
@@ -88,42 +89,31 @@ final class LiveTransfers {
         }
     }
 
-    /** Gives every live transfer its path anew. */
+    /** As at an agent, a transfer that waits keeps no path, so a new plan costs nothing for each. */
     void follow(Plan next, long nowNanos) {
-        lapsed();
         plan = next;
         rulesInstalled(nowNanos);
     }
 
     /** Paths that were known before their rules count from now. */
     void rulesInstalled(long nowNanos) {
-        if (unplaced > 0 && plan != null) {
-            rows.forEach(sequence -> {
-                if (!isPlaced(sequence)) {
-                    tryPath(sequence, nowNanos);
-                }
-            });
-        }
+        neverPlaced.removeIf((long sequence) -> tryPath(sequence, nowNanos));
     }
 
     void lapsed() {
         plan = null;
-        if (unplaced < rows.size()) {
-            rows.forEach(sequence -> rows.set(sequence, STATE, state(sequence) & ~PLACED));
-            unplaced = rows.size();
-        }
     }
 
-    boolean areAllPlaced() {
-        return unplaced == 0;
+    boolean haveAllBeenPlaced() {
+        return neverPlaced.isEmpty();
     }
 
     boolean areAllAnswered() {
-        return unplaced == 0 && unacknowledged == 0;
+        return neverPlaced.isEmpty() && unacknowledged == 0;
     }
 
     boolean isPlaced(long sequence) {
-        return (state(sequence) & PLACED) != 0;
+        return plan != null && leaf.routes(destination(sequence), label(sequence));
     }
 
     /** When it was first placed, if it has been. */
@@ -148,19 +138,16 @@ final class LiveTransfers {
     }
 
     int label(long sequence) {
-        return (int) (state(sequence) & LABEL);
+        return plan == null ? Steering.HASHED : plan.labelOf(destination(sequence), sequence);
     }
 
-    private void tryPath(long sequence, long nowNanos) {
-        int label = plan == null ? Steering.HASHED : plan.labelOf(destination(sequence), sequence);
-        if (plan == null || !leaf.routes(destination(sequence), label)) {
-            return;
-        }
-        if ((state(sequence) & ONCE_PLACED) == 0) {
+    private boolean tryPath(long sequence, long nowNanos) {
+        boolean placed = isPlaced(sequence);
+        if (placed) {
             rows.set(sequence, PLACED_NANOS, nowNanos);
+            rows.set(sequence, STATE, state(sequence) | ONCE_PLACED);
         }
-        rows.set(sequence, STATE, (state(sequence) & ~LABEL) | label | PLACED | ONCE_PLACED);
-        unplaced--;
+        return placed;
     }
 
     private long state(long sequence) {

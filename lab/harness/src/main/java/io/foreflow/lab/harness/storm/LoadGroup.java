@@ -65,8 +65,7 @@ final class LoadGroup {
         List<Address> relays = relayed ? List.of(relay.address()) : List.of();
         LoadSwitch leaf = addSwitch(new NodeId(Role.LEAF, rack), topology.spines());
         tableByRack.put(rack, leaf.table);
-        LiveTransfers.Leaf paths = (destination, label) -> topology.rackOf(destination) == rack
-                || leaf.table.lookUp(topology.rackOf(destination), label) != RuleTable.MISS;
+        LoadAgent.Leaf paths = (to, label) -> to == rack || leaf.table.lookUp(to, label) != RuleTable.MISS;
         for (int host = 0; host < topology.hosts().size(); host++) {
             if (topology.rackOf(host) == rack) {
                 Network network = networks.apply(new NodeId(Role.AGENT, host));

@@ -103,7 +103,7 @@ final class StormShare {
                 && transfers.acknowledgedNanos(sequences[answered]).isPresent()) {
             answered++;
         }
-        return answered == size && transfers.areAllPlaced();
+        return answered == size && transfers.haveAllBeenPlaced();
     }
 
     /** A fetch that still lacks either answer counts with the time that it has waited so far. */
