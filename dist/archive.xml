@@ -12,6 +12,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>src/main/install.sh</source>
+      <destName>install</destName>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>src/main/yarn/node-health.sh</source>
       <outputDirectory>yarn</outputDirectory>
       <fileMode>0755</fileMode>
@@ -44,6 +49,7 @@
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
       <excludes>
+        <exclude>install.sh</exclude>
         <exclude>yarn/node-health.sh</exclude>
       </excludes>
     </fileSet>

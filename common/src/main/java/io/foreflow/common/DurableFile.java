@@ -1,5 +1,7 @@
 package io.foreflow.common;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,20 +16,24 @@ public final class DurableFile {
 
     /** Creates the directory if it is missing. Only its owner can read the result. */
     public static void write(Path file, String text) throws IOException {
-        write(file, text, "rw-------");
+        write(file, text.getBytes(UTF_8));
+    }
+
+    public static void write(Path file, byte[] content) throws IOException {
+        replace(file, content, "rw-------");
     }
 
     /** The same, but anyone can read the result. */
     public static void writePublic(Path file, String text) throws IOException {
-        write(file, text, "rw-r--r--");
+        replace(file, text.getBytes(UTF_8), "rw-r--r--");
     }
 
-    private static void write(Path file, String text, String permissions) throws IOException {
+    private static void replace(Path file, byte[] content, String permissions) throws IOException {
         Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
         Path draft = Files.createTempFile(directory, file.getFileName() + ".", ".new");
         try {
             Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString(permissions));
-            Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.write(draft, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         } finally {
             Files.deleteIfExists(draft);

@@ -4,6 +4,9 @@ import java.util.concurrent.TimeUnit;
 
 /** The numbers that both ends of a session agree on. Changing one needs a new {@link #VERSION}. */
 public final class Protocol {
+    /** Begins a connection that asks for the roster, and is as long as a trunk's greeting. TLS follows it. */
+    public static final String ROSTER_GREETING = "FFROSTER";
+
     public static final int VERSION = 2;
 
     /** Leaves 40 ms of the 200 ms fallback promise for a late timer. */

@@ -37,7 +37,7 @@ public final class RackTable {
         this.addresses = addresses;
         List<String> lines;
         try {
-            lines = Files.readString(file).replaceFirst("^\uFEFF", "").lines().toList();
+            lines = linesOf(file);
         } catch (IOException e) {
             throw BadInputException.ofFile(file.toString(), e);
         }
@@ -122,7 +122,11 @@ public final class RackTable {
         return addresses.apply(host.name());
     }
 
-    private static boolean isShortFor(String name, String full) {
+    static List<String> linesOf(Path file) throws IOException {
+        return Files.readString(file).replaceFirst("^\uFEFF", "").lines().toList();
+    }
+
+    static boolean isShortFor(String name, String full) {
         return full.toLowerCase(Locale.ROOT).startsWith(name.toLowerCase(Locale.ROOT) + ".");
     }
 

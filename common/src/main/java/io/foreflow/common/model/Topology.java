@@ -133,6 +133,10 @@ public record Topology(
         return "127." + subnet / 256 + "." + subnet % 256 + "." + (1 + host % 250);
     }
 
+    public Topology withoutHosts() {
+        return new Topology(spines, nic, uplink, ruleCapacity, List.of(), marks);
+    }
+
     /** The numbers of the hosts that have not retired. */
     public IntStream serving() {
         return IntStream.range(0, hosts.size()).filter(host -> !hosts.get(host).retired());

@@ -226,17 +226,22 @@ final class AcceptedTrust {
         if (Files.notExists(record)) {
             return Optional.empty();
         }
-        byte[] bytes = Files.readAllBytes(record);
+        Optional<Memory> memory = parse(Pem.textOf(record));
+        if (memory.isEmpty() && damaged.add(record)) {
+            LOG.warn("{} is damaged, so it does not say who is shut out", record);
+        }
+        return memory;
+    }
+
+    /** Empty unless {@link #format} wrote it. */
+    static Optional<Memory> parse(String text) {
         try {
-            Stored stored = Json.MAPPER.readerFor(Stored.class).readValue(bytes);
+            Stored stored = Json.MAPPER.readerFor(Stored.class).readValue(text);
             return Optional.of(new Memory(
                     decode(stored.trusted()),
                     Set.copyOf(decode(stored.dropped())),
                     new KnownShutOuts(stored.shutOuts())));
         } catch (IOException | CertificateException | RuntimeException e) {
-            if (damaged.add(record)) {
-                LOG.warn("{} is damaged, so it does not say who is shut out: {}", record, e.getMessage());
-            }
             return Optional.empty();
         }
     }
@@ -271,7 +276,7 @@ final class AcceptedTrust {
         }
     }
 
-    private static String format(Memory memory) {
+    static String format(Memory memory) {
         try {
             return Json.MAPPER.writeValueAsString(new Stored(
                     encode(memory.trusted()),

@@ -3,7 +3,6 @@ package io.foreflow.common.net;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.model.NodeId;
-import io.netty.util.NetUtil;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -12,38 +11,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Date;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.ContentSigner;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
  * A cluster's certificate authority, kept as PEM files in one directory. {@code authority.pem} holds the certificate that
@@ -60,7 +39,6 @@ public final class Authority {
     private static final String ISSUED = "issued";
     private static final Duration OWN_LIFE = Duration.ofDays(20 * 365);
     private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
-    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path directory;
@@ -319,57 +297,33 @@ public final class Authority {
         return Trust.read(own.files().certificate());
     }
 
-    /** Each authority has a name of its own, so that a client which trusts two knows which one signed. */
     private void found(List<?> earlier) throws IOException {
-        KeyPair pair = newKeyPair();
-        X500Name name = new X500Name("CN=Foreflow authority " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
-        Object certificate = draft(name, name, pair.getPublic(), OWN_LIFE)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
-                .build(signer(pair.getPrivate()));
-        own.replace(pair.getPrivate(), authorityText(List.of(certificate), earlier));
+        NodeKey key = NodeKey.create();
+        own.replace(key, authorityText(List.of(Signer.found(key, OWN_LIFE)), earlier));
     }
 
-    private void sign(NodeId node, List<String> hostNames, List<String> pardoned) throws IOException {
-        KeyPair pair = newKeyPair();
-        Stream<GeneralName> pardons =
-                pardoned.stream().map(pardon -> new GeneralName(GeneralName.uniformResourceIdentifier, pardon));
-        Stream<GeneralName> hosts = Stream.concat(Stream.of(SERVER_NAME), hostNames.stream())
-                .filter(name -> !ShutOuts.isPardon(name))
-                .distinct()
-                .map(name -> new GeneralName(
-                        NetUtil.createByteArrayFromIpAddressString(name) == null
-                                ? GeneralName.dNSName
-                                : GeneralName.iPAddress,
-                        name));
-        GeneralName[] names = Stream.concat(hosts, pardons).toArray(GeneralName[]::new);
-        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        Object certificate = draft(issuer(), new X500Name("CN=" + node), pair.getPublic(), nodeLife)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
-                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-                .build(ownSigner());
-        String text = Pem.format(List.of(certificate));
-        pairOf(node).replace(pair.getPrivate(), text);
+    private void sign(NodeId node, List<String> hostNames, List<String> pardons) throws IOException {
+        NodeKey key = NodeKey.create();
+        List<String> names = Stream.concat(
+                        hostNames.stream().filter(name -> !ShutOuts.isPardon(name)), pardons.stream())
+                .toList();
+        String text = signer().sign(node, key.publicKey(), names, nodeLife);
+        pairOf(node).replace(key, text);
         DurableFile.writePublic(
                 filesOf(directory.resolve(ISSUED), node.toString()).certificate(), text);
     }
 
-    private X500Name issuer() throws IOException {
-        return X500Name.getInstance(own.certificate().getSubjectX500Principal().getEncoded());
-    }
-
-    private ContentSigner ownSigner() throws IOException {
+    public Signer signer() throws IOException {
         TlsFiles files = own.files();
         if (!own.keyFits()) {
             throw new BadInputException(files.key() + " is not the key of " + files.certificate()
                     + "; put the right one back, or run --new-authority");
         }
-        return signer(Pem.read(files.key()).key());
+        return new Signer(own.certificate(), Pem.read(files.key()).key());
     }
 
     private void publishRevoking(List<X509Certificate> authorities, List<BigInteger> serials) throws IOException {
-        Object list = RevocationList.read(ownFile()).andNamed(serials).sign(issuer(), ownSigner());
+        Object list = signer().sign(RevocationList.read(ownFile()).andNamed(serials));
         DurableFile.writePublic(own.files().certificate(), authorityText(authorities, List.of(list)));
     }
 
@@ -387,35 +341,6 @@ public final class Authority {
                     .filter(name -> name.endsWith(ending))
                     .map(name -> name.substring(0, name.length() - ending.length()))
                     .toList();
-        }
-    }
-
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration life) {
-        Instant now = Instant.now();
-        return new JcaX509v3CertificateBuilder(
-                issuer,
-                new BigInteger(127, RANDOM),
-                Date.from(now.minus(CLOCK_SKEW)),
-                Date.from(now.plus(life)),
-                subject,
-                key);
-    }
-
-    private static ContentSigner signer(PrivateKey key) {
-        try {
-            return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
-        } catch (OperatorCreationException e) {
-            throw new BadInputException("the authority's key cannot sign with ECDSA", e);
-        }
-    }
-
-    private static KeyPair newKeyPair() {
-        try {
-            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-            generator.initialize(256, RANDOM);
-            return generator.generateKeyPair();
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("This JVM cannot make P-256 keys", e);
         }
     }
 }

@@ -1,12 +1,13 @@
 package io.foreflow.common.net;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
@@ -55,12 +57,63 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
         return BadInputException.ofFile("tls: cannot read a file", cause);
     }
 
+    /** Those in a PEM file. */
+    public static List<X509Certificate> listedIn(Path file) throws IOException {
+        return Pem.read(file).certificates();
+    }
+
+    /** The node that a certificate names. */
+    public static Optional<NodeId> nodeOf(X509Certificate certificate) {
+        return NodeId.parse(certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", ""));
+    }
+
+    /** Whether the host is among the certificate's alternative names. */
+    public static boolean names(X509Certificate certificate, String host) {
+        try {
+            return ShutOuts.alternativeNames(certificate).stream().anyMatch(host::equalsIgnoreCase);
+        } catch (CertificateException e) {
+            return false;
+        }
+    }
+
+    /** Blocks for a client's handshake over an open socket, and throws unless the other end is that node. */
+    public SSLSocket secure(Socket open, NodeId expected) throws IOException {
+        SSLSocket socket = (SSLSocket) context().getSocketFactory().createSocket(open, null, open.getPort(), true);
+        socket.setEnabledProtocols(new String[] {Tls.PROTOCOL});
+        socket.startHandshake();
+        List<X509Certificate> offered = Tls.peerOf(socket.getSession());
+        if (!nodeOf(offered.get(0)).equals(Optional.of(expected))
+                || objectionTo(offered).isPresent()) {
+            throw new IOException("it is not " + expected + ", or has been shut out");
+        }
+        return socket;
+    }
+
+    Certificates alsoTrusting(List<X509Certificate> others) {
+        return trusting(new Trust(
+                Stream.concat(trust.authorities().stream(), others.stream()).toList(), trust.shutOuts()));
+    }
+
     Certificates trusting(Trust other) {
         return new Certificates(files, chain, key, other);
     }
 
     boolean isSigned() {
         return authorityOf(chain).isPresent();
+    }
+
+    /** The alternative names that a new certificate needs if a former holder of its number was shut out by the authority's file. */
+    public List<String> pardonsFor(NodeId node) {
+        return trust.shutOuts().pardonsFor("CN=" + node);
+    }
+
+    public String authoritiesPem() throws IOException {
+        return Pem.formatCounted(trust.authorities());
+    }
+
+    /** Whether one of this node's authorities has itself signed another's certificate. */
+    public boolean vouchFor(X509Certificate other) {
+        return authorityOf(List.of(other)).isPresent();
     }
 
     public X509Certificate own() {
@@ -155,20 +208,7 @@ public record Certificates(TlsFiles files, List<X509Certificate> chain, PrivateK
     }
 
     static boolean fits(PrivateKey key, X509Certificate certificate) {
-        try {
-            Signature signature = Signature.getInstance(
-                    switch (key.getAlgorithm()) {
-                        case "EC", "ECDSA" -> "SHA256withECDSA";
-                        case "RSA" -> "SHA256withRSA";
-                        default -> key.getAlgorithm();
-                    });
-            signature.initSign(key);
-            byte[] signed = signature.sign();
-            signature.initVerify(certificate.getPublicKey());
-            return signature.verify(signed);
-        } catch (GeneralSecurityException e) {
-            return false;
-        }
+        return new NodeKey(certificate.getPublicKey(), key).fits();
     }
 
     private static KeyStore emptyStore() throws GeneralSecurityException, IOException {

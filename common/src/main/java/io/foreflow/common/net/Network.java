@@ -36,6 +36,7 @@ import java.net.NetworkInterface;
 import java.net.SocketAddress;
 import java.net.SocketException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -197,7 +198,7 @@ public final class Network {
         requireAllowed(address);
         return bind(
                 server(loops).childHandler(initializer(channel -> {
-                    secure(channel, true);
+                    secure(channel, true, ImmediateExecutor.INSTANCE, Gate.Door.VISIT, List.of());
                     setUp.accept(channel);
                 })),
                 address);
@@ -296,8 +297,37 @@ public final class Network {
 
     /** The same, with the handshake's computing done by {@code handshakes}. */
     public void secure(Channel channel, boolean asServer, Executor handshakes) {
+        secure(channel, asServer, handshakes, Gate.Door.SESSION, List.of());
+    }
+
+    /** The same, for any door, and for peers of further authorities too. */
+    public void secure(
+            Channel channel, boolean asServer, Executor handshakes, Gate.Door door, List<X509Certificate> alsoTrusted) {
         channel.attr(BELIEVED).set(believing);
-        tls.ifPresent(present -> present.secure(channel, asServer, handshakes));
+        tls.ifPresent(present -> present.secure(channel, asServer, handshakes, door, alsoTrusted));
+    }
+
+    /** Those in use now. Empty without TLS. */
+    public Optional<Certificates> certificates() {
+        return tls.map(Tls::certificates);
+    }
+
+    /** Takes the place of the last gate, for open connections too. */
+    public void guardBy(Gate gate) {
+        tls.ifPresent(present -> present.guardBy(gate));
+    }
+
+    /** Takes up for good the shut-outs and dropped authorities that {@link #findTrustBeyond} gave on any node. It blocks. */
+    public void learnTrust(String shared) {
+        tls.ifPresent(present -> AcceptedTrust.parse(shared).ifPresent(present::learn));
+    }
+
+    /** The shared shut-outs and dropped authorities together with this node's, if it knows of more. */
+    public Optional<String> findTrustBeyond(String shared) {
+        Optional<AcceptedTrust.Memory> known = AcceptedTrust.parse(shared);
+        return tls.map(Tls::memory)
+                .filter(own -> known.filter(all -> all.covers(own)).isEmpty())
+                .map(own -> AcceptedTrust.format(known.map(own::and).orElse(own)));
     }
 
     /** Whether Foreflow's own connections may use an address: any with certificates, and otherwise only loopback. */
@@ -329,13 +359,17 @@ public final class Network {
 
     /** The node that the other end's certificate names, if there is one. */
     public static Optional<NodeId> certified(Channel channel) {
+        return certificateOf(channel).flatMap(Certificates::nodeOf);
+    }
+
+    /** The other end's. */
+    public static Optional<X509Certificate> certificateOf(Channel channel) {
         SslHandler handler = channel.pipeline().get(SslHandler.class);
         if (handler == null) {
             return Optional.empty();
         }
         try {
-            return NodeId.parse(
-                    handler.engine().getSession().getPeerPrincipal().getName().replaceFirst("^CN=", ""));
+            return Optional.of(Tls.peerOf(handler.engine().getSession()).get(0));
         } catch (SSLPeerUnverifiedException e) {
             return Optional.empty();
         }

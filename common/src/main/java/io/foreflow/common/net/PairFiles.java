@@ -6,10 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
-import java.util.List;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /**
  * A certificate's file and its key's in an authority's directory, which change together whenever a command is cut off. The
@@ -26,8 +23,8 @@ record PairFiles(Path directory, String name) {
         return Pem.read(files().certificate()).certificates().get(0);
     }
 
-    void replace(PrivateKey key, String certificateText) throws IOException {
-        DurableFile.write(nextKey(), Pem.format(List.of(new JcaPKCS8Generator(key, null))));
+    void replace(NodeKey key, String certificateText) throws IOException {
+        DurableFile.write(nextKey(), key.privatePem());
         DurableFile.writePublic(files().certificate(), certificateText);
         Files.move(nextKey(), files().key(), StandardCopyOption.ATOMIC_MOVE);
     }

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.foreflow.common.BadInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
@@ -21,6 +23,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 
 /** A PEM file as it was at one moment. Reading uses only the JDK, since loading Bouncy Castle's signed jars would slow every node's start. */
@@ -69,10 +73,36 @@ record Pem(Path file, String text) {
                 (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(content)));
     }
 
-    PrivateKey key() {
-        return decode("PRIVATE KEY", Pem::decodeKey).stream()
+    /** Helm and older OpenSSL write forms that only Bouncy Castle reads. */
+    PrivateKey key() throws IOException {
+        List<PrivateKey> keys = decode("PRIVATE KEY", Pem::decodeKey);
+        if (!keys.isEmpty()) {
+            return keys.get(0);
+        }
+        try (PEMParser blocks = new PEMParser(new StringReader(text))) {
+            for (Object block = blocks.readObject(); block != null; block = blocks.readObject()) {
+                if (block instanceof PEMKeyPair pair) {
+                    return new Pem(
+                                    file,
+                                    block(
+                                            "PRIVATE KEY",
+                                            pair.getPrivateKeyInfo().getEncoded()))
+                            .key();
+                }
+            }
+        }
+        throw new BadInputException(file + " is not a private key in PKCS #8 PEM");
+    }
+
+    PublicKey publicKey() {
+        return decode("PUBLIC KEY", NodeKey::decode).stream()
                 .findFirst()
-                .orElseThrow(() -> new BadInputException(file + " is not a private key in PKCS #8 PEM"));
+                .orElseThrow(() -> new BadInputException(file + " is not a key that a node has made"));
+    }
+
+    static String block(String label, byte[] content) {
+        return "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
+                .formatted(label, Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content));
     }
 
     /** With a first line that says how many blocks follow, so that a cut between two of them shows. */

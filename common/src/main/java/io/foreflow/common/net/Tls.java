@@ -35,6 +35,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,9 +59,19 @@ final class Tls {
 
     private static final int SAVE_MILLIS = 250;
 
-    private record Loaded(Certificates certificates, Certificates.Expiry expiry, SSLContext context) {
+    /** @param contexts by the further authorities that each trusts */
+    private record Loaded(
+            Certificates certificates, Certificates.Expiry expiry, Map<List<X509Certificate>, SSLContext> contexts) {
         Loaded(Certificates certificates) {
-            this(certificates, certificates.expiry(), certificates.context());
+            this(
+                    certificates,
+                    certificates.expiry(),
+                    new ConcurrentHashMap<>(Map.of(List.of(), certificates.context())));
+        }
+
+        SSLContext context(List<X509Certificate> alsoTrusted) {
+            return contexts.computeIfAbsent(
+                    alsoTrusted, others -> certificates.alsoTrusting(others).context());
         }
     }
 
@@ -71,6 +82,7 @@ final class Tls {
     private final Map<String, Instant> warned = new ConcurrentHashMap<>();
 
     private volatile Loaded loaded;
+    private volatile Gate gate = Gate.OPEN;
     private volatile AcceptedTrust.Memory memory;
 
     Tls(TlsFiles files, Optional<NodeId> node, AcceptedTrust accepted) {
@@ -104,19 +116,44 @@ final class Tls {
         return loaded.expiry.time();
     }
 
-    private Certificates certificates() {
+    Certificates certificates() {
         return loaded.certificates;
     }
 
+    AcceptedTrust.Memory memory() {
+        return memory;
+    }
+
+    /** Refuses all that another node does, from when this returns. */
+    void learn(AcceptedTrust.Memory others) {
+        if (!memory.covers(others)) {
+            CompletableFuture.runAsync(
+                            () -> take(current.resume(current.memory().and(others), this::keepOld)), RELOADER)
+                    .join();
+        }
+    }
+
+    void guardBy(Gate next) {
+        gate = next;
+        peers.forEach(PeerCheck::judgeAgainIfBarred);
+    }
+
+    static List<X509Certificate> peerOf(SSLSession session) throws SSLPeerUnverifiedException {
+        return Arrays.stream(session.getPeerCertificates())
+                .map(X509Certificate.class::cast)
+                .toList();
+    }
+
     /** A certificate names a node and not a host, so {@link Network#isFrom} takes the place of the host name check. */
-    void secure(Channel channel, boolean asServer, Executor handshakes) {
-        SSLEngine engine = loaded.context.createSSLEngine();
+    void secure(
+            Channel channel, boolean asServer, Executor handshakes, Gate.Door door, List<X509Certificate> alsoTrusted) {
+        SSLEngine engine = loaded.context(alsoTrusted).createSSLEngine();
         engine.setUseClientMode(!asServer);
         engine.setNeedClientAuth(true);
         engine.setEnabledProtocols(new String[] {PROTOCOL});
         engine.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"});
         SslHandler handler = new SslHandler(engine, handshakes);
-        channel.pipeline().addLast(handler, new PeerCheck(channel, handler));
+        channel.pipeline().addLast(handler, new PeerCheck(channel, handler, door, alsoTrusted));
     }
 
     private Certificates resume(AcceptedTrust.Memory earlier, AcceptedTrust copy) {
@@ -201,9 +238,13 @@ final class Tls {
     private final class PeerCheck extends ChannelInboundHandlerAdapter {
         private final Channel channel;
         private final SslHandler handler;
+        private final Gate.Door door;
+        private final List<X509Certificate> alsoTrusted;
         private boolean accepted;
 
-        PeerCheck(Channel channel, SslHandler handler) {
+        PeerCheck(Channel channel, SslHandler handler, Gate.Door door, List<X509Certificate> alsoTrusted) {
+            this.door = door;
+            this.alsoTrusted = alsoTrusted;
             this.channel = channel;
             this.handler = handler;
         }
@@ -236,6 +277,18 @@ final class Tls {
             }
         }
 
+        /** Hosts come and go often, and a leader's loops should not judge thousands of peers each time. */
+        void judgeAgainIfBarred() {
+            try {
+                if (gate.objectionTo(peerOf(handler.engine().getSession()).get(0), door)
+                        .isPresent()) {
+                    judgeAgain();
+                }
+            } catch (SSLPeerUnverifiedException e) {
+                judgeAgain();
+            }
+        }
+
         void judgeAgain() {
             try {
                 channel.eventLoop().execute(() -> judge(false));
@@ -246,17 +299,19 @@ final class Tls {
 
         private void judge(boolean isNew) {
             try {
-                List<X509Certificate> chain = Arrays.stream(
-                                handler.engine().getSession().getPeerCertificates())
-                        .map(X509Certificate.class::cast)
-                        .toList();
+                List<X509Certificate> chain = peerOf(handler.engine().getSession());
+                X509Certificate peer = chain.get(0);
+                Certificates own = certificates().alsoTrusting(alsoTrusted);
                 if (isNew) {
-                    certificates().checkDates(chain);
+                    own.checkDates(chain);
                     accepted = true;
                 }
-                certificates()
-                        .objectionTo(chain)
-                        .ifPresent(objection -> refuse(chain.get(0).getSubjectX500Principal() + " " + objection));
+                own.objectionTo(chain)
+                        .or(() -> gate.objectionTo(peer, door))
+                        .ifPresent(objection -> refuse(peer.getSubjectX500Principal() + " " + objection));
+                if (Token.is(peer) && door != Gate.Door.ROSTER) {
+                    refuse("a token is only for joining");
+                }
                 record.flatMap(AcceptedTrust::findFault).ifPresent(this::refuse);
             } catch (SSLPeerUnverifiedException e) {
                 refuse("it has no certificate");

@@ -44,8 +44,12 @@ final class Greeting extends ByteToMessageDecoder {
 
     /** Reads {@link #TRUNK}, if that is what comes next. */
     static boolean readTrunk(ByteBuf in) {
-        boolean found = in.slice(in.readerIndex(), TRUNK.length).equals(Unpooled.wrappedBuffer(TRUNK));
-        in.skipBytes(found ? TRUNK.length : 0);
+        return read(in, TRUNK);
+    }
+
+    static boolean read(ByteBuf in, byte[] greeting) {
+        boolean found = in.slice(in.readerIndex(), greeting.length).equals(Unpooled.wrappedBuffer(greeting));
+        in.skipBytes(found ? greeting.length : 0);
         return found;
     }
 

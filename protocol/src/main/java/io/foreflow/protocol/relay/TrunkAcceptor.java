@@ -1,5 +1,8 @@
 package io.foreflow.protocol.relay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.foreflow.protocol.Protocol;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
@@ -8,16 +11,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** Lets a controller's one port take both receivers and relays, which it tells apart by their first bytes. */
+/** Lets a controller's one port take receivers, relays and questions about the roster, which it tells apart by their first bytes. */
 public final class TrunkAcceptor {
     private static final long GREETING_PATIENCE_MILLIS = 10_000;
 
     private final Consumer<Channel> setUp;
+    private final Consumer<Channel> roster;
     private final AtomicInteger trunks = new AtomicInteger();
 
     /** {@code setUp} adds TLS and the handlers to a receiver's connection, whether it is a socket or a relay's stream. */
-    public TrunkAcceptor(Consumer<Channel> setUp) {
+    public TrunkAcceptor(Consumer<Channel> setUp, Consumer<Channel> roster) {
         this.setUp = setUp;
+        this.roster = roster;
     }
 
     /** How many relays are connected. */
@@ -29,6 +34,8 @@ public final class TrunkAcceptor {
         socket.pipeline().addLast(new Greeting(Greeting.TRUNK.length, GREETING_PATIENCE_MILLIS, first -> {
             if (Greeting.readTrunk(first)) {
                 acceptTrunk(socket);
+            } else if (Greeting.read(first, Protocol.ROSTER_GREETING.getBytes(UTF_8))) {
+                roster.accept(socket);
             } else {
                 setUp.accept(socket);
             }

@@ -1,10 +1,21 @@
 package io.foreflow.protocol.roster;
 
+import com.google.protobuf.ByteString;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Certificates;
+import io.foreflow.common.settings.Rate;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Member;
 import io.foreflow.wire.roster.RosterChange;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * The hosts that have joined and who is shut out, as of one entry of the replicated log.
@@ -13,6 +24,8 @@ import java.util.List;
  */
 public record Roster(long version, List<Member> members, Charter charter) {
     public static final Roster EMPTY = new Roster(0, List.of(), Charter.getDefaultInstance());
+
+    public static final int RULE_CAPACITY = 4000;
 
     public Roster with(RosterChange change) {
         List<Member> next = new ArrayList<>(members);
@@ -33,5 +46,52 @@ public record Roster(long version, List<Member> members, Charter charter) {
             members.stream().filter(member -> member.getVersion() > earlier).forEach(change::addMembers);
         }
         return (charter.getVersion() > earlier ? change.setCharter(charter) : change).build();
+    }
+
+    /** Takes a pass over the hosts, so keep the result. */
+    public int checksum() {
+        CRC32C sum = new CRC32C();
+        sum.update(since(0).toByteArray());
+        return (int) sum.getValue();
+    }
+
+    /** Takes a pass over the hosts, so keep the result. Steering needs a topology file, so this has one spine and no marks. */
+    public Topology topology() {
+        return new Topology(
+                1,
+                new Rate(charter.getNicBytesPerSecond()),
+                new Rate(charter.getUplinkBytesPerSecond()),
+                RULE_CAPACITY,
+                members.stream()
+                        .map(member -> new Topology.Host(
+                                member.getName(),
+                                member.getAddress(),
+                                member.getRack(),
+                                member.getState() != Member.State.SERVING))
+                        .toList());
+    }
+
+    /** The host that has the number in an agent's certificate, whether or not it has that key. */
+    public Optional<Member> numberedBy(X509Certificate certificate) {
+        return Certificates.nodeOf(certificate)
+                .filter(node -> node.role() == NodeId.Role.AGENT && node.index() < members.size())
+                .map(node -> members.get(node.index()));
+    }
+
+    public Optional<String> objectionTo(X509Certificate peer) {
+        return numberedBy(peer).flatMap(member -> {
+            if (!member.getKeyDigest().equals(digestOf(peer.getPublicKey()))) {
+                return Optional.of("is no longer that host");
+            }
+            return member.getState() == Member.State.SHUT_OUT ? Optional.of("has been shut out") : Optional.empty();
+        });
+    }
+
+    public static ByteString digestOf(PublicKey key) {
+        try {
+            return ByteString.copyFrom(MessageDigest.getInstance("SHA-256").digest(key.getEncoded()));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class TrunkAcceptorTest {
     @Test
     void aTrunkThatCarriesNoNodeIsNotCountedAndIsClosed() {
-        TrunkAcceptor acceptor = new TrunkAcceptor(stream -> {});
+        TrunkAcceptor acceptor = new TrunkAcceptor(stream -> {}, roster -> {});
         EmbeddedChannel socket = new EmbeddedChannel();
         socket.freezeTime();
         acceptor.accept(socket);

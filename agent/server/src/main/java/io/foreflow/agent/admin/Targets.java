@@ -11,6 +11,7 @@ import io.foreflow.common.status.StatusClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class Targets {
             names = "--host",
             paramLabel = "NAME",
             split = ",",
-            description = "These hosts of the topology instead, at the same status port.")
+            description = "These hosts instead, at the same status port.")
     private List<String> names = List.of();
 
     @Option(names = "--all", description = "Every host in service instead, at the same status port.")
@@ -60,11 +61,13 @@ public final class Targets {
                     .filter(directory -> config.tls().isEmpty())
                     .map(directory -> new StateDirectory(directory).adminToken());
             if (!all && names.isEmpty()) {
-                agents.add(new RemoteAgent("host " + config.host(), config.host(), status, token, client));
+                int host = config.onThisHost().host();
+                agents.add(new RemoteAgent("host " + host, host, status, token, client));
             }
             if (all || !names.isEmpty()) {
-                List<Topology.Host> hosts = Topology.read(config.topology()).hosts();
-                for (int number : chosen(hosts, config.topology())) {
+                List<Topology.Host> hosts = topologyOf(config).hosts();
+                for (int number :
+                        chosen(hosts, config.topology().map(Path::toString).orElse("the cluster"))) {
                     Topology.Host host = hosts.get(number);
                     agents.add(new RemoteAgent(
                             host.name(), number, new Address(host.address(), status.port()), token, client));
@@ -74,7 +77,13 @@ public final class Targets {
         return agents;
     }
 
-    private List<Integer> chosen(List<Topology.Host> hosts, Path topologyFile) {
+    private Topology topologyOf(AgentConfig config) {
+        return config.joinedFiles()
+                .map(files -> files.askForTopology(config.controllers(), Objects.requireNonNull(certificates)))
+                .orElseGet(config::readTopology);
+    }
+
+    private List<Integer> chosen(List<Topology.Host> hosts, String source) {
         List<Integer> numbers = IntStream.range(0, hosts.size()).boxed().toList();
         return all
                 ? numbers.stream()
@@ -84,7 +93,7 @@ public final class Targets {
                         .map(name -> numbers.stream()
                                 .filter(number -> hosts.get(number).name().equals(name))
                                 .reduce((earlier, later) -> later)
-                                .orElseThrow(() -> new BadInputException(topologyFile + " has no host named " + name)))
+                                .orElseThrow(() -> new BadInputException(source + " has no host named " + name)))
                         .toList();
     }
 }

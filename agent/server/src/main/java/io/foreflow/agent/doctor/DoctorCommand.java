@@ -34,15 +34,17 @@ public final class DoctorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Findings findings =
-                examine(SettingsFile.read(file, AgentConfig.class).value(), FileChecks.Kernel.RUNNING, Instant.now());
+        Findings findings = examine(
+                SettingsFile.read(file, AgentConfig.class).value().onThisHost(),
+                FileChecks.Kernel.RUNNING,
+                Instant.now());
         findings.all().forEach(finding -> System.out.printf("%-4s  %s%n", finding.level(), finding.text()));
         return findings.all().stream().anyMatch(finding -> finding.level() == Level.FAIL) ? 1 : 0;
     }
 
     static Findings examine(AgentConfig config, FileChecks.Kernel kernel, Instant now) {
         Findings findings = new Findings();
-        Topology topology = Topology.read(config.topology());
+        Topology topology = config.readTopology();
         new PortChecks(config, findings).run(topology);
         new MarkChecks(topology, config.host(), findings).run();
         FrameworkSettings framework = config.findFramework();

@@ -44,7 +44,8 @@ final class PortChecks {
             findings.add(
                     Level.FAIL,
                     "host " + config.host() + " is not in the topology",
-                    "set 'host' to this machine's number in " + config.topology());
+                    "set 'host' to this machine's number in "
+                            + config.topology().orElseThrow());
             return;
         }
         Topology.Host own = topology.hosts().get(config.host());
@@ -54,7 +55,7 @@ final class PortChecks {
                     "this machine does not have " + own.name() + "'s address, " + own.address(),
                     "correct 'host' or the topology, unless addresses are translated here");
         }
-        checkWelcome(topology, own);
+        config.topology().ifPresent(file -> checkWelcome(topology, own));
         topology.findSharedAddresses().forEach(shared -> findings.add(Level.WARN, shared, "give each its own"));
         topology.findStrayLoopbacks()
                 .forEach(stray -> findings.add(Level.FAIL, stray, "put its real address in the topology"));

@@ -29,11 +29,9 @@ import io.foreflow.agent.tables.Tables;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
-import io.foreflow.common.model.AcceptedTopology;
 import io.foreflow.common.model.CodePoints;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.model.TopologyWatch;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.settings.Address;
@@ -97,8 +95,7 @@ final class Agent {
     private final LeaderReports leaderReports;
     private final Observation observation;
     private final GuidedActs steered = new GuidedActs("steered");
-    private final TopologyWatch topologyWatch;
-    private final Topology firstTopology;
+    private final Cluster cluster;
     private final RelayKeeper relay = new RelayKeeper();
 
     private final Executor stateDisk = Executors.newSingleThreadExecutor(new DefaultThreadFactory("state", true));
@@ -108,16 +105,16 @@ final class Agent {
     /** Of the lease that chunks are being steered under. */
     private long term;
 
-    Agent(AgentConfig config, Topology topology) {
+    Agent(Cluster cluster) {
+        this.cluster = cluster;
+        this.config = cluster.config();
+        Topology topology = cluster.first();
         if (config.host() >= topology.hosts().size()) {
             throw new BadInputException("host " + config.host() + " is not in the topology, which has hosts 0 to "
                     + (topology.hosts().size() - 1));
         }
         // Java reads its network settings at their first use, which would otherwise be on the loop.
         ProxySelector.getDefault();
-        this.config = config;
-        this.firstTopology = topology;
-        this.topologyWatch = new TopologyWatch(config.topology(), topology, new AcceptedTopology(config.state()));
         this.state = config.state().map(StateDirectory::new);
         this.framework = config.findFramework();
         this.network = Network.of(config.tls(), new NodeId(NodeId.Role.AGENT, config.host()), config.state());
@@ -133,7 +130,7 @@ final class Agent {
         cache.bindTo(statusServer.metrics());
         this.control = new AgentClient(
                 loop,
-                ControllerAccess.of(network, config.controllers(), topology)
+                new ControllerAccess(network, config.controllers(), List.of(), cluster.summarise(topology))
                         .from(
                                 topology.hosts().get(config.host()),
                                 config.relay().relaysOf(topology, config.host())),
@@ -185,9 +182,8 @@ final class Agent {
         problems.watch("The agent cannot read private shuffle files", fileAccess::problem);
         serviceLog.ifPresent(ServiceLog::follow);
         problems.watch("The service's log cannot be read", () -> serviceLog.flatMap(ServiceLog::problem));
-        relay.follow(config, firstTopology);
-        topologyWatch.start(this::follow);
-        problems.watch("The topology file is ignored", topologyWatch::refusal);
+        relay.follow(config, cluster.first());
+        cluster.follow(network, this::follow, problems);
         problems.watch(HostScheduler.FAILURE, session.scheduler()::problem);
         statusServer
                 .healthUnless(loop, this::problem)
@@ -257,7 +253,7 @@ final class Agent {
 
     /** Not on the loop, because a summary takes a pass over the hosts. */
     private void follow(Topology topology) {
-        TopologySummary summary = ControllerAccess.summarise(topology);
+        TopologySummary summary = cluster.summarise(topology);
         List<Address> relays = config.relay().relaysOf(topology, config.host());
         loop.execute(() -> {
             session.scheduler().topologyChanged(topology);

@@ -2,8 +2,6 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.process.Watchdog;
 import io.foreflow.common.Spool;
-import io.foreflow.common.model.AcceptedTopology;
-import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.SettingsFile;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -17,14 +15,14 @@ public final class AgentCommand implements Callable<Integer> {
     private Path file;
 
     @Override
-    public Integer call() {
+    public Integer call() throws InterruptedException {
         Spool.installForLog();
         ProgramFiles.keepCached();
         AgentConfig config =
                 SettingsFile.read(file.toAbsolutePath(), AgentConfig.class).value();
-        Topology topology = new AcceptedTopology(config.state()).startWith(config.topology());
-        Agent agent = new Agent(config, topology);
-        HostClaim.take(config);
+        Cluster cluster = Cluster.enter(config);
+        Agent agent = new Agent(cluster);
+        HostClaim.take(cluster.config());
         agent.start();
         Watchdog.feed(agent.loop(), System.getenv());
         Runtime.getRuntime().addShutdownHook(new Thread(agent::stop));

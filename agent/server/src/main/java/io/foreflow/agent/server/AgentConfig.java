@@ -4,21 +4,27 @@ import io.foreflow.agent.conf.FrameworkConf;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.session.Mode;
+import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Ignored;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.protocol.relay.RelaySettings;
+import io.foreflow.protocol.roster.JoinSettings;
+import io.foreflow.protocol.roster.JoinedFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
 /** The file that {@code foreflow agent} starts from. */
 public record AgentConfig(
-        @Setting(value = "This host's number in the topology.", max = 65535)
-        int host,
+        @Setting("Has this host [join by itself](install.md), in place of 'host', 'topology' and 'tls'.")
+        Optional<JoinSettings> join,
 
-        @Setting("The topology file.") Path topology,
+        @Setting(key = "host", value = "This host's number in the topology.", max = 65535)
+        Optional<Integer> number,
+
+        @Setting("The [topology file](topology.md).") Optional<Path> topology,
 
         @Setting(value = "Where the agent meets the hooks in shuffle servers.", byDefault = "/run/foreflow")
         Path hook,
@@ -41,7 +47,7 @@ public record AgentConfig(
         Mode mode,
 
         @Setting(
-                "A directory for the admin token, the mode that an operator last set, a copy of the topology, who is shut out, and what was measured of shuffles.")
+                "A directory for the key of a host that joins, the admin token, the mode that an operator last set, a copy of the topology, who is shut out, and what was measured of shuffles.")
         Optional<Path> state,
 
         @Setting(value = "The disk gate, prediction and read-ahead.", byDefault = "{}")
@@ -56,8 +62,8 @@ public record AgentConfig(
         @Setting("A cache server that reads ahead in place of the page cache, as an emulated disk does.")
         Optional<Address> cache,
 
-        @Setting("Certificates, for any address beyond loopback.")
-        Optional<TlsFiles> tls,
+        @Setting(key = "tls", value = "Certificates, for any address beyond loopback.")
+        Optional<TlsFiles> givenTls,
 
         @Setting("A directory to record this node's history in.")
         Optional<Path> history,
@@ -75,9 +81,57 @@ public record AgentConfig(
             "send jobs to the shuffle service's own port, and then delete 'gateway'. See \"Upgrading from 0.2.0\" in docs/operations.md";
 
     public AgentConfig {
+        if (join.isPresent() ? topology.isPresent() || givenTls.isPresent() : topology.isEmpty() || number.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the file needs either the key 'join', or 'host', 'topology' and perhaps 'tls'");
+        }
+        if (join.isPresent() && (state.isEmpty() || controllers.isEmpty())) {
+            throw new IllegalArgumentException("'join' needs the keys 'controllers' and 'state'");
+        }
         if (framework.isEmpty() && frameworkConf.isEmpty()) {
             throw new IllegalArgumentException("the file needs the key 'framework_conf' or 'framework'");
         }
+    }
+
+    /** A host that joins has one only in the settings that {@link #onThisHost} returns. */
+    public int host() {
+        return number.orElseThrow();
+    }
+
+    public Optional<TlsFiles> tls() {
+        return joinedFiles().map(JoinedFiles::tls).or(() -> givenTls);
+    }
+
+    /** Empty with a topology file. */
+    public Optional<JoinedFiles> joinedFiles() {
+        return join.flatMap(settings -> state).map(JoinedFiles::new);
+    }
+
+    /** The same, with the number that this host was given if it has joined. May read files. */
+    public AgentConfig onThisHost() {
+        return new AgentConfig(
+                join,
+                joinedFiles().map(JoinedFiles::number).or(() -> number),
+                topology,
+                hook,
+                frameworkConf,
+                framework,
+                serviceLog,
+                mode,
+                state,
+                scheduler,
+                controllers,
+                relay,
+                cache,
+                givenTls,
+                history,
+                status,
+                gateway);
+    }
+
+    /** The file's, or this host's copy of the roster. */
+    public Topology readTopology() {
+        return joinedFiles().map(JoinedFiles::topology).orElseGet(() -> Topology.read(topology.orElseThrow()));
     }
 
     public List<String> describeControllers() {

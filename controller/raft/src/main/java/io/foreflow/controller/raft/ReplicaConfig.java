@@ -1,5 +1,6 @@
 package io.foreflow.controller.raft;
 
+import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.Size;
@@ -10,8 +11,11 @@ import java.util.Optional;
 
 /** One controller's part in replication. */
 public record ReplicaConfig(
-        @Setting("This replica's number: its place in 'peers', from 0. Its certificate names controllerN.")
-        int id,
+        @Setting(
+                key = "id",
+                value = "This replica's number: its place in 'peers', from 0. Its certificate names controllerN."
+                        + " By default, the place that has this machine's name or address.")
+        Optional<Integer> number,
 
         @Setting(
                 value = "Where this replica reaches each replica, in order of number. It listens on its own entry."
@@ -30,8 +34,9 @@ public record ReplicaConfig(
         Optional<Size> quota) {
 
     public ReplicaConfig {
-        if (id >= peers.size()) {
-            throw new IllegalArgumentException("id " + id + " is not a place in peers, which has " + peers.size());
+        if (number.orElse(0) >= peers.size()) {
+            throw new IllegalArgumentException(
+                    "id " + number.orElse(0) + " is not a place in peers, which has " + peers.size());
         }
         if (peers.size() % 2 == 0) {
             throw new IllegalArgumentException("peers must list an odd number of replicas, not " + peers.size());
@@ -39,5 +44,23 @@ public record ReplicaConfig(
         if (electionTimeout.toMillis() < 50) {
             throw new IllegalArgumentException("election_timeout must be at least 50ms");
         }
+    }
+
+    public ReplicaConfig(int id, List<Address> peers, Path directory, Duration electionTimeout, Optional<Size> quota) {
+        this(Optional.of(id), peers, directory, electionTimeout, quota);
+    }
+
+    /** The same, with its number. It may look names up. */
+    public ReplicaConfig onThisMachine() {
+        return new ReplicaConfig(
+                number.orElseGet(() -> ThisMachine.findAmong(peers, "replica.id")),
+                peers,
+                directory,
+                electionTimeout,
+                quota);
+    }
+
+    public int id() {
+        return number.orElseThrow();
     }
 }

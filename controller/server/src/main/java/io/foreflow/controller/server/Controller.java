@@ -84,6 +84,7 @@ public final class Controller implements StateMachine {
 
     private volatile Parts nextParts;
     private volatile ObjIntConsumer<AgentReport> agentReports = (report, host) -> {};
+    private volatile Runnable beforeLeading = () -> {};
     private volatile long leadingTerm;
     private volatile @Nullable Tenure tenure;
     private volatile Leadership leadership = Leadership.NONE;
@@ -228,6 +229,11 @@ public final class Controller implements StateMachine {
         agentReports = listener;
     }
 
+    /** The task runs once the ledger has every entry of earlier terms. A topology that it sets is the one that the term begins with. */
+    void beforeLeading(Runnable task) {
+        beforeLeading = task;
+    }
+
     /** On the planning thread. Empty unless this replica leads. */
     Optional<PlanView> viewPlan() {
         return Optional.ofNullable(tenure)
@@ -252,6 +258,7 @@ public final class Controller implements StateMachine {
     @Override
     public void startLeading(long term) {
         ledger.recordKnown(term);
+        beforeLeading.run();
         leadingTerm = term;
         parts.wakeLeader().run();
     }
@@ -283,6 +290,7 @@ public final class Controller implements StateMachine {
         if (wanted == (held == null ? 0 : held.term().number)) {
             return held;
         }
+        followTopology();
         Tenure next = wanted == 0 ? null : begin(wanted, log);
         tenure = next;
         shards.forEach(shard -> shard.lead(next == null ? null : next.term()));

@@ -6,6 +6,7 @@ import io.foreflow.common.settings.Setting;
 import io.foreflow.controller.jobs.JobSettings;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.controller.raft.ReplicaConfig;
+import io.foreflow.controller.roster.RosterSettings;
 import io.foreflow.controller.watch.PageSettings;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -17,7 +18,10 @@ public record ControllerConfig(
         @Setting("This replica's number, its peers and its storage.")
         ReplicaConfig replica,
 
-        @Setting("The topology file.") Path topology,
+        @Setting("Lets hosts [join by themselves](install.md), in place of 'topology' and 'tls'.")
+        Optional<RosterSettings> join,
+
+        @Setting("The [topology file](topology.md).") Optional<Path> topology,
 
         @Setting(value = "What the planner decides.", byDefault = "{}")
         PlannerSettings planner,
@@ -45,4 +49,11 @@ public record ControllerConfig(
         Optional<Address> status,
 
         @Setting("Without TLS, a file for the secret that `jobs --forget` needs. It is made if it is missing.")
-        Optional<Path> adminToken) {}
+        Optional<Path> adminToken) {
+
+    public ControllerConfig {
+        if (join.isPresent() == topology.isPresent() || (join.isPresent() && tls.isPresent())) {
+            throw new IllegalArgumentException("the file needs either the key 'join', or 'topology' and perhaps 'tls'");
+        }
+    }
+}

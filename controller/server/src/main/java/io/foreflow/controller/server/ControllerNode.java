@@ -15,6 +15,7 @@ import io.foreflow.controller.planner.jobs.JobRule;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.controller.raft.StateMachine;
+import io.foreflow.controller.roster.Registrar;
 import io.foreflow.controller.watch.Watch;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
@@ -43,7 +44,8 @@ public final class ControllerNode implements AutoCloseable {
     private final Foresight foresight;
     private final JobWatch jobWatch;
     private final Watch watch;
-    private final TopologyWatch topologyWatch;
+    private final Optional<TopologyWatch> topologyWatch;
+    private final Registrar registrar;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
         this(config, logs, config.planner()::jobs);
@@ -53,15 +55,16 @@ public final class ControllerNode implements AutoCloseable {
             throws InterruptedException {
         AcceptedTopology accepted =
                 new AcceptedTopology(Optional.of(config.replica().directory()));
-        Topology topology = accepted.startWith(config.topology());
-        topologyWatch = new TopologyWatch(config.topology(), topology, accepted);
-        network = Network.of(
-                config.tls(),
-                new NodeId(NodeId.Role.CONTROLLER, config.replica().id()),
-                accepted.directory());
-        id = config.replica().id();
+        topologyWatch = config.topology().map(file -> new TopologyWatch(file, accepted.startWith(file), accepted));
+        ReplicaConfig replica = config.replica().onThisMachine();
+        registrar = new Registrar(config.join(), config.tls(), replica);
+        Topology expected = topologyWatch.map(TopologyWatch::current).orElseGet(registrar::likeLastTopology);
+        Topology topology = topologyWatch.isPresent() ? expected : expected.withoutHosts();
+        network = registrar.network();
+        id = replica.id();
         server = new ControllerServer(
                 topology,
+                expected,
                 () -> newPlanner(config, topology),
                 config.transfersMax(),
                 HistoryFiles.openWithoutWaiting(config.history(), new NodeId(NodeId.Role.CONTROLLER, id).toString()),
@@ -81,20 +84,25 @@ public final class ControllerNode implements AutoCloseable {
                 () -> CompletableFuture.supplyAsync(server.controller()::viewPlan, server::onPlanningThread));
         server.controller().onAgentReport(watch::reported);
         // Before the replica starts, so that one whose port is taken never stands for election.
-        server.listen(network, config.listen());
-        log = logs.start(config.replica(), network, server.controller(), failure::complete);
-        server.start(log, failure::complete);
-        topologyWatch.start(next -> {
+        server.listen(network, config.listen(), registrar::accept);
+        Consumer<Topology> follow = next -> {
             watch.follow(next);
             server.controller().changeTopology(next, () -> newPlanner(config, next));
-        });
+        };
+        server.controller()
+                .beforeLeading(() ->
+                        registrar.passOn(server.controller().ledger().roster().current(), follow));
+        log = logs.start(replica, network, server.controller(), failure::complete);
+        server.start(log, failure::complete);
+        topologyWatch.ifPresent(file -> file.start(follow));
+        registrar.start(new RosterWriter(server.controller(), log), follow);
         jobWatch = new JobWatch(config.jobs(), foresight, new RunLogWriter(server.controller(), log), status);
         registerGauges();
         status.health(Runnable::run, () -> status().ready())
                 .json("/api/status", Runnable::run, this::status)
                 .listen(config.status(), network, config.adminToken());
         // Last, because the other replicas may be waiting for this one. If it is elected meanwhile, it serves.
-        WarmUp.run(topology, config.planner(), network);
+        WarmUp.run(expected, config.planner(), network);
         warmedUp = true;
         LoggerFactory.getLogger(ControllerNode.class)
                 .info("controller{} takes agents and switches on {}", id, config.listen());
@@ -113,7 +121,8 @@ public final class ControllerNode implements AutoCloseable {
     @Override
     public void close() {
         status.close();
-        topologyWatch.close();
+        topologyWatch.ifPresent(TopologyWatch::close);
+        registrar.close();
         jobWatch.close();
         watch.close();
         log.close();

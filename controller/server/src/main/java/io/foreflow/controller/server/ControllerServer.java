@@ -46,13 +46,24 @@ public final class ControllerServer implements AutoCloseable {
 
     public ControllerServer(
             Topology topology, Supplier<Planner> planners, long transfersMax, History history, MeterRegistry registry) {
+        this(topology, topology, planners, transfersMax, history, registry);
+    }
+
+    /** Its threads are as many as suit {@code expected}. */
+    ControllerServer(
+            Topology topology,
+            Topology expected,
+            Supplier<Planner> planners,
+            long transfersMax,
+            History history,
+            MeterRegistry registry) {
         int cores = Runtime.getRuntime().availableProcessors();
-        int shards = Math.min(topology.hosts().size() / HOSTS_PER_SHARD, Math.min(cores * 3 / 4, SHARDS_MAX));
+        int shards = Math.min(expected.hosts().size() / HOSTS_PER_SHARD, Math.min(cores * 3 / 4, SHARDS_MAX));
         this.loops = shards > 1 ? Network.crowdedLoops("shard", shards) : Network.eventLoops("shard", 1);
         loops.forEach(threads::add);
         this.handshakes = new Handshakes(Math.max(1, cores / 2));
         this.registry = registry;
-        this.leaderLoop = new StepThread(Controller.beatGapNanos(topology) / CYCLES_PER_BEAT_MAX);
+        this.leaderLoop = new StepThread(Controller.beatGapNanos(expected) / CYCLES_PER_BEAT_MAX);
         this.controller = new Controller(new Controller.Parts(
                 topology,
                 planners,
@@ -86,11 +97,18 @@ public final class ControllerServer implements AutoCloseable {
 
     /** Blocks until bound. */
     public Channel listen(Network network, Address address) {
+        return listen(network, address, Channel::close);
+    }
+
+    /** The same, and hands over the connections that ask for the roster. */
+    Channel listen(Network network, Address address, Consumer<Channel> roster) {
         network.requireAllowed(address);
-        TrunkAcceptor acceptor = new TrunkAcceptor(channel -> {
-            network.secure(channel, true, handshakes.of(channel));
-            PeerHandler.attach(channel, controller.shards().get(threads.indexOf(channel.eventLoop())));
-        });
+        TrunkAcceptor acceptor = new TrunkAcceptor(
+                channel -> {
+                    network.secure(channel, true, handshakes.of(channel));
+                    PeerHandler.attach(channel, controller.shards().get(threads.indexOf(channel.eventLoop())));
+                },
+                roster);
         Gauge.builder("foreflow.controller.relays.connected", acceptor::trunks)
                 .description("Racks' relays that are connected to it")
                 .register(registry);

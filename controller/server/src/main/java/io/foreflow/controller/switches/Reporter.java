@@ -10,6 +10,7 @@ import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.switches.PortSource.Port;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
+import io.foreflow.protocol.roster.RosterWatch;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.TopologySummary;
 import io.netty.channel.EventLoop;
@@ -32,6 +33,7 @@ final class Reporter implements Runnable, AutoCloseable {
     private final PortSource source;
     private final Samples samples;
     private final SwitchClient controller;
+    private final RosterWatch rosterWatch;
     private final TopologyWatch topologyWatch;
     private volatile List<Port> ports = List.of();
     /** Why the last reading failed, or empty. */
@@ -46,6 +48,7 @@ final class Reporter implements Runnable, AutoCloseable {
         this.samples =
                 new Samples(topology.uplink().bytesPerSecond(), config.snmp().isEmpty());
         Network network = Network.of(config.tls(), node);
+        this.rosterWatch = RosterWatch.start(network, config.controllers());
         StatusServer status = new StatusServer();
         // A real switch's rules are static, and agents choose among them, so the leader's tables are not needed.
         this.controller = new SwitchClient(
@@ -89,6 +92,7 @@ final class Reporter implements Runnable, AutoCloseable {
     @Override
     public void close() {
         topologyWatch.close();
+        rosterWatch.close();
         controller.close();
     }
 

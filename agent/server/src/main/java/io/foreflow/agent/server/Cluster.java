@@ -1,0 +1,62 @@
+package io.foreflow.agent.server;
+
+import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.frameworks.FrameworkSettings;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.AcceptedTopology;
+import io.foreflow.common.model.HadoopRacks;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.model.TopologyWatch;
+import io.foreflow.common.net.ListenException;
+import io.foreflow.common.net.Network;
+import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.roster.Enrolment;
+import io.foreflow.protocol.roster.RosterWatch;
+import io.foreflow.wire.TopologySummary;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Where an agent learns its number and the other hosts: from a topology file, or by joining. */
+record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment) {
+    /** A host that has never joined waits here until it has. */
+    static Cluster enter(AgentConfig config) throws InterruptedException {
+        if (config.join().isEmpty()) {
+            return new Cluster(
+                    config,
+                    new AcceptedTopology(config.state())
+                            .startWith(config.topology().orElseThrow()),
+                    Optional.empty());
+        } else if (config.number().isPresent()) {
+            throw new BadInputException("a host that joins is given its number, so delete the key 'host'");
+        }
+        Enrolment enrolment = new Enrolment(
+                config.join().get(),
+                config.state().orElseThrow(),
+                config.controllers(),
+                (name, address) -> config.frameworkConf()
+                        .map(directory ->
+                                FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name)))
+                        .flatMap(conf -> HadoopRacks.find(conf::hadoop, name, address)));
+        Topology first = enrolment.join();
+        return new Cluster(config.onThisHost(), first, Optional.of(enrolment));
+    }
+
+    /** A copy of the roster is often a little behind the leader's, so only a file is compared with the controllers'. */
+    TopologySummary summarise(Topology topology) {
+        return enrolment.isPresent() ? TopologySummary.getDefaultInstance() : ControllerAccess.summarise(topology);
+    }
+
+    /** Call it before the agent opens a port. The listener is called on a thread of its own. */
+    void follow(Network network, Consumer<Topology> changed, Problems problems) {
+        if (enrolment.isPresent()) {
+            RosterWatch watch = enrolment.get().follow(network, changed, () -> System.exit(ListenException.TRY_AGAIN));
+            problems.watch("This host cannot stay in the cluster", watch::refusal);
+        } else {
+            RosterWatch.start(network, config.controllers());
+            TopologyWatch watch =
+                    new TopologyWatch(config.topology().orElseThrow(), first, new AcceptedTopology(config.state()));
+            watch.start(changed);
+            problems.watch("The topology file is ignored", watch::refusal);
+        }
+    }
+}

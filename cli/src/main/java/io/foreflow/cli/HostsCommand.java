@@ -1,0 +1,96 @@
+package io.foreflow.cli;
+
+import io.foreflow.agent.server.AgentConfig;
+import io.foreflow.common.settings.Scalars;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.protocol.roster.RosterClient;
+import io.foreflow.wire.roster.Member;
+import io.foreflow.wire.roster.Order;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** {@code foreflow hosts}. */
+@Command(
+        name = "hosts",
+        description = "List the hosts that have joined, or retire one, shut one out or let one back in.")
+final class HostsCommand implements Runnable {
+    /** At most one is given. */
+    static final class Change {
+        private final Order.Builder order = Order.newBuilder();
+
+        @Option(
+                names = "--retire",
+                paramLabel = "NAME",
+                description = "Free the name of a host that has gone, without waiting.")
+        void retire(@Nullable String name) {
+            Optional.ofNullable(name).ifPresent(order::setRetire);
+        }
+
+        @Option(
+                names = "--shut-out",
+                paramLabel = "NAME",
+                description = "Refuse this host and its name, and void every token so far.")
+        void shutOut(@Nullable String name) {
+            Optional.ofNullable(name).ifPresent(order::setShutOut);
+        }
+
+        @Option(
+                names = "--let-in",
+                paramLabel = "NAME",
+                description = "Let a machine join under this name again, with a new token.")
+        void letIn(@Nullable String name) {
+            Optional.ofNullable(name).ifPresent(order::setLetIn);
+        }
+
+        @Option(names = "--void-tokens", description = "Void every token so far. Hosts that have joined stay.")
+        void voidTokens(boolean given) {
+            if (given) {
+                order.setVoidTokens(true);
+            }
+        }
+    }
+
+    @Option(names = "--config", paramLabel = "FILE", required = true, description = "The agents' settings.")
+    private Path file;
+
+    @Option(
+            names = "--certs",
+            paramLabel = "DIR",
+            required = true,
+            description = "Where the authority's and the operator's certificates are.")
+    private Path certificates;
+
+    @ArgGroup
+    private Change change = new Change();
+
+    @Override
+    public void run() {
+        SettingsFile<AgentConfig> settings = SettingsFile.read(file, AgentConfig.class);
+        if (settings.value().join().isEmpty()) {
+            throw settings.errorAt("this cluster's hosts are in its topology file", "topology");
+        }
+        List<Member> members = RosterClient.askAsOperator(
+                        settings.value().controllers(), certificates, change.order.build())
+                .members();
+        int width = members.stream()
+                .mapToInt(member -> member.getName().length())
+                .max()
+                .orElse(0);
+        String row = "%-6s  %-" + Math.max(4, width) + "s  %-15s  %-8s  %-20s  %s%n";
+        System.out.printf(row, "NUMBER", "HOST", "ADDRESS", "STATE", "SINCE", "RACK");
+        members.forEach(member -> System.out.printf(
+                row,
+                member.getNumber(),
+                member.getName(),
+                member.getAddress(),
+                Scalars.format(member.getState()),
+                Instant.ofEpochSecond(member.getSinceSeconds()),
+                member.getRackName()));
+        if (change.order.hasShutOut() || change.order.hasVoidTokens()) {
+            System.out.println("\nEvery token so far is void. New hosts need a new one, from 'foreflow token'.");
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package io.foreflow.controller.roster;
+
+import static io.foreflow.controller.roster.RosterRules.require;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Certificates;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.net.Token;
+import io.foreflow.common.settings.Scalars;
+import io.foreflow.protocol.roster.Roster;
+import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.RosterAnswer;
+import io.foreflow.wire.roster.RosterChange;
+import io.foreflow.wire.roster.RosterQuestion;
+import java.io.IOException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's side of joining: it enrols hosts, obeys operators, and retires the hosts that have vanished. One thread owns it. */
+final class Desk {
+    private static final int MISSED_QUESTIONS_MIN = 3;
+    private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
+
+    private final RosterReplica replica;
+    private final Network network;
+    private final IntSupplier askers;
+
+    /** Empty in a cluster with a topology file, whose roster has only who is shut out. */
+    private final Optional<Signing> signing;
+
+    private final Map<String, Long> heardNanosByName = new HashMap<>();
+    private long term;
+    private long termStartNanos;
+    private long summedVersion = -1;
+    private int checksum;
+
+    Desk(RosterReplica replica, Network network, Optional<Signing> signing, IntSupplier askers) {
+        this.askers = askers;
+        this.replica = replica;
+        this.network = network;
+        this.signing = signing;
+    }
+
+    RosterAnswer answer(RosterQuestion question, X509Certificate asker) {
+        RosterAnswer.Builder answer = RosterAnswer.newBuilder();
+        try {
+            if (takeOffice()) {
+                answer.setCertificate(serve(question, asker));
+                Roster roster = replica.roster();
+                checksum = roster.version() == summedVersion ? checksum : roster.checksum();
+                summedVersion = roster.version();
+                answer.setChange(roster.since(question.getVersion()))
+                        .setChecksum(checksum)
+                        .setPeriodMillis((int) period().toMillis());
+            }
+        } catch (BadInputException | IOException e) {
+            answer.setRefusal(String.valueOf(e.getMessage()));
+        } catch (CompletionException deposed) {
+            LOG.debug("The roster was not changed", deposed);
+        }
+        return answer.build();
+    }
+
+    /** Call it every few seconds. */
+    void keepUp() throws IOException {
+        try {
+            if (takeOffice()) {
+                updateCharter();
+                signing.ifPresent(present -> retireAfter(present.settings().retireAfter()));
+            }
+        } catch (CompletionException deposed) {
+            LOG.debug("The roster was not changed", deposed);
+        }
+    }
+
+    /** Returns whether this replica leads. What an earlier leader heard is unknown, so every host starts a term as just heard. */
+    private boolean takeOffice() throws IOException {
+        long leading = replica.term();
+        if (leading != 0 && leading != term) {
+            term = leading;
+            termStartNanos = System.nanoTime();
+            heardNanosByName.clear();
+            updateCharter();
+        }
+        return leading != 0;
+    }
+
+    /** Returns the asker's new certificate, if it gets one. */
+    private String serve(RosterQuestion question, X509Certificate asker) throws IOException {
+        Optional<NodeId> node = Certificates.nodeOf(asker);
+        boolean orders = question.getOrder().getWhatCase() != Order.WhatCase.WHAT_NOT_SET;
+        require(node.isPresent() || question.hasClaim(), "only the cluster's nodes may read the roster");
+        if (signing.isEmpty()) {
+            require(
+                    !orders && !question.hasClaim(),
+                    "this cluster's hosts are in a topology file, and do not join by themselves");
+            return "";
+        }
+        Certificates trusted = network.certificates().orElseThrow();
+        require(
+                (node.isPresent() || Token.is(asker)) == trusted.vouchFor(asker),
+                "only the cluster's own authority makes tokens and nodes' certificates, and only the site's makes others");
+        if (orders) {
+            require(
+                    node.map(NodeId::role).equals(Optional.of(NodeId.Role.OPERATOR)),
+                    "this takes an operator's certificate");
+            commit(rules().obey(question.getOrder()));
+        } else if (question.hasClaim()) {
+            commit(rules().enrol(question.getClaim(), asker));
+            heardNanosByName.put(question.getClaim().getName(), System.nanoTime());
+            return signing.get().certify(question.getClaim(), asker, replica.roster(), trusted);
+        }
+        require(replica.roster().objectionTo(asker).isEmpty(), "this certificate is no longer a host's");
+        return "";
+    }
+
+    private void updateCharter() throws IOException {
+        Charter.Builder charter = replica.roster().charter().toBuilder();
+        network.findTrustBeyond(charter.getTrust()).ifPresent(charter::setTrust);
+        if (signing.isPresent()) {
+            charter.setAuthorities(network.certificates().orElseThrow().authoritiesPem())
+                    .setNicBytesPerSecond(signing.get().settings().nic().bytesPerSecond())
+                    .setUplinkBytesPerSecond(signing.get().settings().uplink().bytesPerSecond());
+        }
+        commit(rules().change(List.of(), charter.build()));
+    }
+
+    private void retireAfter(Duration silence) {
+        long fromNanos = System.nanoTime() - Math.max(silence.toNanos(), MISSED_QUESTIONS_MIN * period().toNanos());
+        heardNanosByName.values().removeIf(heardNanos -> heardNanos - fromNanos < 0);
+        if (termStartNanos - fromNanos < 0) {
+            commit(rules().retire(replica.roster().members().stream()
+                    .filter(member -> !heardNanosByName.containsKey(member.getName()))));
+        }
+    }
+
+    /** How often each node is to ask, so that a leader hears some 300 questions a second at most. */
+    private Duration period() {
+        return Duration.ofMillis(2000 + 3L * askers.getAsInt());
+    }
+
+    private RosterRules rules() {
+        return new RosterRules(replica.roster(), Instant.now());
+    }
+
+    private void commit(RosterChange change) {
+        if (change.getVersion() != replica.roster().version()) {
+            replica.commit(term, change);
+            change.getMembersList()
+                    .forEach(member -> LOG.info(
+                            "Host {}, {}, is {}",
+                            member.getNumber(),
+                            member.getName(),
+                            Scalars.format(member.getState())));
+        }
+    }
+}

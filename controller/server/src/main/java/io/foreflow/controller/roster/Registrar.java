@@ -1,0 +1,166 @@
+package io.foreflow.controller.roster;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Chores;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Certificates;
+import io.foreflow.common.net.Gate;
+import io.foreflow.common.net.Handshakes;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.net.TlsFiles;
+import io.foreflow.controller.raft.ReplicaConfig;
+import io.foreflow.protocol.roster.Roster;
+import io.foreflow.protocol.roster.RosterWatch;
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * A controller's part in keeping the roster. It passes the log's changes on, and gives the {@link Desk} its connections and a
+ * thread of its own, so that no session waits for a host that joins.
+ */
+public final class Registrar implements AutoCloseable {
+    private static final long FOLLOW_MILLIS = 100;
+    private static final long UPKEEP_MILLIS = 2000;
+    private static final int USUAL_RACK_HOSTS = 40;
+
+    private final ScheduledExecutorService thread =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("registrar", true));
+
+    /** Apart from the sessions' handshakes, which are more urgent after a failover. */
+    private final Handshakes handshakes =
+            new Handshakes(1 + Runtime.getRuntime().availableProcessors() / 8);
+
+    private final Optional<Signing> signing;
+    private final List<X509Certificate> siteAuthorities;
+    private final Network network;
+    private final Path countFile;
+    private final CompletableFuture<Desk> desk = new CompletableFuture<>();
+    private final AtomicInteger askers = new AtomicInteger();
+
+    /** Guarded by this. */
+    private long passedVersion;
+
+    // The thread's.
+    private long heededVersion = -1;
+    private int savedCount;
+
+    /** @param tls this replica's certificate, unless it signs its own */
+    public Registrar(Optional<RosterSettings> settings, Optional<TlsFiles> tls, ReplicaConfig replica) {
+        Optional<Path> site = settings.flatMap(RosterSettings::siteAuthority);
+        try {
+            this.signing = settings.isPresent() ? Optional.of(new Signing(settings.get(), replica)) : Optional.empty();
+            this.siteAuthorities = site.isPresent() ? Certificates.listedIn(site.get()) : List.of();
+        } catch (IOException e) {
+            throw BadInputException.ofFile("join", e);
+        }
+        this.network = Network.of(
+                signing.map(Signing::ownFiles).or(() -> tls),
+                new NodeId(NodeId.Role.CONTROLLER, replica.id()),
+                Optional.of(replica.directory()));
+        this.countFile = replica.directory().resolve("host-count");
+        RosterWatch.doubt(network, () -> true);
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    /** As many hosts as had joined when this replica last ran. A start is sized by that, since the log is read only later. */
+    public Topology likeLastTopology() {
+        try {
+            return likeTopologyOf(Integer.parseInt(Files.readString(countFile)));
+        } catch (IOException | NumberFormatException firstStart) {
+            return likeTopologyOf(1);
+        }
+    }
+
+    /** {@code changed} hears each topology of the hosts that have joined. */
+    public void start(RosterReplica replica, Consumer<Topology> changed) {
+        Desk opened = new Desk(replica, network, signing, askers::get);
+        desk.complete(opened);
+        if (network.certificates().isPresent()) {
+            every(FOLLOW_MILLIS, "Following the roster", () -> follow(replica, changed));
+            every(UPKEEP_MILLIS, "Keeping the roster", opened::keepUp);
+            signing.ifPresent(
+                    present -> every(UPKEEP_MILLIS, "Renewing this controller's certificate", present::refresh));
+        }
+    }
+
+    /** Takes a connection that has asked for the roster, before its handshake. */
+    public void accept(Channel channel) {
+        if (network.certificates().isEmpty() || !desk.isDone()) {
+            channel.close();
+            return;
+        }
+        askers.incrementAndGet();
+        channel.closeFuture().addListener(closed -> askers.decrementAndGet());
+        network.secure(channel, true, handshakes.of(channel), Gate.Door.ROSTER, siteAuthorities);
+        new RosterDoor(thread, desk.join()::answer).addTo(channel);
+    }
+
+    /** Tells of the roster's topology, unless it has already. Safe from any thread. */
+    public synchronized void passOn(Roster roster, Consumer<Topology> changed) {
+        if (signing.isPresent()
+                && roster.version() > passedVersion
+                && !roster.members().isEmpty()) {
+            changed.accept(roster.topology());
+            passedVersion = roster.version();
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+        handshakes.close();
+    }
+
+    private Topology likeTopologyOf(int hosts) {
+        RosterSettings settings = signing.orElseThrow().settings();
+        return Topology.uniform(
+                1 + hosts / USUAL_RACK_HOSTS,
+                Math.min(1 + hosts, USUAL_RACK_HOSTS),
+                1,
+                settings.nic(),
+                settings.uplink(),
+                Roster.RULE_CAPACITY);
+    }
+
+    private void follow(RosterReplica replica, Consumer<Topology> changed) throws IOException {
+        boolean knows = heededVersion >= 0 || replica.isCaughtUp();
+        Roster roster = heededVersion < 0 ? replica.newestRoster() : replica.roster();
+        passOn(roster, changed);
+        if (knows && roster.version() != heededVersion) {
+            RosterWatch.heed(network, roster);
+            heededVersion = roster.version();
+        }
+        if (knows && roster.members().size() != savedCount) {
+            savedCount = roster.members().size();
+            Files.writeString(countFile, Integer.toString(savedCount));
+        }
+    }
+
+    private void every(long millis, String what, RosterWatch.Step step) {
+        Runnable task = () -> {
+            try {
+                step.take();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+        thread.scheduleWithFixedDelay(Chores.guarded(what, task), 0, millis, TimeUnit.MILLISECONDS);
+    }
+}

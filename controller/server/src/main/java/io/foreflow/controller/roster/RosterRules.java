@@ -1,0 +1,212 @@
+package io.foreflow.controller.roster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Certificates;
+import io.foreflow.common.net.NodeKey;
+import io.foreflow.common.net.Token;
+import io.foreflow.protocol.roster.Roster;
+import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
+import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.RosterChange;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Decides what may become of the roster. A refusal is a {@link BadInputException}, for the host or the operator who asked. */
+record RosterRules(Roster roster, Instant now) {
+    /** Until then, a retired host's number still stands for its name in what the controllers tell of past nights. */
+    static final Duration NUMBER_KEPT = Duration.ofDays(2);
+
+    private static final int HOSTS_MAX = 65535;
+    private static final Pattern NAME = Pattern.compile("[\\w.-]{1,253}");
+
+    /** @param credential what the host showed in its handshake, which an authority has signed */
+    RosterChange enrol(Claim claim, X509Certificate credential) {
+        ByteString key = Roster.digestOf(keyOf(claim, credential));
+        // Nearly every question is a serving host's, and must not cost a pass over the others.
+        if (roster.numberedBy(credential)
+                .filter(own -> own.getKeyDigest().equals(key) && isAsClaimed(own, claim))
+                .isPresent()) {
+            return change(List.of());
+        }
+        List<Member> former = roster.members().stream()
+                .filter(member ->
+                        member.getKeyDigest().equals(key) || member.getName().equalsIgnoreCase(claim.getName()))
+                .toList();
+        for (Member member : former) {
+            require(
+                    member.getState() != Member.State.SHUT_OUT,
+                    member.getName() + " is shut out; see 'foreflow hosts --let-in'");
+            require(
+                    member.getState() == Member.State.RETIRED
+                            || member.getKeyDigest().equals(key),
+                    "another machine serves as " + member.getName()
+                            + ". If that has gone, wait until it is retired, or run 'foreflow hosts --retire'");
+        }
+        if (former.stream()
+                .noneMatch(member -> member.getName().equals(claim.getName())
+                        && member.getKeyDigest().equals(Roster.digestOf(credential.getPublicKey())))) {
+            requireRightTo(claim.getName(), credential);
+        }
+        Member placed = place(claim, key, former);
+        Stream<Member> left = former.stream()
+                .filter(member -> member.getNumber() != placed.getNumber())
+                .map(RosterRules::released);
+        RosterChange change = change(Stream.concat(left, Stream.of(placed)).toList());
+        try {
+            // Every replica will make a topology of it, and none could go on if that failed.
+            Topology unused = roster.with(change).topology();
+        } catch (IllegalArgumentException e) {
+            throw new BadInputException(String.valueOf(e.getMessage()), e);
+        }
+        return change;
+    }
+
+    /** A host that is shut out may hold any token that there is, so they all go with it. */
+    RosterChange obey(Order order) {
+        Charter withoutTokens = roster.charter().toBuilder()
+                .setTokensVoidSeconds(now.getEpochSecond())
+                .build();
+        return switch (order.getWhatCase()) {
+            case RETIRE -> retire(named(order.getRetire()));
+            case SHUT_OUT ->
+                change(
+                        named(order.getShutOut())
+                                .map(member -> member.toBuilder()
+                                        .setState(Member.State.SHUT_OUT)
+                                        .build())
+                                .toList(),
+                        withoutTokens);
+            case LET_IN ->
+                change(named(order.getLetIn())
+                        .filter(member -> member.getState() == Member.State.SHUT_OUT)
+                        .map(RosterRules::released)
+                        .toList());
+            case VOID_TOKENS -> change(List.of(), withoutTokens);
+            case WHAT_NOT_SET -> change(List.of());
+        };
+    }
+
+    RosterChange retire(Stream<Member> gone) {
+        return change(gone.filter(member -> member.getState() == Member.State.SERVING)
+                .map(member -> member.toBuilder().setState(Member.State.RETIRED).build())
+                .toList());
+    }
+
+    /** Has only what differs, and the roster's own version if nothing does. */
+    RosterChange change(List<Member> members, Charter charter) {
+        long version = roster.version() + 1;
+        RosterChange.Builder change = RosterChange.newBuilder();
+        members.stream()
+                .filter(member -> member.getNumber() == roster.members().size()
+                        || !member.equals(roster.members().get(member.getNumber())))
+                .sorted(Comparator.comparing(Member::getNumber))
+                .forEach(member -> change.addMembers(
+                        member.toBuilder().setVersion(version).setSinceSeconds(now.getEpochSecond())));
+        if (!charter.equals(roster.charter())) {
+            change.setCharter(charter.toBuilder().setVersion(version));
+        }
+        return change.setVersion(change.hasCharter() || change.getMembersCount() > 0 ? version : roster.version())
+                .build();
+    }
+
+    /** A node's certificate speaks for its own key alone. Any other key must have signed the name. */
+    static PublicKey keyOf(Claim claim, X509Certificate credential) {
+        return Certificates.nodeOf(credential).isPresent()
+                ? credential.getPublicKey()
+                : NodeKey.findSigner(
+                                claim.getPublicKey().toByteArray(),
+                                claim.getName().getBytes(UTF_8),
+                                claim.getSignature().toByteArray())
+                        .orElseThrow(() -> new BadInputException("the host's key has not signed its name"));
+    }
+
+    /** A host's own certificate does for one that the roster has forgotten, for as long as a token of its age would. */
+    private void requireRightTo(String name, X509Certificate credential) {
+        require(NAME.matcher(name).matches(), "a host's name may have only letters, digits, '.', '-' and '_'");
+        require(now.isBefore(credential.getNotAfter().toInstant()), "the token or certificate has expired");
+        require(Token.is(credential) || Certificates.names(credential, name), "the certificate is not for " + name);
+        boolean isSites =
+                !Token.is(credential) && Certificates.nodeOf(credential).isEmpty();
+        require(
+                isSites
+                        || credential.getNotBefore().toInstant().getEpochSecond()
+                                > roster.charter().getTokensVoidSeconds(),
+                "tokens from before " + Instant.ofEpochSecond(roster.charter().getTokensVoidSeconds() + 1)
+                        + " are void; give this host a new one from 'foreflow token'");
+    }
+
+    /** Nodes size their tables by number and rack, so a number never changes its rack. */
+    private Member place(Claim claim, ByteString key, List<Member> former) {
+        List<Member> neighbours = roster.members().stream()
+                .filter(member -> member.getRackName().equals(claim.getRackName()))
+                .toList();
+        long keptFromSeconds = now.minus(NUMBER_KEPT).getEpochSecond();
+        return former.stream()
+                .filter(neighbours::contains)
+                .findFirst()
+                .or(() -> neighbours.stream()
+                        .filter(member ->
+                                member.getState() == Member.State.RETIRED && member.getSinceSeconds() < keptFromSeconds)
+                        .findFirst())
+                .map(Member::toBuilder)
+                .orElseGet(() -> newPlace(claim.getRackName(), neighbours))
+                .setName(claim.getName())
+                .setAddress(claim.getAddress())
+                .setKeyDigest(key)
+                .setState(Member.State.SERVING)
+                .build();
+    }
+
+    private Member.Builder newPlace(String rackName, List<Member> neighbours) {
+        int racks = roster.members().stream().mapToInt(Member::getRack).max().orElse(-1) + 1;
+        require(roster.members().size() < HOSTS_MAX, "the roster is full");
+        return Member.newBuilder()
+                .setNumber(roster.members().size())
+                .setRackName(rackName)
+                .setRack(neighbours.isEmpty() ? racks : neighbours.get(0).getRack());
+    }
+
+    private Stream<Member> named(String name) {
+        List<Member> found = roster.members().stream()
+                .filter(member -> member.getName().equalsIgnoreCase(name))
+                .toList();
+        require(!found.isEmpty(), "no host named " + name + " has joined");
+        return found.stream();
+    }
+
+    private RosterChange change(List<Member> members) {
+        return change(members, roster.charter());
+    }
+
+    private static Member released(Member member) {
+        return member.toBuilder()
+                .setState(Member.State.RETIRED)
+                .clearKeyDigest()
+                .build();
+    }
+
+    private static boolean isAsClaimed(Member member, Claim claim) {
+        return member.getState() == Member.State.SERVING
+                && member.getName().equals(claim.getName())
+                && member.getAddress().equals(claim.getAddress())
+                && member.getRackName().equals(claim.getRackName());
+    }
+
+    static void require(boolean condition, String refusal) {
+        if (!condition) {
+            throw new BadInputException(refusal);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.foreflow.controller.roster;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.common.DurableFile;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.Certificates;
+import io.foreflow.common.net.NodeKey;
+import io.foreflow.common.net.Signer;
+import io.foreflow.common.net.TlsFiles;
+import io.foreflow.controller.raft.ReplicaConfig;
+import io.foreflow.protocol.roster.Roster;
+import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.PublicKey;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A controller's use of the authority's key. One thread owns it. */
+final class Signing {
+    private final RosterSettings settings;
+    private final ReplicaConfig replica;
+    private final NodeId self;
+    private Signer signer;
+
+    /** Leaves this replica with a certificate. */
+    Signing(RosterSettings settings, ReplicaConfig replica) throws IOException {
+        this.settings = settings;
+        this.replica = replica;
+        this.self = new NodeId(NodeId.Role.CONTROLLER, replica.id());
+        this.signer = Signer.read(settings.authority(), settings.key());
+        renewOwn();
+    }
+
+    RosterSettings settings() {
+        return settings;
+    }
+
+    TlsFiles ownFiles() {
+        TlsFiles pair = Authority.filesOf(replica.directory(), self.toString());
+        return new TlsFiles(settings.authority(), pair.certificate(), pair.key());
+    }
+
+    /** Takes up a changed authority, and renews this replica's certificate when that is due. */
+    void refresh() throws IOException {
+        signer = Signer.read(settings.authority(), settings.key());
+        renewOwn();
+    }
+
+    /** For a host whose claim the roster has taken. Empty if the certificate that it showed will do. */
+    String certify(Claim claim, X509Certificate shown, Roster roster, Certificates trusted) throws IOException {
+        if (roster.numberedBy(shown).isPresent()
+                && roster.objectionTo(shown).isEmpty()
+                && !signer.isDue(shown, Instant.now())) {
+            return "";
+        }
+        PublicKey key = RosterRules.keyOf(claim, shown);
+        ByteString digest = Roster.digestOf(key);
+        Member own = roster.members().stream()
+                .filter(member -> member.getKeyDigest().equals(digest))
+                .findFirst()
+                .orElseThrow();
+        NodeId node = new NodeId(NodeId.Role.AGENT, own.getNumber());
+        return signer.sign(
+                node,
+                key,
+                Stream.concat(Stream.of(own.getName()), trusted.pardonsFor(node).stream())
+                        .toList());
+    }
+
+    private void renewOwn() throws IOException {
+        Path file = ownFiles().certificate();
+        PublicKey key = NodeKey.in(ownFiles().key()).publicKey();
+        if (Files.notExists(file)
+                || Certificates.listedIn(file).stream()
+                        .anyMatch(own -> signer.isDue(own, Instant.now())
+                                || !own.getPublicKey().equals(key))) {
+            // Browsers reach it by that name.
+            String name = replica.peers().get(replica.id()).host().replaceAll("[\\[\\]]", "");
+            DurableFile.writePublic(file, signer.sign(self, key, List.of(name)));
+        }
+    }
+}

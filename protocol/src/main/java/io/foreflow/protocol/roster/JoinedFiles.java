@@ -1,0 +1,105 @@
+package io.foreflow.protocol.roster;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.DurableFile;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.Certificates;
+import io.foreflow.common.net.NodeKey;
+import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.settings.Address;
+import io.foreflow.wire.roster.Order;
+import io.foreflow.wire.roster.RosterAnswer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** What a host that has joined keeps in its directory, so that it can start again with no controller and no token. */
+public record JoinedFiles(Path directory) {
+    public TlsFiles tls() {
+        return Authority.filesOf(directory, "host");
+    }
+
+    public int number() {
+        return findNumber().orElseThrow(this::notJoined);
+    }
+
+    public Topology topology() {
+        return findTopology().orElseThrow(this::notJoined);
+    }
+
+    /** The leader's, for an operator. This machine's copy stands in, so that agents can be commanded while no controller runs. */
+    public Topology askForTopology(List<Address> controllers, Path certificates) {
+        try {
+            return Optional.of(RosterClient.askAsOperator(controllers, certificates, Order.getDefaultInstance()))
+                    .filter(roster -> !roster.members().isEmpty())
+                    .orElseThrow(() -> new BadInputException("no host has joined yet"))
+                    .topology();
+        } catch (BadInputException unknown) {
+            return findTopology().orElseThrow(() -> unknown);
+        }
+    }
+
+    private Optional<Topology> findTopology() {
+        return Optional.of(loadRoster()).filter(copy -> copy.version() > 0).map(Roster::topology);
+    }
+
+    /** Empty until it has joined, or if a file is damaged. */
+    Optional<Integer> findNumber() {
+        try {
+            return Certificates.nodeOf(Certificates.read(tls()).own()).map(NodeId::index);
+        } catch (BadInputException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Empty if there is no sound copy. */
+    Roster loadRoster() {
+        try {
+            RosterAnswer copy = RosterAnswer.parseFrom(Files.readAllBytes(rosterFile()));
+            Roster roster = Roster.EMPTY.with(copy.getChange());
+            return roster.checksum() == copy.getChecksum() ? roster : Roster.EMPTY;
+        } catch (IOException e) {
+            return Roster.EMPTY;
+        }
+    }
+
+    NodeKey key() {
+        try {
+            return NodeKey.in(tls().key());
+        } catch (IOException e) {
+            throw BadInputException.ofFile("state: cannot keep this host's key", e);
+        }
+    }
+
+    /** @param certificate empty if there is no new one */
+    synchronized void save(Roster roster, String certificate) {
+        try {
+            DurableFile.write(
+                    rosterFile(),
+                    RosterAnswer.newBuilder()
+                            .setChange(roster.since(0))
+                            .setChecksum(roster.checksum())
+                            .build()
+                            .toByteArray());
+            DurableFile.writePublic(tls().authority(), roster.charter().getAuthorities());
+            if (!certificate.isEmpty()) {
+                DurableFile.writePublic(tls().certificate(), certificate);
+            }
+        } catch (IOException e) {
+            throw BadInputException.ofFile("state: cannot write in " + directory, e);
+        }
+    }
+
+    private BadInputException notJoined() {
+        return new BadInputException("this machine has not joined the cluster, or this user cannot read " + directory
+                + "; the agent's log says why it waits");
+    }
+
+    private Path rosterFile() {
+        return directory.resolve("roster");
+    }
+}

@@ -1,0 +1,125 @@
+package io.foreflow.protocol.roster;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.Chores;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Certificates;
+import io.foreflow.common.net.Gate;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.wire.roster.RosterQuestion;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a node refuse whomever the replicated log shuts out. All that the node stores may have gone back, so from its start until
+ * it has heard the roster, its ports admit no other host or switch.
+ */
+public final class RosterWatch implements AutoCloseable {
+    /** After this, an operator gets in even if no leader has answered, since that is when one is needed. */
+    private static final long OPERATOR_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long RETRY_MAX_MILLIS = 30_000;
+    private static final Logger LOG = LoggerFactory.getLogger(RosterWatch.class);
+
+    /** One turn of a periodic task. */
+    public interface Step {
+        void take() throws IOException;
+    }
+
+    private final ScheduledExecutorService thread =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("roster", true));
+    private final Network network;
+    private final RosterClient client;
+    private final Runnable look;
+    private Optional<Roster> heard = Optional.empty();
+    private long waitMillis = 250;
+    private volatile boolean hasAsked;
+    private volatile Optional<String> refusal = Optional.empty();
+
+    RosterWatch(Network network, RosterClient client, Step step) {
+        this.network = network;
+        this.client = client;
+        this.look = Chores.guarded("Asking for the roster", () -> look(step));
+    }
+
+    /** For a node of a topology file. It does nothing without TLS or without controllers. */
+    public static RosterWatch start(Network network, List<Address> controllers) {
+        RosterClient client = new RosterClient(controllers, Roster.EMPTY);
+        RosterWatch watch = new RosterWatch(
+                network, client, () -> client.ask(network.certificates().orElseThrow(), RosterQuestion.newBuilder()));
+        return network.certificates().isPresent() && !controllers.isEmpty() ? watch.start() : watch;
+    }
+
+    /** Call it before the node opens a port. */
+    RosterWatch start() {
+        long startNanos = System.nanoTime();
+        doubt(network, () -> hasAsked || System.nanoTime() - startNanos > OPERATOR_WAIT_NANOS);
+        thread.execute(this::run);
+        return this;
+    }
+
+    /** Until {@link #heed}, the node's ports admit only itself, controllers and, when this says so, operators. */
+    public static void doubt(Network network, BooleanSupplier admitsOperators) {
+        Optional<NodeId> self = network.certificates().flatMap(own -> Certificates.nodeOf(own.own()));
+        Predicate<NodeId> admitted = node -> self.equals(Optional.of(node))
+                || node.role() == NodeId.Role.CONTROLLER
+                || (node.role() == NodeId.Role.OPERATOR && admitsOperators.getAsBoolean());
+        network.guardBy((peer, door) -> door != Gate.Door.VISIT
+                        || Certificates.nodeOf(peer).filter(admitted).isPresent()
+                ? Optional.empty()
+                : Optional.of("must wait until a leader has told this node who is shut out"));
+    }
+
+    public static void heed(Network network, Roster roster) {
+        network.learnTrust(roster.charter().getTrust());
+        network.guardBy((peer, door) -> door == Gate.Door.ROSTER ? Optional.empty() : roster.objectionTo(peer));
+    }
+
+    /** Why the leader last turned this node away, unless it has taken it since. */
+    public Optional<String> refusal() {
+        return refusal;
+    }
+
+    @Override
+    public void close() {
+        thread.execute(() -> {
+            client.close();
+            thread.shutdownNow();
+        });
+    }
+
+    private void run() {
+        // Until there is an answer, each try costs every controller a handshake.
+        waitMillis = Math.max(waitMillis, Math.min(2 * waitMillis, RETRY_MAX_MILLIS));
+        look.run();
+        hasAsked = true;
+        thread.schedule(this::run, waitMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void look(Step step) {
+        try {
+            step.take();
+            waitMillis = client.period().toMillis();
+            refusal = Optional.empty();
+            if (!heard.equals(Optional.of(client.roster()))) {
+                heed(network, client.roster());
+                heard = Optional.of(client.roster());
+            }
+        } catch (RosterClient.RefusedException | BadInputException e) {
+            refusal = Optional.of(String.valueOf(e.getMessage()));
+        } catch (IOException e) {
+            // The node's lease tells of that.
+            LOG.debug("Cannot ask for the roster: {}", e.getMessage());
+        }
+    }
+}
