@@ -22,6 +22,10 @@ find_servers() {
     pgrep -f "^[^ ]*java .*$servers" || true
 }
 
+as_user() {
+    if [ "$(id -u "$user")" = 0 ]; then "$@"; else runuser -u "$user" -- "$@"; fi
+}
+
 copy_release() {
     target=/opt/$(basename -- "$release")
     if [ ! -e "$target" ]; then
@@ -75,7 +79,7 @@ load_hook() {
         echo "Added the hook to $script, for the server's next start."
     fi
     for pid in $(find_servers); do
-        (cd / && runuser -u "$user" -- "$home/foreflow" hook --attach "$pid") ||
+        (cd / && as_user "$home/foreflow" hook --attach "$pid") ||
             echo "install: process $pid gets the hook only when it is next started" >&2
     done
 }

@@ -5,6 +5,8 @@ import io.foreflow.common.net.Authority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code foreflow token}. */
 @Command(name = "token", description = "Print a token with which any number of hosts can join, until it expires.")

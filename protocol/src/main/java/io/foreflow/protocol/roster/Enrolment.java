@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /** A host's side of joining. Asking again and again also keeps it in service, renews its certificate and tells it of other hosts. */
 public final class Enrolment {
-    private static final Duration RETRY_MAX = Duration.ofSeconds(8);
+    private static final Duration RETRY_MAX = Duration.ofSeconds(5);
     private static final int NO_NUMBER = Integer.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
 

@@ -22,8 +22,9 @@ public final class ControllerCommand implements Callable<Integer> {
                 SettingsFile.read(file, ControllerConfig.class).value();
         ReloadedJobRules rules = new ReloadedJobRules(file, config.planner().jobs());
         rules.start();
-        Throwable cause =
-                new ControllerNode(config, Replica::start, rules).failure().join();
+        Throwable cause = new ControllerNode(config, Replica::start, rules, new HeapGrowth()::expect)
+                .failure()
+                .join();
         LoggerFactory.getLogger(ControllerCommand.class).error("This replica cannot go on", cause);
         return 1;
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.slf4j.LoggerFactory;
@@ -48,10 +49,11 @@ public final class ControllerNode implements AutoCloseable {
     private final Registrar registrar;
 
     public ControllerNode(ControllerConfig config, LogStarter logs) throws InterruptedException {
-        this(config, logs, config.planner()::jobs);
+        this(config, logs, config.planner()::jobs, hosts -> {});
     }
 
-    ControllerNode(ControllerConfig config, LogStarter logs, Supplier<List<JobRule>> jobRules)
+    /** {@code sizes} is told how many hosts to expect, at the start and at each change. */
+    ControllerNode(ControllerConfig config, LogStarter logs, Supplier<List<JobRule>> jobRules, IntConsumer sizes)
             throws InterruptedException {
         AcceptedTopology accepted =
                 new AcceptedTopology(Optional.of(config.replica().directory()));
@@ -60,6 +62,7 @@ public final class ControllerNode implements AutoCloseable {
         registrar = new Registrar(config.join(), config.tls(), replica);
         Topology expected = topologyWatch.map(TopologyWatch::current).orElseGet(registrar::likeLastTopology);
         Topology topology = topologyWatch.isPresent() ? expected : expected.withoutHosts();
+        sizes.accept(expected.hosts().size());
         network = registrar.network();
         id = replica.id();
         server = new ControllerServer(
@@ -86,6 +89,7 @@ public final class ControllerNode implements AutoCloseable {
         // Before the replica starts, so that one whose port is taken never stands for election.
         server.listen(network, config.listen(), registrar::accept);
         Consumer<Topology> follow = next -> {
+            sizes.accept(next.hosts().size());
             watch.follow(next);
             server.controller().changeTopology(next, () -> newPlanner(config, next));
         };

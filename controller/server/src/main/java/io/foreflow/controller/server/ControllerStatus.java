@@ -91,7 +91,7 @@ public record ControllerStatus(
         return ready && role.equals("leader");
     }
 
-    private static long measureHeap() {
+    static long measureHeap() {
         return ManagementFactory.getMemoryPoolMXBeans().stream()
                 .map(MemoryPoolMXBean::getCollectionUsage)
                 .filter(Objects::nonNull)
