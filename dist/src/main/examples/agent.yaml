@@ -1,3 +1,4 @@
+# For a cluster with a topology file. `foreflow init` writes the file of hosts that join by themselves.
 # Host 0. The other hosts differ in `host` and in their certificates.
 host: 0
 topology: topology.yaml

@@ -1,3 +1,4 @@
+# For a cluster with a topology file. `foreflow init` writes the file for hosts that join by themselves.
 # The first of three replicas. The others differ in `id` and in their certificates.
 topology: topology.yaml
 listen: 0.0.0.0:7600

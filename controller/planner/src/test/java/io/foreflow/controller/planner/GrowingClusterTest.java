@@ -14,6 +14,18 @@ import org.junit.jupiter.api.Test;
 class GrowingClusterTest {
     private final TestCluster cluster = new TestCluster(100);
 
+    /** As where hosts join by themselves. */
+    @Test
+    void aClusterMayBeginWithNoHosts() {
+        Planner planner = new ClusterPlanner(PlannerSettings.DEFAULT, cluster.topology.withoutHosts());
+        planner.advance(0, cluster);
+        assertThat(planner.view(0).absentHosts()).isEmpty();
+
+        planner.topologyChanged(cluster.topology, 0);
+        planner.advance(1_000_000_000, cluster);
+        assertThat(planner.view(1_000_000_000).absentHosts()).hasSize(8);
+    }
+
     @Test
     void aNewHostCostsNothingThatIsKnown() {
         cluster.demand(0, 1, 900 * MB);

@@ -63,6 +63,10 @@ final class SlotQueues {
     /** Once a round, after the reducers' own slack is set. */
     void hurry(List<ShuffleState> shuffles, Backlog backlog, long nowNanos) {
         addHosts(backlog.receiveSeconds.length, nowNanos);
+        if (running.isEmpty()) {
+            // No host has joined yet.
+            return;
+        }
         int fullest = observe(shuffles, nowNanos);
         boolean followsQueues = shuffles.stream().anyMatch(ShuffleState::isInformed)
                 && queuedNanos.isPresent()
