@@ -25,7 +25,7 @@ final class Announcements {
     static final int UNCHOSEN = -1;
 
     /** A slow transfer's completion changes no decision of the leader's at once, so it waits this long for company. */
-    private static final long ENDINGS_WAIT_NANOS = 1_000_000_000;
+    private static final long ENDINGS_WAIT_NANOS = 250_000_000;
 
     // The words of a transfer's row. The first is: live (1 bit), partitions (31), destination (32).
     private static final int SHAPE = 0;
