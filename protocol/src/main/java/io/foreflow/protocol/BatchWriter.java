@@ -26,7 +26,8 @@ public final class BatchWriter {
             nextSequence = sequence;
         }
         for (; nextSequence < sequence; nextSequence++) {
-            addRow(0, 0, 0, 0, 0);
+            // With zeros, a hole would widen every packed column.
+            addRow(0, partition, destination, disk, 0);
         }
         int index = shuffleIndexes.getOrDefault(shuffle, batch.getShufflesCount());
         if (index == batch.getShufflesCount()) {

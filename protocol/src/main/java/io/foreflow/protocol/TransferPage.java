@@ -40,7 +40,7 @@ record TransferPage(long base, long live, long stored, long starts, long[] runs,
 
     /** Adds rows {@code [from, to)} of a batch, which must fall in this page, after all that it has. */
     TransferPage plus(Transfers batch, int from, int to) {
-        LongArrayList grownRuns = new LongArrayList(runs);
+        LongArrayList grownRuns = LongArrayList.wrap(Arrays.copyOf(runs, runs.length + RUN_WORDS), runs.length);
         int[] grownCells = Arrays.copyOf(cells, cells.length + to - from);
         char[] bound = destinations.length == 0 ? ALL_UNBOUND : destinations.clone();
         long added = 0;
@@ -63,14 +63,15 @@ record TransferPage(long base, long live, long stored, long starts, long[] runs,
                 bound = bind(bound, slot, batch.getDestination(row));
             }
         }
+        grownRuns.trim();
         return new TransferPage(
-                base, live | added, stored | added, starts | started, grownRuns.toLongArray(), grownCells, bound);
+                base, live | added, stored | added, starts | started, grownRuns.elements(), grownCells, bound);
     }
 
     /** Sheds ended transfers once they are seven in eight, so that a straggler pins little memory. */
     TransferPage minus(long slots) {
         long left = live & ~slots;
-        if (left == 0 || Long.bitCount(left) * 8 > Long.bitCount(stored)) {
+        if (Long.bitCount(left) * 8 > Long.bitCount(stored)) {
             return new TransferPage(base, left, stored, starts, runs, cells, destinations);
         }
         LongArrayList kept = new LongArrayList();
@@ -101,7 +102,13 @@ record TransferPage(long base, long live, long stored, long starts, long[] runs,
         out.add(base + slot, shuffle(slot), partition(slot), destination, disk(slot), sizeBytes(slot));
     }
 
-    long shuffle(int slot) {
+    void countRuns(int firstRun, TransferTable.Census census, int change) {
+        for (int run = firstRun; run < Long.bitCount(starts); run++) {
+            census.count(runs[run * RUN_WORDS], change);
+        }
+    }
+
+    private long shuffle(int slot) {
         return runs[runOf(slot)];
     }
 

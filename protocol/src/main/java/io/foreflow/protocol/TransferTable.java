@@ -3,10 +3,11 @@ package io.foreflow.protocol;
 import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Resume;
 import io.foreflow.wire.Transfers;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The live transfers of one agent's incarnation, by sequence number: the agent's own backlog, and its book in the
@@ -16,7 +17,7 @@ public final class TransferTable {
     /** So many fit in a message, and cover up to 32 million transfers. */
     private static final int RESUME_PAGES_MAX = 1 << 19;
 
-    /** Hears of each transfer that comes, as 1, or goes, as -1. */
+    /** Counts the runs that a table stores of each shuffle. A shuffle that has live transfers has at least one. */
     public interface Census {
         void count(long shuffle, int change);
     }
@@ -29,9 +30,12 @@ public final class TransferTable {
     /** In order, and none of them empty. */
     private final ArrayList<TransferPage> pages = new ArrayList<>();
 
+    /** Of those pages, so that a search reads none of them. */
+    private final LongArrayList bases = new LongArrayList();
+
     private long nextSequence;
     private int size;
-    private @Nullable Census census;
+    private Census census = (shuffle, change) -> {};
 
     /** Call while it is empty. Its copies count nothing. */
     public void countIn(Census next) {
@@ -86,7 +90,8 @@ public final class TransferTable {
         for (long from = Math.max(first, nextSequence); from < end; ) {
             long base = TransferPage.baseOf(from);
             long to = Math.min(end, base + TransferPage.SLOTS);
-            if (pages.isEmpty() || pages.get(pages.size() - 1).base() != base) {
+            if (bases.isEmpty() || bases.topLong() != base) {
+                bases.add(base);
                 pages.add(TransferPage.empty(base));
             }
             int last = pages.size() - 1;
@@ -131,9 +136,11 @@ public final class TransferTable {
     public void removeBelow(long sequence) {
         int whole = 0;
         for (; whole < pages.size() && pages.get(whole).base() < TransferPage.baseOf(sequence); whole++) {
-            count(pages.get(whole), pages.get(whole).live(), -1);
+            size -= pages.get(whole).size();
+            pages.get(whole).countRuns(0, census, -1);
         }
         pages.subList(0, whole).clear();
+        bases.removeElements(0, whole);
         if (!pages.isEmpty() && pages.get(0).base() < sequence) {
             replace(0, pages.get(0).minus((1L << (sequence - pages.get(0).base())) - 1));
         }
@@ -202,44 +209,29 @@ public final class TransferTable {
     public TransferTable copy() {
         TransferTable copy = new TransferTable();
         copy.pages.addAll(pages);
+        copy.bases.addAll(bases);
         copy.nextSequence = nextSequence;
         copy.size = size;
         return copy;
     }
 
-    private void count(TransferPage page, long slots, int change) {
-        size += change * Long.bitCount(slots);
-        for (long rest = slots; rest != 0 && census != null; rest &= rest - 1) {
-            census.count(page.shuffle(Long.numberOfTrailingZeros(rest)), change);
-        }
-    }
-
     private void replace(int position, TransferPage page) {
-        TransferPage old = pages.get(position);
-        count(page, page.live() & ~old.live(), 1);
-        count(old, old.live() & ~page.live(), -1);
+        TransferPage old = pages.set(position, page);
+        size += page.size() - old.size();
+        int keptRuns = Long.bitCount(old.starts());
+        if ((old.stored() & ~page.stored()) != 0) {
+            old.countRuns(0, census, -1);
+            keptRuns = 0;
+        }
+        page.countRuns(keptRuns, census, 1);
         if (page.size() == 0) {
             pages.remove(position);
-        } else {
-            pages.set(position, page);
+            bases.removeLong(position);
         }
     }
 
     /** If there is no such page, the complement of where it would be. */
     private int positionOf(long base) {
-        int low = 0;
-        int high = pages.size() - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            long found = pages.get(middle).base();
-            if (found == base) {
-                return middle;
-            } else if (found < base) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return ~low;
+        return Arrays.binarySearch(bases.elements(), 0, bases.size(), base);
     }
 }

@@ -14,7 +14,7 @@ public final class SequenceTable {
     private static final int PAGE_ROWS = 1 << PAGE_BITS;
 
     private final int width;
-    /** The last word of a page counts its live rows. */
+    /** The first word of a page counts its live rows. It shares a cache line with the array's length. */
     private final Long2ObjectOpenHashMap<long[]> pages = new Long2ObjectOpenHashMap<>();
 
     private long recentNumber = -1;
@@ -38,7 +38,7 @@ public final class SequenceTable {
             throw new IllegalStateException("cannot add transfer " + sequence);
         }
         page[at] = firstWord;
-        page[page.length - 1]++;
+        page[0]++;
         size++;
     }
 
@@ -67,7 +67,7 @@ public final class SequenceTable {
         long firstWord = page[at];
         Arrays.fill(page, at, at + width, 0);
         size--;
-        if (--page[page.length - 1] == 0) {
+        if (--page[0] == 0) {
             pages.remove(recentNumber);
             recent = null;
         }
@@ -102,6 +102,6 @@ public final class SequenceTable {
     }
 
     private int offset(long sequence) {
-        return (int) (sequence & (PAGE_ROWS - 1)) * width;
+        return 1 + (int) (sequence & (PAGE_ROWS - 1)) * width;
     }
 }

@@ -18,7 +18,6 @@ import io.foreflow.controller.planner.paths.Routing;
 import io.foreflow.controller.planner.paths.TransferLoad;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
-import io.foreflow.wire.Cause;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
@@ -192,10 +191,7 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void ended(int host, Endings endings, long nowNanos) {
-        boolean completed = endings.getCause() == Cause.COMPLETED;
-        for (int i = 0; i < endings.getSequenceCount(); i++) {
-            ledger.end(host, endings.getSequence(i), completed, nowNanos);
-        }
+        ledger.end(host, endings, nowNanos);
     }
 
     @Override

@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Each host's acknowledged transfers that have not ended. Most are the blocks of map outputs, and name no destination. */
 public final class Books {
     private final Int2ObjectMap<Book> byHost = new Int2ObjectOpenHashMap<>();
-    private final Long2IntOpenHashMap sizeByShuffle = new Long2IntOpenHashMap();
+    private final Long2IntOpenHashMap runsByShuffle = new Long2IntOpenHashMap();
     private final AtomicLong size = new AtomicLong();
     private final History history;
     private volatile int hostsEnd;
@@ -44,9 +44,9 @@ public final class Books {
         return hostsEnd;
     }
 
-    /** Those that have transfers. It follows every change. */
+    /** All that have transfers, and a few whose last have just ended. It follows every change. */
     public LongSet shuffles() {
-        return sizeByShuffle.keySet();
+        return runsByShuffle.keySet();
     }
 
     /** A copy. A host that has never joined has an empty book of incarnation 0. */
@@ -100,7 +100,7 @@ public final class Books {
 
     public void restore(CodedInputStream in, int count) throws IOException {
         byHost.clear();
-        sizeByShuffle.clear();
+        runsByShuffle.clear();
         size.set(0);
         for (int i = 0; i < count; i++) {
             StoredBook stored = StoredBook.parseFrom(in.readByteArray());
@@ -114,8 +114,8 @@ public final class Books {
     private TransferTable open(int host, long incarnation) {
         TransferTable transfers = new TransferTable();
         transfers.countIn((shuffle, change) -> {
-            if (sizeByShuffle.addTo(shuffle, change) + change == 0) {
-                sizeByShuffle.remove(shuffle);
+            if (runsByShuffle.addTo(shuffle, change) + change == 0) {
+                runsByShuffle.remove(shuffle);
             }
         });
         byHost.put(host, new Book(incarnation, transfers));

@@ -5,12 +5,15 @@ import io.foreflow.common.plan.Reports;
 import io.foreflow.common.plan.SequenceTable;
 import io.foreflow.controller.planner.demand.ReducerState;
 import io.foreflow.controller.planner.demand.ShuffleState;
+import io.foreflow.wire.Cause;
+import io.foreflow.wire.Endings;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +34,8 @@ public final class TransferLoad {
     private SequenceTable[] byHost = new SequenceTable[0];
     private final List<@Nullable ReducerState> reducers = new ArrayList<>();
     private final IntArrayList freeIndexes = new IntArrayList();
-    /** Live cross-rack bytes by pair and label. */
-    private long[] pathBytes = new long[0];
+    /** Live cross-rack bytes. */
+    private long[] pairBytes = new long[0];
     /** By the rack that transfers leave, and by the rack that they enter. */
     public final LinkLoad up;
 
@@ -52,7 +55,7 @@ public final class TransferLoad {
         for (int host = known; host < layout.hosts; host++) {
             byHost[host] = new SequenceTable(1);
         }
-        pathBytes = Arrays.copyOf(pathBytes, layout.pairs() * (layout.spines + 1));
+        pairBytes = Arrays.copyOf(pairBytes, layout.pairs());
         up.fitTopology();
         down.fitTopology();
     }
@@ -85,7 +88,26 @@ public final class TransferLoad {
         charge(host, reducer, row, 1);
     }
 
-    public void end(int host, long sequence, boolean completed, long nowNanos) {
+    public void end(int host, Endings endings, long nowNanos) {
+        long[] rows = readAhead(endings.getSequenceCount(), i -> row(host, endings.getSequence(i)));
+        boolean completed = endings.getCause() == Cause.COMPLETED;
+        for (int i = 0; i < rows.length; i++) {
+            if (rows[i] != 0) {
+                end(host, endings.getSequence(i), completed, nowNanos);
+            }
+        }
+    }
+
+    /** Nearly every row misses the processor's caches. In a loop that does nothing else, the misses overlap. */
+    static long[] readAhead(int count, IntToLongFunction rowAt) {
+        long[] rows = new long[count];
+        for (int i = 0; i < count; i++) {
+            rows[i] = rowAt.applyAsLong(i);
+        }
+        return rows;
+    }
+
+    void end(int host, long sequence, boolean completed, long nowNanos) {
         long row = byHost[host].remove(sequence);
         if (row == 0) {
             return;
@@ -151,16 +173,8 @@ public final class TransferLoad {
         return byHost[host].size();
     }
 
-    long bytes(int pair, int label) {
-        return pathBytes[pair * (layout.spines + 1) + label];
-    }
-
     long bytes(int pair) {
-        long sum = 0;
-        for (int label = 0; label <= layout.spines; label++) {
-            sum += bytes(pair, label);
-        }
-        return sum;
+        return pairBytes[pair];
     }
 
     ReducerState reducerOf(long row) {
@@ -194,7 +208,7 @@ public final class TransferLoad {
         int source = layout.rackOf(host);
         int destination = layout.rackOf(reducer.host);
         if (source != destination) {
-            pathBytes[layout.pair(source, destination) * (layout.spines + 1) + labelOf(row)] += bytes;
+            pairBytes[layout.pair(source, destination)] += bytes;
         }
         if (labelOf(row) != Steering.HASHED) {
             up.charge(source, row, sign);
