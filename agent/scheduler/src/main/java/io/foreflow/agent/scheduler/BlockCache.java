@@ -29,9 +29,6 @@ final class BlockCache {
 
     private static final int CACHED_LOADS_MIN = 64;
 
-    /** Shuffles that stay cached from their writing take less than this part of the memory. */
-    private static final double KEPT_SHARE = 0.5;
-
     /** Where a range's bytes are. */
     enum State {
         ABSENT,
@@ -42,16 +39,16 @@ final class BlockCache {
     final Chores chores;
     final Budget budget;
     final Drops drops;
+    final Heads heads;
 
     private final HostScheduler.Actions actions;
     private final Inventory inventory;
-    private final Set<CacheRead> inFlight = new ReferenceLinkedOpenHashSet<>();
 
+    private final Set<CacheRead> inFlight = new ReferenceLinkedOpenHashSet<>();
     private long heldBytes;
     private long windowBytes;
     private long heldBlocks;
     private long earlyBytes;
-    private long keptBytes;
     private long loadingBytes;
     private long readBytes;
     private long usedBytes;
@@ -66,6 +63,7 @@ final class BlockCache {
         this.budget = chores.budget;
         this.actions = actions;
         this.inventory = inventory;
+        heads = new Heads(actions, this);
         drops = new Drops(actions, chores, () -> inventory.liveBytes() <= capacityBytes());
     }
 
@@ -93,6 +91,11 @@ final class BlockCache {
 
     long heldBytes() {
         return heldBytes;
+    }
+
+    /** What runs leave to the {@link Heads}, which may also have the host's memory that is not the agent's share. */
+    long headBytes() {
+        return Math.max(0, Math.min(capacityBytes() / 2, heads.bytes() + capacityBytes() - actions.hostMemoryBytes()));
     }
 
     /** A load or a probe has found all of its pages there, or has not. */
@@ -213,6 +216,7 @@ final class BlockCache {
             charge(output, partition, output.sizeBytes(partition));
         }
         CacheRead load = new CacheRead(output, range);
+        heads.loaded(output.shuffle, load.sizeBytes);
         inFlight.add(load);
         loadingBytes += load.sizeBytes;
         budget.spend(Budget.ACTION_STEPS + end - first);
@@ -306,32 +310,6 @@ final class BlockCache {
                 (output.shuffle.seen.get(at) ? blocks.left : blocks.leftEarly).set(at);
             }
         }
-    }
-
-    /**
-     * The kernel frees the oldest pages first, so what maps write would push out what has been read from the disk. But a
-     * small shuffle stays, and then needs no read at all. It may take half of what other such shuffles have left.
-     */
-    void written(LocalOutput output) {
-        LocalShuffle shuffle = output.shuffle;
-        stopKeeping(shuffle);
-        if (2 * shuffle.sizeBytes <= KEPT_SHARE * capacityBytes() - keptBytes) {
-            shuffle.keptBytes = shuffle.sizeBytes;
-            keptBytes += shuffle.keptBytes;
-        } else if (heldBytes > 0 && !haveLoadsBeenCached()) {
-            drops.drop(output, 0, output.file.partitions());
-        }
-    }
-
-    /** From now on the shuffle's pages count only as they are loaded. */
-    void stopKeeping(LocalShuffle shuffle) {
-        keptBytes -= shuffle.keptBytes;
-        shuffle.keptBytes = 0;
-    }
-
-    /** The size of the shuffles that stay cached from their {@linkplain #written writing}. They are not among the held bytes. */
-    long keptBytes() {
-        return keptBytes;
     }
 
     boolean isLoadingAny(LocalOutput output, int first, int end) {

@@ -32,6 +32,8 @@ final class Chores {
         FIND_CRITICAL_BLOCKS(Topic.PREDICTION),
 
         LOAD_INDEXES(Topic.CACHE),
+        KEEP_HEAD(Topic.CACHE),
+        DROP_TAILS(Topic.CACHE),
         QUEUE_GANG(Topic.CACHE),
         QUEUE_OUTPUT(Topic.CACHE),
         QUEUE_WORK_AHEAD(Topic.CACHE),
@@ -48,6 +50,7 @@ final class Chores {
         AGE_SHUFFLES(Topic.HOST),
         AGE_LOADS(Topic.HOST),
         REVISE_FETCHES(Topic.HOST),
+        CUT_HEADS(Topic.HOST),
         MAKE_ROOM(Topic.HOST),
         DROP_SERVED(Topic.HOST),
         PRUNE_RUNS(Topic.HOST),

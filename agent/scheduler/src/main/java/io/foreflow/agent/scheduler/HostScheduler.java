@@ -38,6 +38,9 @@ public interface HostScheduler extends Observer, Guidance {
         /** Reads again whatever the operating system has taken away of a range that was loaded. Nothing answers. */
         default void refresh(Block range) {}
 
+        /** Makes the head of an output that has just been written, and its index, outlast other pages. Nothing answers. */
+        default void keep(Block range) {}
+
         /** Reads the output's index, which the framework needs before any of its blocks. Nothing answers. */
         default void loadIndex(MapOutput output) {}
 
@@ -54,6 +57,11 @@ public interface HostScheduler extends Observer, Guidance {
 
         /** How much the cache may hold now. It is asked often, and the answer may change at any time. */
         long memoryBytes();
+
+        /** How much page cache the whole host has to spare, which may be more. */
+        default long hostMemoryBytes() {
+            return memoryBytes();
+        }
     }
 
     /** Whether all that is being read seems to be in memory. If so, news of files can wait a little. */
@@ -121,6 +129,11 @@ public interface HostScheduler extends Observer, Guidance {
     /** The memory that reading ahead has taken. */
     default long cachedBytes() {
         return cacheCounts().heldBytes();
+    }
+
+    /** What is still to be fetched of all of this host's outputs. */
+    default long unsentBytes() {
+        return 0;
     }
 
     CacheCounts cacheCounts();

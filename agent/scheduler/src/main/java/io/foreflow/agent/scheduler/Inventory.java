@@ -172,6 +172,10 @@ final class Inventory {
         });
     }
 
+    long remainingBytes() {
+        return Arrays.stream(remainingBytesByDisk).sum();
+    }
+
     long remainingBytes(int disk) {
         return disk < remainingBytesByDisk.length ? remainingBytesByDisk[disk] : 0;
     }

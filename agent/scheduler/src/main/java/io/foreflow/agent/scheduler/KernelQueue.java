@@ -70,7 +70,7 @@ public final class KernelQueue {
         }
     }
 
-    double bytesPerSecond() {
+    public double bytesPerSecond() {
         return seconds > 0 ? bytes / seconds : (double) FIRST_SEEKS_PER_SECOND * seekBytes;
     }
 

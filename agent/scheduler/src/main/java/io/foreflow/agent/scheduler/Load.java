@@ -18,8 +18,15 @@ public final class Load {
     @Nullable
     CacheRead state;
 
+    long delayNanos;
+
     public Load(Block range) {
         this.range = range;
+    }
+
+    /** For how long other reads of its disk may overtake it. */
+    public long delayNanos() {
+        return delayNanos;
     }
 
     public Block range() {

@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.common.model.Block;
 import it.unimi.dsi.fastutil.objects.Reference2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Reference2LongMap;
@@ -48,6 +49,7 @@ final class Loads {
             Load handle = new Load(range);
             handle.state = load;
             begin(load, nowNanos);
+            handle.delayNanos = delayNanos(load);
             actions.load(handle);
         }
         output.forEachAsked(load.first, load.end, wake);
@@ -57,6 +59,7 @@ final class Loads {
         run.rank = rank;
         cache.budget.spend(Budget.ACTION_STEPS);
         begin(run, nowNanos);
+        run.delayNanos = delayNanos(run);
         actions.readOn(run);
     }
 
@@ -64,6 +67,7 @@ final class Loads {
     void ended(DiskStream read, Load.Outcome outcome, long nowNanos) {
         boolean wasInFlight = inFlight.keySet().remove(read);
         if (wasInFlight) {
+            read.output.shuffle.diskBytes -= outcome == Load.Outcome.FROM_DISK ? 0 : read.sizeBytes;
             gates.touch(read.output.disk).loadEnded(read, outcome, nowNanos);
         }
         if (read instanceof CacheRead load) {
@@ -90,7 +94,13 @@ final class Loads {
         DiskGate gate = gates.of(read.output.disk);
         cache.budget.spend(gate.streams());
         gate.run(read, nowNanos);
+        read.output.shuffle.diskBytes += read.sizeBytes;
         inFlight.put(read, nowNanos + Deadlines.loadNanos((double) read.sizeBytes / seekBytes));
+    }
+
+    /** A fetch that is overdue has lent its load a negative rank. */
+    private long delayNanos(DiskStream read) {
+        return read.rank < 0 ? 0 : DiskOrder.delayNanos(read.output.shuffle.diskBytes);
     }
 
     private void book(CacheRead load, Load.Outcome outcome, long nowNanos) {

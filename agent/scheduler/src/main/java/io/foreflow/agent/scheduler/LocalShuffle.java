@@ -72,6 +72,9 @@ final class LocalShuffle {
     boolean live;
 
     long activeNanos;
+    /** What has been asked of the disks for it, less what turned out to be cached. */
+    long diskBytes;
+
     long heldBytes;
 
     /** Of those, the bytes whose reducers have not been seen. */
@@ -80,8 +83,10 @@ final class LocalShuffle {
     /** Summed over the outputs. A partition of which nothing is held has no entry. */
     final Int2LongOpenHashMap heldBytesByPartition = new Int2LongOpenHashMap(0);
 
-    /** Its part of {@link BlockCache#keptBytes}. */
-    long keptBytes;
+    /** Its part of {@link Heads#bytes()}, and the part of its partitions that stays cached from their writing. */
+    long headBytes;
+
+    double headShare = 1;
 
     int waitingRuns;
 

@@ -332,6 +332,11 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
+    public long unsentBytes() {
+        return inventory.remainingBytes();
+    }
+
+    @Override
     public CacheCounts cacheCounts() {
         return cache.counts();
     }

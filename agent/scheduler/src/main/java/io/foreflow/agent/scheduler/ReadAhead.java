@@ -112,10 +112,13 @@ final class ReadAhead {
             if (!shuffle.seen.isEmpty()) {
                 gangs.wantAllOf(output);
             } else {
-                cache.written(output);
+                cache.heads.written(output);
             }
         } else if (output.file.isFetchedThroughAgent() && !output.file.isOlderThanWatch()) {
             follow(shuffle, nowNanos);
+            if (enabled && shuffle.seen.isEmpty()) {
+                cache.heads.written(output);
+            }
         }
     }
 
@@ -227,7 +230,7 @@ final class ReadAhead {
 
     /** A reader that missed an index would wait behind the disk's whole queue, once for each file. */
     private void begin(LocalShuffle shuffle, long nowNanos) {
-        cache.stopKeeping(shuffle);
+        cache.heads.reducersStarted(shuffle);
         shuffle.launches = new Launches(shuffle.seen, shuffle.sentEarlier, nowNanos);
         cache.loadIndexes(shuffle);
     }
@@ -268,7 +271,7 @@ final class ReadAhead {
 
     private void unfollow(LocalShuffle shuffle) {
         followed.remove(shuffle);
-        cache.stopKeeping(shuffle);
+        cache.heads.forget(shuffle);
         inventory.setLive(shuffle, false);
         workAhead.forget(shuffle);
         localReducers.forget(shuffle);

@@ -13,6 +13,7 @@ public final class ReadOn extends DiskStream {
     final ObjLongConsumer<Load.Outcome> onEnd;
 
     private final long offset;
+    long delayNanos;
 
     ReadOn(
             LocalOutput output,
@@ -33,6 +34,11 @@ public final class ReadOn extends DiskStream {
     /** In the output's file. */
     public long offset() {
         return offset;
+    }
+
+    /** See {@link Load#delayNanos()}. */
+    public long delayNanos() {
+        return delayNanos;
     }
 
     public long lengthBytes() {

@@ -99,7 +99,7 @@ final class SpareRuns {
     private double seeksOf(LocalShuffle shuffle) {
         long sharedBytes = busyBytes - busy.getLong(shuffle) + shuffle.sizeBytes;
         double share = MEMORY_SHARE * shuffle.sizeBytes / Math.max(1, sharedBytes);
-        double seeks = share * cache.capacityBytes() / shuffle.outputs.size() / runs.seekBytes;
+        double seeks = share * (cache.capacityBytes() - cache.headBytes()) / shuffle.outputs.size() / runs.seekBytes;
         if (hasTwoFronts(shuffle)) {
             return seeks * OUT_OF_ORDER_SHARE;
         }

@@ -90,7 +90,7 @@ final class WorkAhead implements ReadPolicy {
 
     @Override
     public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
-        long roomBytes = (long) spareBytes(cache, gangs) - cache.heldBytes() - cache.keptBytes();
+        long roomBytes = (long) spareBytes(cache, gangs) - cache.heldBytes() - cache.headBytes();
         if (waiter != null || roomBytes <= 0 || !gates.isAmongBusiest(disk)) {
             return null;
         }

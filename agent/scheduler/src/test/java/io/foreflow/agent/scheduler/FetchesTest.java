@@ -97,6 +97,7 @@ class FetchesTest {
     @Test
     void whatWasReadOfADeletedFileIsDroppedAtOnceAndALateRequestLeavesNoDemand() {
         MapOutput tooLarge = host.write(new ListedOutput(Shuffle.of("job", 1), 0, 0, 20, p -> 100 * MB));
+        host.dropped.clear();
         MapOutput output = host.find(0, 1, 8, MB).get(0);
         host.launch(output, 0, 8);
         host.finishLoads();

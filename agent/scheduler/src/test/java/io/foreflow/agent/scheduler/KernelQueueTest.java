@@ -4,9 +4,7 @@ import static io.foreflow.agent.scheduler.TestHost.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Block;
-import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
-import io.foreflow.common.model.Shuffle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -237,32 +235,6 @@ class KernelQueueTest {
     }
 
     @Test
-    void aSmallShuffleStaysCachedFromItsWritingBesideOneThatIsReadFromTheDisk() {
-        readFromTheDisk();
-
-        List<MapOutput> small = writeMaps(1, 10);
-        List<MapOutput> large = writeMaps(2, 100);
-
-        assertThat(host.dropped)
-                .map(Block::output)
-                .doesNotContainAnyElementsOf(small)
-                .containsAll(large.subList(25, 100));
-    }
-
-    @Test
-    void smallShufflesKeepUnderHalfOfTheMemoryAndOnlyUntilTheyAreRead() {
-        readFromTheDisk();
-        List<List<MapOutput>> shuffles = IntStream.range(1, 21)
-                .mapToObj(shuffle -> writeMaps(shuffle, 10))
-                .toList();
-        assertThat(shuffles).filteredOn(this::isWhollyKept).hasSizeBetween(2, 4);
-
-        shuffles.forEach(outputs -> host.fetchAll(outputs, 0, 10));
-
-        assertThat(writeMaps(21, 10)).matches(this::isWhollyKept);
-    }
-
-    @Test
     void nothingIsDroppedWhileAllFits() {
         host.fetchAll(host.find(0, 5, 50, 100_000), 0, 50);
         host.idle(100);
@@ -455,24 +427,6 @@ class KernelQueueTest {
     /** A reducer that starts alone gets only its own blocks. */
     private long runsAfterTheFirstReducers() {
         return host.loaded.stream().filter(range -> range.endPartition() > 1).count();
-    }
-
-    private void readFromTheDisk() {
-        host.memoryBytes = 100 * MB;
-        host.launch(host.find(0, 10, 400, 100_000).get(0), 0, 10);
-        host.idle(1);
-        host.finishLoads();
-    }
-
-    /** Each of 1 MB. */
-    private List<MapOutput> writeMaps(int shuffle, int maps) {
-        return IntStream.range(0, maps)
-                .mapToObj(map -> host.write(new ListedOutput(Shuffle.of("job", shuffle), map, 0, 10, p -> 100_000)))
-                .toList();
-    }
-
-    private boolean isWhollyKept(List<? extends MapOutput> outputs) {
-        return host.dropped.stream().noneMatch(range -> outputs.contains(range.output()));
     }
 
     private int endOfLoads(MapOutput output) {

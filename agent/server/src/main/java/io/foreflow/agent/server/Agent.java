@@ -126,7 +126,7 @@ final class Agent {
                                 loop,
                                 address,
                                 config.scheduler().memoryOrUsual().bytes()))
-                .orElseGet(PageCache::new);
+                .orElseGet(() -> new PageCache(timers));
         cache.bindTo(statusServer.metrics());
         this.control = new AgentClient(
                 loop,
@@ -147,7 +147,8 @@ final class Agent {
                 observer -> Adapters.open(framework, timers::afterIo, observer));
         this.operatorMode = new OperatorMode(state, loop, stateDisk, this::applyMode);
         this.paths = new Paths(config.host(), () -> marks, control::leaseLeftNanos);
-        Tables tables = Tables.ofThisHost(session, timers, config.scheduler().readAhead(), statusServer.metrics());
+        Tables tables =
+                Tables.ofThisHost(session, timers, cache, config.scheduler().readAhead(), statusServer.metrics());
         this.hooks =
                 new Hooks(session, timers, paths, tables, Runtime.getRuntime().maxMemory() / 3);
         this.serviceLog = config.serviceLog().map(file -> new ServiceLog(file, hooks));

@@ -2,12 +2,14 @@ package io.foreflow.agent.server;
 
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.server.pagecache.BlockDisk;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.settings.Address;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,6 +37,16 @@ public interface Cache {
     /** Completes on any thread, and never exceptionally. */
     CompletableFuture<Load.Outcome> load(Range range);
 
+    /** The same for a load that other reads of its disk may overtake for so long. */
+    default CompletableFuture<Load.Outcome> load(Range range, long delayNanos) {
+        return load(range);
+    }
+
+    /** The disk with this {@code st_dev}, unless its tables are to be left alone. */
+    default Optional<BlockDisk> tablesOn(long device) {
+        return Optional.empty();
+    }
+
     /** Begins a load that nobody waits for. Waiting would read back pages that have been sent and dropped meanwhile. */
     default void startLoad(Range range) {}
 
@@ -56,6 +68,16 @@ public interface Cache {
 
     /** How much it can hold now. */
     long spareBytes();
+
+    default long hostSpareBytes() {
+        return spareBytes();
+    }
+
+    /** Makes the head of a file that has just been written outlast other pages. */
+    default void keep(Range range) {}
+
+    /** Writes all of the range's file out, in one run. */
+    default void write(Range range) {}
 
     default void bindTo(MeterRegistry metrics) {}
 }

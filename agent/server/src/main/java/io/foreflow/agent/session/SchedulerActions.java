@@ -9,6 +9,7 @@ import io.foreflow.agent.server.Cache;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Steering;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Carries out the scheduler's decisions, on connections and on the cache. None of them calls the scheduler back. */
@@ -47,7 +48,8 @@ final class SchedulerActions implements HostScheduler.Actions {
     @Override
     public void load(Load load) {
         if (session.isActive()) {
-            cache.load(rangeOf(load.range())).thenAccept(outcome -> timers.afterIo(() -> loadEnded(load, outcome)));
+            cache.load(rangeOf(load.range()), load.delayNanos())
+                    .thenAccept(outcome -> timers.afterIo(() -> loadEnded(load, outcome)));
         } else {
             timers.after(REFUSAL_NANOS, () -> loadEnded(load, Load.Outcome.FAILED));
         }
@@ -74,10 +76,8 @@ final class SchedulerActions implements HostScheduler.Actions {
 
     @Override
     public void loadIndex(MapOutput output) {
-        if (session.isActive() && output instanceof IndexedOutput indexed) {
-            indexed.indexPath()
-                    .ifPresent(index ->
-                            cache.startLoad(new Cache.Range(index.disk(), index.file(), 0, index.sizeBytes())));
+        if (session.isActive()) {
+            indexOf(output).ifPresent(cache::startLoad);
         }
     }
 
@@ -87,8 +87,10 @@ final class SchedulerActions implements HostScheduler.Actions {
         Consumer<Load.Outcome> ended =
                 outcome -> session.scheduler().readOnEnded(run, outcome, session.heard(timers.nanoTime()));
         if (session.isActive()) {
-            cache.load(new Cache.Range(
-                            output.disk(), session.adapter().fileOf(output), run.offset(), run.lengthBytes()))
+            cache.load(
+                            new Cache.Range(
+                                    output.disk(), session.adapter().fileOf(output), run.offset(), run.lengthBytes()),
+                            run.delayNanos())
                     .thenAccept(outcome -> timers.afterIo(() -> ended.accept(outcome)));
         } else {
             timers.execute(() -> ended.accept(Load.Outcome.FAILED));
@@ -100,9 +102,31 @@ final class SchedulerActions implements HostScheduler.Actions {
         return session.isActive() ? Math.max(0, Math.min(cache.spareBytes(), memoryMaxBytes)) : 0;
     }
 
+    @Override
+    public long hostMemoryBytes() {
+        return cache.hostSpareBytes();
+    }
+
+    @Override
+    public void keep(Block range) {
+        if (session.isActive()) {
+            if (range.endPartition() < range.output().partitions()) {
+                cache.write(rangeOf(range));
+            }
+            cache.keep(rangeOf(range));
+            indexOf(range.output()).ifPresent(cache::keep);
+        }
+    }
+
     /** The agent has stopped acting. */
     void stop() {
         cache.cancelDrops();
+    }
+
+    private static Optional<Cache.Range> indexOf(MapOutput output) {
+        return output instanceof IndexedOutput indexed
+                ? indexed.indexPath().map(index -> new Cache.Range(index.disk(), index.file(), 0, index.sizeBytes()))
+                : Optional.empty();
     }
 
     private Cache.Range rangeOf(Block block) {

@@ -104,7 +104,7 @@ public final class DataNode {
         int users = 1;
 
         Read(long stream, BlockCall call, Tables.Disk disk, long heapBytes) {
-            super(call.file, call.client, call.fileBytes, call.start, call.end);
+            super(call.file, call.fileBytes, call.start, call.end);
             this.stream = stream;
             this.call = call;
             this.disk = disk;

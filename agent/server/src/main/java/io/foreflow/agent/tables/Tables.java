@@ -2,19 +2,19 @@ package io.foreflow.agent.tables;
 
 import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.measure.SavedTime;
-import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.scans.DiskScans;
 import io.foreflow.agent.scheduler.scans.Run;
 import io.foreflow.agent.scheduler.scans.ScanMemory;
+import io.foreflow.agent.server.Cache;
 import io.foreflow.agent.server.pagecache.BlockDisk;
-import io.foreflow.agent.server.pagecache.BlockPages;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.session.Timers;
 import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +28,9 @@ public final class Tables {
     /** A single load may fail because its block was deleted. */
     private static final int SUSPICIOUS_FAILURES = 16;
 
+    /** A hook may name any device. */
+    private static final int LEFT_ALONE_MAX = 1024;
+
     private static final Logger LOG = LoggerFactory.getLogger(Tables.class);
 
     record Disk(BlockDisk pages, DiskScans scans) {}
@@ -40,6 +43,7 @@ public final class Tables {
     private final LongFunction<Optional<BlockDisk>> findDisk;
     private final Map<Long, Disk> disks = new HashMap<>();
     private final SavedTime saved;
+    private final LongLinkedOpenHashSet leftAlone = new LongLinkedOpenHashSet();
     private final Counter readBytes;
     private final Counter failedLoads;
 
@@ -68,15 +72,15 @@ public final class Tables {
     }
 
     /** Nothing says which application a read is for, so in a trial all of them are left alone. */
-    public static Tables ofThisHost(Session session, Timers timers, boolean readsAhead, MeterRegistry metrics) {
-        ScanMemory memory = new ScanMemory(session.actions()::memoryBytes, () -> session.scheduler().disks().stream()
-                .mapToLong(DiskStatus::remainingBytes)
-                .sum());
+    public static Tables ofThisHost(
+            Session session, Timers timers, Cache cache, boolean readsAhead, MeterRegistry metrics) {
+        ScanMemory memory = new ScanMemory(
+                session.actions()::memoryBytes, () -> session.scheduler().unsentBytes());
         return new Tables(
                 timers,
                 memory,
                 () -> readsAhead && session.isActive() && session.trial().isAll(),
-                BlockPages::of,
+                cache::tablesOn,
                 session.meter().saved(),
                 metrics);
     }
@@ -87,12 +91,16 @@ public final class Tables {
     }
 
     Optional<Disk> diskOf(BlockCall call) {
-        if (!isActive.getAsBoolean()) {
+        if (!isActive.getAsBoolean() || leftAlone.contains(call.device)) {
             return Optional.empty();
         }
-        return Optional.ofNullable(disks.computeIfAbsent(call.device, device -> findDisk.apply(device)
-                .map(pages -> new Disk(pages, new DiskScans(memory, BlockCall.CHUNK_BYTES, pages::movedBytes)))
-                .orElse(null)));
+        Disk disk = disks.computeIfAbsent(call.device, device -> findDisk.apply(device)
+                .map(pages -> new Disk(pages, new DiskScans(memory, BlockCall.CHUNK_BYTES, pages.order())))
+                .orElse(null));
+        if (disk == null && leftAlone.add(call.device) && leftAlone.size() > LEFT_ALONE_MAX) {
+            leftAlone.removeFirstLong();
+        }
+        return Optional.ofNullable(disk);
     }
 
     void count(Run run, Load.Outcome outcome) {

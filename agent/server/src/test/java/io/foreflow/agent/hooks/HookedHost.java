@@ -61,7 +61,7 @@ final class HookedHost {
     HookedHost() {
         Paths paths = new Paths(0, () -> Optional.of(marks), now -> leaseLeftNanos);
         paths.follow(TOPOLOGY);
-        Tables tables = Tables.ofThisHost(session, timers, true, new SimpleMeterRegistry());
+        Tables tables = Tables.ofThisHost(session, timers, new Pages(), true, new SimpleMeterRegistry());
         hooks = new Hooks(session, timers, paths, tables, HEAP_BYTES);
         session.start();
         hooks.start();

@@ -26,7 +26,7 @@ class SessionTest {
     private final Session session = new Session(
             timers,
             0,
-            new PageCache(),
+            new PageCache(new FakeTimers()),
             () -> {},
             actions -> new PredictiveScheduler(
                     SchedulerSettings.local(new Size(1000), 2),

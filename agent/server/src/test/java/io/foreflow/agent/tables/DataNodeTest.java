@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.measure.SavedTime;
 import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.scheduler.scans.ScanMemory;
 import io.foreflow.agent.server.pagecache.BlockDisk;
 import io.foreflow.agent.session.FakeTimers;
@@ -34,6 +35,7 @@ class DataNodeTest implements BlockDisk {
     private final Allowance heap = new Allowance(2000);
     private boolean isActive = true;
     private long shuffleBytes;
+    private int lookUps;
 
     private final Orders orders = (Orders) Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -43,7 +45,7 @@ class DataNodeTest implements BlockDisk {
                     timers,
                     new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
                     () -> isActive,
-                    device -> device == DEVICE ? Optional.of(this) : Optional.empty(),
+                    this::find,
                     new SavedTime(),
                     new SimpleMeterRegistry())
             .dataNode(orders, 5, heap);
@@ -64,9 +66,11 @@ class DataNodeTest implements BlockDisk {
         node.opened(1, call(DEVICE, 0, 30 * MB));
         node.asked(1, 0);
 
-        endLoad(Outcome.FAILED);
+        while (!loads.isEmpty()) {
+            endLoad(Outcome.FAILED);
+        }
 
-        assertThat(released).containsExactly(Orders.ALL);
+        assertThat(released).containsOnly(Orders.ALL);
         assertThat(heap.takenBytes()).isZero();
     }
 
@@ -123,6 +127,19 @@ class DataNodeTest implements BlockDisk {
         assertThat(flushed).isEmpty();
     }
 
+    @Test
+    void aDeviceThatIsLeftAloneIsLookedUpOnce() throws IOException {
+        for (int stream = 0; stream < 10; stream++) {
+            node.opened(stream, call(DEVICE + 1, 0, MB));
+        }
+        assertThat(lookUps).isOne();
+    }
+
+    private Optional<BlockDisk> find(long device) {
+        lookUps++;
+        return device == DEVICE ? Optional.of(this) : Optional.empty();
+    }
+
     private static byte[] call(long device, long start, long end) throws IOException {
         return new BlockCall("/blk_1", "/blk_1.meta", device, 64 * MB, start, end, "client").encode();
     }
@@ -148,7 +165,7 @@ class DataNodeTest implements BlockDisk {
     }
 
     @Override
-    public long movedBytes() {
-        return 0;
+    public DiskOrder order() {
+        return new DiskOrder(() -> 0);
     }
 }

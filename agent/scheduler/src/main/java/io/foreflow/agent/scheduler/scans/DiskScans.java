@@ -1,11 +1,8 @@
 package io.foreflow.agent.scheduler.scans;
 
-import io.foreflow.agent.scheduler.KernelQueue;
 import io.foreflow.agent.scheduler.Load;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.function.LongSupplier;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
+import io.foreflow.agent.scheduler.disk.Transfer;
 
 /**
  * Decides how one disk reads tables: exactly what was asked for, long reads in long runs that take turns, and short reads at
@@ -13,43 +10,31 @@ import java.util.function.LongSupplier;
  * rule gains.
  */
 public final class DiskScans {
-    /** One is being read, and the next is queued behind it. */
-    private static final int RUNS_AT_ONCE = 2;
-
-    private static final long RUN_BYTES_MAX = 32 << 20;
+    private static final long RUN_BYTES_MAX = 64 << 20;
     private static final long SHORT_BYTES_MAX = 4 << 20;
 
     /** Parquet and ORC are read from the end backwards: the footer's length, the footer, and then indexes. */
     private static final long FOOTER_BYTES = 64 << 10;
 
-    /** A client's runs are put off by up to this, and by half of it once the client has read {@link #HEAVY_BYTES} of the disk. */
-    private static final long DELAY_NANOS_MAX = 2_000_000_000L;
-
-    private static final double HEAVY_BYTES = 500e6;
-    private static final int CLIENTS_MAX = 1024;
+    /** A smaller file comes with its footer, since it takes less time than a second seek would. */
+    private static final long WHOLE_BYTES_MAX = 1 << 20;
+    /** A stage has many tasks, so a read is taken for this part of what its job asks of the disk. */
+    private static final int READS_PER_JOB = 8;
 
     private final ScanMemory memory;
     private final long stepBytes;
-    private final KernelQueue kernel;
-    private final Queue<Scan> waiting = new PriorityQueue<>((one, other) -> Long.signum(one.dueNanos - other.dueNanos));
+    private final DiskOrder order;
 
-    /** By the hash of the client's name, the least recent first. */
-    private final Int2LongLinkedOpenHashMap bytesByClient = new Int2LongLinkedOpenHashMap();
-
-    private int loading;
-
-    /**
-     * @param stepBytes readers can be stopped only at multiples of this from their start
-     * @param deviceBytes how much the device has ever moved, for any program
-     */
-    public DiskScans(ScanMemory memory, long stepBytes, LongSupplier deviceBytes) {
+    /** @param stepBytes readers can be stopped only at multiples of this from their start */
+    public DiskScans(ScanMemory memory, long stepBytes, DiskOrder order) {
         this.memory = memory;
         this.stepBytes = stepBytes;
-        kernel = new KernelQueue(stepBytes, deviceBytes);
+        this.order = order;
     }
 
     /** The reader has come to a step. The first is at its start. */
     public void reached(Scan scan, long position, long nowNanos) {
+        order.tableWanted(nowNanos);
         scan.position = position;
         scan.begunTo = Math.max(scan.begunTo, position);
         freeBehind(scan);
@@ -57,22 +42,22 @@ public final class DiskScans {
             scan.isReadAgain = memory.wasDroppedInVain(scan);
             long end = Math.min(scan.end, sureTo(scan));
             if (end - position <= SHORT_BYTES_MAX) {
-                begin(new Run(scan, Math.max(0, Math.min(position, scan.fileBytes - FOOTER_BYTES)), end, true));
+                order.shortReadBegun();
+                long footer = scan.fileBytes <= WHOLE_BYTES_MAX ? 0 : scan.fileBytes - FOOTER_BYTES;
+                begin(new Run(scan, Math.min(position, footer), end, true));
             }
         }
-        if (!scan.isWaiting && wantsRun(scan)) {
-            double bytes = (double) bytesByClient.get(scan.client.hashCode());
-            scan.dueNanos = nowNanos + (long) ((double) DELAY_NANOS_MAX * bytes / (bytes + HEAVY_BYTES));
-            scan.isWaiting = true;
-            waiting.add(scan);
+        if (scan.waiting == null && wantsRun(scan)) {
+            long jobBytes = READS_PER_JOB * (Math.min(scan.end, sureTo(scan)) - scan.start);
+            scan.waiting = new Turn(scan);
+            order.add(scan.waiting, DiskOrder.delayNanos(jobBytes) + scan.extraDelayNanos(), nowNanos);
         }
-        beginRuns(nowNanos);
     }
 
     /** The reader has finished, or has hung up. */
     public void ended(Scan scan) {
-        if (scan.isWaiting) {
-            waiting.remove(scan);
+        if (scan.waiting != null) {
+            order.remove(scan.waiting);
         }
         scan.position = Long.MAX_VALUE;
         freeBehind(scan);
@@ -80,12 +65,12 @@ public final class DiskScans {
 
     public void loadEnded(Run run, Load.Outcome outcome, long nowNanos) {
         run.outcome = outcome;
-        if (!run.overtakes) {
-            loading--;
-            kernel.ended(run.sizeBytes(), outcome, nowNanos);
-        }
         freeBehind(run.scan);
-        beginRuns(nowNanos);
+        if (run.overtakes) {
+            order.shortReadEnded(nowNanos);
+        } else {
+            order.sliceEnded(run.sizeBytes(), outcome, nowNanos);
+        }
     }
 
     /** One that may stop early earns as much ahead of it as it has read. */
@@ -100,19 +85,11 @@ public final class DiskScans {
     }
 
     private long runBytes() {
-        long bytes = Math.min(Math.min(RUN_BYTES_MAX, kernel.runBytes()), memory.freeBytes());
-        return Math.max(1, bytes / stepBytes) * stepBytes;
+        return inSteps(Math.min(RUN_BYTES_MAX, memory.freeBytes()));
     }
 
-    private void beginRuns(long nowNanos) {
-        while (loading < RUNS_AT_ONCE && !waiting.isEmpty()) {
-            Scan scan = waiting.remove();
-            scan.isWaiting = false;
-            loading++;
-            kernel.begun(nowNanos);
-            begin(new Run(
-                    scan, scan.begunTo, Math.min(scan.begunTo + runBytes(), Math.min(scan.end, sureTo(scan))), false));
-        }
+    private long inSteps(long bytes) {
+        return Math.max(1, bytes / stepBytes) * stepBytes;
     }
 
     private void begin(Run run) {
@@ -120,11 +97,6 @@ public final class DiskScans {
         scan.begunTo = run.end;
         scan.runs.add(run);
         memory.aheadBytes += run.sizeBytes();
-        int client = scan.client.hashCode();
-        bytesByClient.putAndMoveToLast(client, bytesByClient.get(client) + run.sizeBytes());
-        if (bytesByClient.size() > CLIENTS_MAX) {
-            bytesByClient.removeFirstLong();
-        }
         scan.load(run);
     }
 
@@ -140,6 +112,34 @@ public final class DiskScans {
                 memory.dropped(run);
                 scan.drop(run);
             }
+        }
+    }
+
+    /** A scan's place in the disk's order. It takes no memory until its slices begin. */
+    private final class Turn extends Transfer {
+        private final Scan scan;
+        private long leftBytes = RUN_BYTES_MAX;
+
+        Turn(Scan scan) {
+            this.scan = scan;
+        }
+
+        @Override
+        protected long beginSlice(long bytes) {
+            long end = Math.min(scan.end, sureTo(scan));
+            Run run = new Run(
+                    scan, scan.begunTo, Math.min(end, scan.begunTo + Math.min(inSteps(bytes), runBytes())), false);
+            begin(run);
+            leftBytes -= run.sizeBytes();
+            if (run.end == end || leftBytes <= 0 || memory.freeBytes() < stepBytes) {
+                scan.waiting = null;
+            }
+            return run.sizeBytes();
+        }
+
+        @Override
+        protected boolean hasMore() {
+            return scan.waiting == this;
         }
     }
 }

@@ -1,12 +1,13 @@
 package io.foreflow.agent.scheduler.scans;
 
+import io.foreflow.agent.scheduler.disk.Transfer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** A client's read of bytes {@code [start, end)} of a table's file. Its source extends it, to carry out what is decided. */
 public abstract class Scan {
     final String file;
-    final String client;
     final long fileBytes;
     final long start;
     final long end;
@@ -20,17 +21,14 @@ public abstract class Scan {
     /** Runs have been begun for all before this. */
     long begunTo;
 
-    /** Its place in its disk's order, while it waits there. */
-    long dueNanos;
-
-    boolean isWaiting;
-
+    /** Its next run, while some of that waits in its disk's order. */
+    @Nullable
+    Transfer waiting;
     /** Whether its pages stay, however crowded the cache is. */
     boolean isReadAgain;
 
-    protected Scan(String file, String client, long fileBytes, long start, long end) {
+    protected Scan(String file, long fileBytes, long start, long end) {
         this.file = file;
-        this.client = client;
         this.fileBytes = fileBytes;
         this.start = start;
         this.end = end;
@@ -42,6 +40,11 @@ public abstract class Scan {
     protected abstract void load(Run run);
 
     protected abstract void drop(Run run);
+
+    /** For how long others may overtake its runs, beyond what its size allows them. */
+    protected long extraDelayNanos() {
+        return 0;
+    }
 
     /** A client that reads a stream asks for all the rest of the file, and hangs up when it has what it wants. */
     boolean mayStopEarly() {

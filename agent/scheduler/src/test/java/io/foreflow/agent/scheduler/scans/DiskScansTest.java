@@ -3,6 +3,7 @@ package io.foreflow.agent.scheduler.scans;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -20,14 +21,14 @@ class DiskScansTest {
     private long nanosPerByte = 6;
     private long nowNanos;
     private final ScanMemory memory = new ScanMemory(() -> spareBytes, () -> shuffleBytes);
-    private final DiskScans disk = new DiskScans(memory, STEP, () -> 0);
+    private final DiskScans disk = new DiskScans(memory, STEP, new DiskOrder(() -> 0));
 
     private final class Reader extends Scan {
         final List<Run> loaded = new ArrayList<>();
         final List<Run> dropped = new ArrayList<>();
 
-        Reader(String file, String client, long start, long end) {
-            super(file, client, FILE, start, end);
+        Reader(String file, long start, long end) {
+            super(file, FILE, start, end);
             disk.reached(this, start, nowNanos++);
         }
 
@@ -68,61 +69,63 @@ class DiskScansTest {
 
     @BeforeEach
     void measureTheDisk() {
-        new Reader("first", "first", 0, 8 * MB).finish(Outcome.FROM_DISK);
+        new Reader("first", 0, 8 * MB).finish(Outcome.FROM_DISK);
     }
 
     @Test
-    void aRangeIsReadInLongRunsAndNoFurther() {
-        assertThat(read("a", 4, 4 + 70 * MB).runsMb()).containsExactly(32L, 32L, 6L);
+    void rangesAreReadOneAfterAnotherAndNoFurther() {
+        Reader first = new Reader("a", 4, 4 + 50 * MB);
+        Reader second = new Reader("b", 0, 50 * MB);
+        while (second.loaded.isEmpty()) {
+            endLoad(0, Outcome.FROM_DISK);
+        }
+        assertThat(first.begunTo).isEqualTo(first.end);
+        assertThat(first.finish(Outcome.FROM_DISK).loaded.stream()
+                        .mapToLong(Run::sizeBytes)
+                        .sum())
+                .isEqualTo(50 * MB);
     }
 
     @Test
     void aStreamEarnsItsRuns() {
-        Reader stream = new Reader("a", "x", 0, FILE);
-        endLoads(Outcome.FROM_DISK);
-        assertThat(stream.runsMb()).containsExactly(2L);
-
-        assertThat(stream.finish(Outcome.FROM_DISK).runsMb()).contains(32L).hasSizeLessThan(12);
+        Reader stream = new Reader("a", 0, FILE);
+        do {
+            endLoads(Outcome.FROM_DISK);
+            assertThat(stream.begunTo).isBetween(Math.min(FILE, stream.position * 5 / 4), 2 * stream.position + STEP);
+        } while (stream.stepIfReleased());
     }
 
     @Test
     void theNextRunIsBegunBeforeTheReaderNeedsIt() {
-        Reader reader = new Reader("a", "x", 0, 100 * MB);
+        Reader reader = new Reader("a", 0, 100 * MB);
         endLoads(Outcome.FROM_DISK);
-        while (reader.loaded.size() < 2) {
+        while (loading.isEmpty()) {
             reader.stepIfReleased();
         }
-        assertThat(reader.position).isEqualTo(16 * MB);
+        assertThat(reader.position).isEqualTo(32 * MB);
     }
 
     @Test
     void longReadsTakeTurnsAndShortOnesGoPastThem() {
         for (int i = 0; i < 5; i++) {
-            var unused = new Reader("a" + i, "x", 0, 20 * MB);
+            var unused = new Reader("a" + i, 0, 60 * MB);
         }
-        assertThat(loading).hasSize(2).noneMatch(run -> run.overtakes);
-
-        Run footer = new Reader("b", "x", FILE - 8, FILE).loaded.get(0);
-
+        assertThat(loading).isNotEmpty().allMatch(run -> !run.overtakes && run.scan.file.equals("a0"));
+        Run footer = new Reader("b", FILE - 8, FILE).loaded.get(0);
         assertThat(footer.overtakes).isTrue();
         assertThat(footer.sizeBytes()).isEqualTo(64 << 10);
     }
 
     @Test
-    void aClientThatHasReadLittleGoesFirstButNotForEver() {
-        for (int i = 0; i < 20; i++) {
-            read("a" + i, 0, 100 * MB);
-        }
-        for (int i = 0; i < 2; i++) {
-            var unused = new Reader("b" + i, "x", 0, 20 * MB);
-        }
-        Reader heavy = new Reader("c", "x", 0, 20 * MB);
-        int overtaken = 0;
-        while (heavy.loaded.isEmpty()) {
-            var unused = new Reader("d" + overtaken, "light" + overtaken++, 0, 20 * MB);
+    void smallerReadsGoFirstButNotForEver() {
+        var unused = new Reader("a", 0, 60 * MB);
+        Reader large = new Reader("b", 0, 60 * MB);
+        long startNanos = nowNanos;
+        for (int small = 0; large.loaded.isEmpty(); small++) {
+            unused = new Reader("c" + small, 0, 6 * MB);
             endLoad(0, Outcome.FROM_DISK);
         }
-        assertThat(overtaken).isBetween(5, 20);
+        assertThat((nowNanos - startNanos) / 1e9).isBetween(1.0, 4.0);
     }
 
     @Test
@@ -141,9 +144,9 @@ class DiskScansTest {
         assertThat(read("a", 0, 20 * MB).dropped).isEmpty();
 
         shuffleBytes = 600 * MB;
-        assertThat(read("b", 0, 20 * MB).dropped).hasSize(1);
+        assertThat(read("b", 0, 20 * MB)).matches(reader -> reader.dropped.equals(reader.loaded));
         assertThat(read("c", 0, 3 * MB).dropped).isEmpty();
-        assertThat(new Reader("d", "x", 0, 20 * MB).finish(Outcome.WAS_CACHED).dropped)
+        assertThat(new Reader("d", 0, 20 * MB).finish(Outcome.WAS_CACHED).dropped)
                 .isEmpty();
     }
 
@@ -169,8 +172,7 @@ class DiskScansTest {
             shuffleBytes = random.nextLong(500 * MB);
             if (turn < 50_000 && open.size() < 20) {
                 long start = random.nextLong(FILE - MB);
-                open.add(new Reader(
-                        "f" + turn % 50, "c" + turn % 3, start, Math.min(FILE, start + 1 + random.nextLong(FILE))));
+                open.add(new Reader("f" + turn % 50, start, Math.min(FILE, start + 1 + random.nextLong(FILE))));
             }
             if (!loading.isEmpty() && random.nextBoolean()) {
                 endLoad(random.nextInt(loading.size()), Outcome.values()[random.nextInt(3)]);
@@ -191,7 +193,7 @@ class DiskScansTest {
     }
 
     private Reader read(String file, long start, long end) {
-        return new Reader(file, "x", start, end).finish(Outcome.FROM_DISK);
+        return new Reader(file, start, end).finish(Outcome.FROM_DISK);
     }
 
     private void endLoads(Outcome outcome) {

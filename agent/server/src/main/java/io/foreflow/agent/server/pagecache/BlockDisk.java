@@ -1,6 +1,7 @@
 package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import java.util.concurrent.CompletableFuture;
 
 /** Moves the HDFS blocks of one disk into and out of the page cache. None of these methods waits. */
@@ -21,6 +22,6 @@ public interface BlockDisk {
     /** Writes a finished block out in one run, and drops it. */
     void flush(BlockFiles files);
 
-    /** How much the device has ever read and written, for any program. */
-    long movedBytes();
+    /** The device's, which its shuffles share. */
+    DiskOrder order();
 }

@@ -1,38 +1,30 @@
 package io.foreflow.agent.server.pagecache;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
-import io.foreflow.agent.frameworks.files.BlockDevice;
 import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.Load;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A real disk of HDFS's. It has threads of its own, so one that hangs delays no other. */
 public final class BlockPages implements BlockDisk {
     /** Even starting a read waits while the device's queue is full, so short reads do not share one thread. */
-    private static final int SHORT_THREADS = 8;
+    private static final int SHORT_THREADS = 16;
 
     /** Checksums are read in steps of this, which cover 32 MB and take a third of a seek's time. */
     private static final int CHECKSUM_WINDOW_BYTES = 256 << 10;
 
     /** The kernel spares pages that a socket still holds. */
     private static final long DROP_DELAY_MILLIS = 100;
-
-    /** Further drops and flushes are left to the kernel. */
-    private static final int WAITING_MAX = 256;
 
     private static final Logger LOG = LoggerFactory.getLogger(BlockPages.class);
 
@@ -41,35 +33,20 @@ public final class BlockPages implements BlockDisk {
     }
 
     private final long number;
-    private final Device device;
+    private final Drive drive;
     private final Executor starter;
     private final Executor waiter;
     private final Executor overtakers;
     private final Executor dropper;
-    private final Executor writer;
 
-    BlockPages(long number, Device device) {
+    BlockPages(long number, Drive drive) {
         this.number = number;
-        this.device = device;
-        starter = threads("scan", 1, Integer.MAX_VALUE);
-        waiter = threads("await-scan", 1, Integer.MAX_VALUE);
-        overtakers = threads("short-scan", SHORT_THREADS, Integer.MAX_VALUE);
+        this.drive = drive;
+        starter = Drive.threads("scan", 1, Integer.MAX_VALUE);
+        waiter = Drive.threads("await-scan", 1, Integer.MAX_VALUE);
+        overtakers = Drive.threads("short-scan", SHORT_THREADS, Integer.MAX_VALUE);
         dropper = CompletableFuture.delayedExecutor(
-                DROP_DELAY_MILLIS, MILLISECONDS, threads("drop-scan", 1, WAITING_MAX));
-        writer = threads("flush", 1, WAITING_MAX);
-    }
-
-    /** Empty unless Linux says that the device with this {@code st_dev} rotates. This never waits for a disk. */
-    public static Optional<BlockDisk> of(long number) {
-        try {
-            Path description = BlockDevice.describe(number);
-            // Linux's numbers have 32 bits, and a hook must not make many disks of one by setting others.
-            return number >>> Integer.SIZE == 0 && Device.rotates(description)
-                    ? Optional.of(new BlockPages(number, Device.describedAt(description)))
-                    : Optional.empty();
-        } catch (IOException noSuchDevice) {
-            return Optional.empty();
-        }
+                DROP_DELAY_MILLIS, MILLISECONDS, Drive.threads("drop-scan", 1, Drive.WAITING_MAX));
     }
 
     @Override
@@ -83,9 +60,10 @@ public final class BlockPages implements BlockDisk {
                     begun.run();
                     Load.Outcome outcome =
                             2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
-                    return overtakes || deviceBytes == 0
+                    return deviceBytes == 0
                             ? CompletableFuture.completedFuture(outcome)
-                            : CompletableFuture.runAsync(() -> awaitByte(files, end - 1), waiter)
+                            : CompletableFuture.runAsync(
+                                            () -> awaitByte(files, end - 1), overtakes ? overtakers : waiter)
                                     .thenApply(arrived -> outcome);
                 });
     }
@@ -100,7 +78,7 @@ public final class BlockPages implements BlockDisk {
 
     @Override
     public void flush(BlockFiles files) {
-        writer.execute(() -> with(files.data(), files.uid(), file -> {
+        var unused = drive.write(() -> with(files.data(), files.uid(), file -> {
             Kernel.write(file);
             Kernel.dontNeed(file, 0, file.sizeBytes());
             return 0;
@@ -108,12 +86,13 @@ public final class BlockPages implements BlockDisk {
     }
 
     @Override
-    public long movedBytes() {
-        return device.movedBytes();
+    public DiskOrder order() {
+        return drive.order;
     }
 
     /** Returns how many of the block's bytes the device was asked for, or -1. */
     private long startReading(BlockFiles files, long start, long end) {
+        long pieceBytes = drive.device.pieceBytes();
         return with(files.data(), files.uid(), data -> {
             with(files.checksums(), files.uid(), checksums -> {
                 // A header of a few bytes comes first, and then a checksum for each equal piece of the block.
@@ -122,10 +101,10 @@ public final class BlockPages implements BlockDisk {
                         / (double) Math.max(end, data.sizeBytes());
                 long from = CHECKSUM_WINDOW_BYTES * (long) (windowsPerByte * (double) start);
                 long to = CHECKSUM_WINDOW_BYTES * (long) (windowsPerByte * (double) end + 1);
-                return (from > 0 ? Kernel.startReading(checksums, 0, 1, device.pieceBytes()) : 0)
-                        + Kernel.startReading(checksums, from, to, device.pieceBytes());
+                return (from > 0 ? Kernel.startReading(checksums, 0, 1, pieceBytes) : 0)
+                        + Kernel.startReading(checksums, from, to, pieceBytes);
             });
-            return Kernel.startReading(data, start, end, device.pieceBytes());
+            return Kernel.startReading(data, start, end, pieceBytes);
         });
     }
 
@@ -148,18 +127,5 @@ public final class BlockPages implements BlockDisk {
             LOG.debug("Left a block alone: {}", e.toString());
             return -1;
         }
-    }
-
-    private Executor threads(String name, int count, int waitingMax) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                count,
-                count,
-                1,
-                MINUTES,
-                new LinkedBlockingQueue<>(waitingMax),
-                new DefaultThreadFactory(name + "-" + number, true),
-                new ThreadPoolExecutor.DiscardPolicy());
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
     }
 }

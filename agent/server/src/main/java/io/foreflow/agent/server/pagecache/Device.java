@@ -5,10 +5,11 @@ import io.foreflow.agent.measure.DeviceCounts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The block device under a file.
+ * The block device under a file. Those of one disk's partitions are equal.
  *
  * @param pieceBytes the longest read that it always takes as one request. One {@code WILLNEED} silently stops at {@code
  *     max_sectors_kb}, and one that needs more than {@code max_segments} scattered pages costs a second request.
@@ -27,12 +28,27 @@ record Device(long pieceBytes, @Nullable Path stat) {
         }
     }
 
+    /** Empty unless Linux says that the device with this {@code st_dev} rotates. This never waits for a disk. */
+    static Optional<Device> ifRotating(long number) {
+        try {
+            Path description = BlockDevice.describe(number);
+            // Linux's numbers have 32 bits, and a hook must not make many disks of one by setting others.
+            return number >>> Integer.SIZE == 0 && number(queueOf(description).resolve("rotational")) != 0
+                    ? Optional.of(describedAt(description))
+                    : Optional.empty();
+        } catch (IOException noSuchDevice) {
+            return Optional.empty();
+        }
+    }
+
     static Device describedAt(Path device) throws IOException {
         Path queue = queueOf(device);
         long bytes = Math.min(
                 number(queue.resolve("max_sectors_kb")) << 10,
                 number(queue.resolve("max_segments")) * Kernel.PAGE_BYTES);
-        return new Device(Math.max(Kernel.PAGE_BYTES, bytes & -Kernel.PAGE_BYTES), device.resolve("stat"));
+        return new Device(
+                Math.max(Kernel.PAGE_BYTES, bytes & -Kernel.PAGE_BYTES),
+                queue.toRealPath().resolveSibling("stat"));
     }
 
     /** How much it has ever read and written, or 0 if that is not known. This never waits for the disk. */
@@ -46,10 +62,6 @@ record Device(long pieceBytes, @Nullable Path stat) {
         } catch (IOException unplugged) {
             return 0;
         }
-    }
-
-    static boolean rotates(Path device) throws IOException {
-        return number(queueOf(device).resolve("rotational")) != 0;
     }
 
     private static Path queueOf(Path device) {

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,6 +38,9 @@ final class DiskPages {
     /** Later than this, a refresh would mostly bring back blocks that have been served and dropped meanwhile. */
     private static final long REFRESH_LIFE_NANOS = 30_000_000;
 
+    /** Later than this, what was to be kept may have been evicted or served. */
+    private static final long KEEP_LIFE_NANOS = 500_000_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskPages.class);
 
     private final ExecutorService starter;
@@ -43,6 +48,7 @@ final class DiskPages {
     private final ExecutorService refresher;
     private final ScheduledExecutorService dropper;
     private final PendingDrops drops = new PendingDrops();
+    private final Set<Path> writing = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isDropping = new AtomicBoolean();
     private final AtomicLong lostBytes;
     private volatile long lostNanos = System.nanoTime() - ALERT_NANOS;
@@ -94,6 +100,28 @@ final class DiskPages {
                 refresher);
     }
 
+    void keep(Path path, long start, long end) {
+        long askedNanos = System.nanoTime();
+        refresher.execute(() -> {
+            if (System.nanoTime() - askedNanos < KEEP_LIFE_NANOS) {
+                var unused = awaitPages(path, start, end, 0);
+            }
+        });
+    }
+
+    /** A drop would write only its own stretch, so those of the file wait. */
+    void write(Path path, Drive drive) {
+        writing.add(path);
+        drive.write(() -> {
+                    try (RegularFile file = RegularFile.open(path)) {
+                        Kernel.write(file);
+                    } catch (IOException e) {
+                        LOG.debug("Could not write: {}", e.toString());
+                    }
+                })
+                .thenRun(() -> writing.remove(path));
+    }
+
     void drop(Path path, long start, long end) {
         drops.add(path, start, end);
         if (!isDropping.getAndSet(true)) {
@@ -115,9 +143,7 @@ final class DiskPages {
             if (end > file.sizeBytes()) {
                 return -1;
             }
-            if (device == null) {
-                device = Device.under(path);
-            }
+            findDevice(path);
             return Kernel.startReading(file, start, end, device().pieceBytes());
         } catch (IOException e) {
             LOG.debug("Could not read ahead: {}", e.toString());
@@ -125,8 +151,9 @@ final class DiskPages {
         }
     }
 
-    private static Load.Outcome awaitPages(Path path, long start, long end, long deviceBytes) {
+    private Load.Outcome awaitPages(Path path, long start, long end, long deviceBytes) {
         try (RegularFile file = RegularFile.open(path)) {
+            findDevice(path);
             if (!Kernel.activate(file, start, end)) {
                 return Load.Outcome.FAILED;
             }
@@ -137,9 +164,15 @@ final class DiskPages {
         }
     }
 
+    private void findDevice(Path path) {
+        if (device == null) {
+            device = Device.under(path);
+        }
+    }
+
     private void dropRound() {
         for (Path path : drops.files()) {
-            List<PendingDrops.Drop> due = drops.nextRound(path);
+            List<PendingDrops.Drop> due = writing.contains(path) ? List.of() : drops.nextRound(path);
             if (!due.isEmpty()) {
                 try (RegularFile file = RegularFile.open(path)) {
                     due.forEach(drop -> Kernel.dontNeed(file, drop.start(), drop.end()));

@@ -2,7 +2,9 @@ package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.server.Cache;
+import io.foreflow.agent.session.Timers;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -11,7 +13,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,21 +38,41 @@ public final class PageCache implements Cache {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
 
     private final Int2ObjectMap<DiskPages> disks = new Int2ObjectOpenHashMap<>();
+    private final Map<Device, Drive> drives = new HashMap<>();
+    private final Timers timers;
     private final AtomicLong lostBytes = new AtomicLong();
     private final SpareMemory memory = new SpareMemory(Path.of("/"));
 
-    private final TaskChores tasks = new TaskChores(this::spareBytes);
+    private final TaskChores tasks = new TaskChores(this::spareBytes, this::loadSpill);
 
     private volatile long spareBytes = UNKNOWN_SPARE_BYTES;
     private boolean warned;
 
-    public PageCache() {
+    public PageCache(Timers timers) {
+        this.timers = timers;
         watchSpareMemory(Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spare-memory", true)));
     }
 
     @Override
     public CompletableFuture<Load.Outcome> load(Range range) {
         return diskOf(range).load(range.file(), range.offset(), range.end());
+    }
+
+    @Override
+    public CompletableFuture<Load.Outcome> load(Range range, long delayNanos) {
+        DiskPages pages = diskOf(range);
+        if (pages.device().equals(Device.UNKNOWN)) {
+            return load(range);
+        }
+        DiskOrder order = driveOf(pages.device()).order;
+        SlicedLoad load = new SlicedLoad(range, pages, order, timers);
+        order.add(load, delayNanos, timers.nanoTime());
+        return load.ended;
+    }
+
+    @Override
+    public Optional<BlockDisk> tablesOn(long number) {
+        return Device.ifRotating(number).map(device -> new BlockPages(number, driveOf(device)));
     }
 
     @Override
@@ -87,6 +112,22 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public long hostSpareBytes() {
+        return Math.max(spareBytes, memory.hostBytes());
+    }
+
+    @Override
+    public void keep(Range range) {
+        diskOf(range).keep(range.file(), range.offset(), range.end());
+    }
+
+    @Override
+    public void write(Range range) {
+        DiskPages pages = diskOf(range);
+        pages.write(range.file(), driveOf(pages.device()));
+    }
+
+    @Override
     public void bindTo(MeterRegistry metrics) {
         Gauge.builder("foreflow_agent_spare_memory_bytes", this::spareBytes)
                 .description("How much of the page cache reading ahead may use now.")
@@ -96,6 +137,15 @@ public final class PageCache implements Cache {
                         "Bytes read ahead that the kernel took away before they were sent, and that were read again.")
                 .register(metrics);
         tasks.bindTo(metrics);
+    }
+
+    private Drive driveOf(Device device) {
+        return drives.computeIfAbsent(device, Drive::new);
+    }
+
+    /** Safe from any thread. A merge cannot be held, so its runs are due at once. */
+    private void loadSpill(Range range) {
+        timers.execute(() -> load(range, 0));
     }
 
     private DiskPages diskOf(Range range) {

@@ -70,6 +70,7 @@ public final class SpareMemory {
     private final Path root;
     private long reclaimedPages = Long.MAX_VALUE;
     private double keptFreeKibibytes;
+    private volatile long hostBytes = Long.MAX_VALUE / 2;
     private long knownLostBytes;
     private double latelyLostBytes;
     private double smoothBytes = Double.POSITIVE_INFINITY;
@@ -94,6 +95,11 @@ public final class SpareMemory {
         return (long) (smoothBytes - latelyLostBytes);
     }
 
+    /** What the whole host had to spare at the last reading. Safe from any thread. */
+    long hostBytes() {
+        return hostBytes;
+    }
+
     /** The agent's share, now. Call it a few times a second, from one thread. */
     public long readShareBytes() throws IOException {
         Map<String, Long> host = table(root.resolve("proc/meminfo"));
@@ -102,6 +108,8 @@ public final class SpareMemory {
                 - sum(host, List.of("Dirty:", "Writeback:"))
                 - reserveKibibytes(sum(host, List.of("MemFree:")));
         long spareBytes = spareKibibytes << 10;
+        // Dirty pages will soon be clean, and many of them are the very outputs that are to stay.
+        hostBytes = spareBytes + (sum(host, List.of("Dirty:", "Writeback:")) << 10) / 2;
         long shareBytes = Math.min(spareBytes, (spareBytes + TAKEN_WHOLE_BYTES) / 2);
         for (String line : Files.readAllLines(root.resolve("proc/self/cgroup"))) {
             String[] fields = line.split(":", 3);

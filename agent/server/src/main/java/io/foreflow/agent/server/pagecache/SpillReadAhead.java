@@ -8,7 +8,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +48,10 @@ final class SpillReadAhead implements Chore.Round {
     private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
     private static final Logger LOG = LoggerFactory.getLogger(SpillReadAhead.class);
 
+    interface Reader {
+        void start(Path path, long start, long end);
+    }
+
     private static final class Spill {
         /** The steps whose first page was missing when it was last looked at. */
         final BitSet missing = new BitSet();
@@ -69,16 +72,15 @@ final class SpillReadAhead implements Chore.Round {
     private final TaskFiles files;
     private final LongSupplier memoryBytes;
     private final Map<Path, Spill> spills = new HashMap<>();
-    private final AtomicLong readBytes;
+    private final Reader reader;
 
     private long surveyNanos;
     private long surveys;
 
-    /** @param readBytes counts what it asks of the device */
-    SpillReadAhead(TaskFiles files, LongSupplier memoryBytes, AtomicLong readBytes) {
+    SpillReadAhead(TaskFiles files, LongSupplier memoryBytes, Reader reader) {
         this.files = files;
         this.memoryBytes = memoryBytes;
-        this.readBytes = readBytes;
+        this.reader = reader;
     }
 
     @Override
@@ -149,8 +151,7 @@ final class SpillReadAhead implements Chore.Round {
         if (end < file.sizeBytes() && cached != null && cached.isEmpty()) {
             spill.missing.set(spill.next);
         }
-        readBytes.addAndGet(
-                Kernel.startReading(file, start, end, Device.under(path).pieceBytes()));
+        reader.start(path, start, end);
     }
 
     private long countMerging(long nowNanos) {

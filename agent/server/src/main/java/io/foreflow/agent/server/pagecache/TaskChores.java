@@ -1,12 +1,14 @@
 package io.foreflow.agent.server.pagecache;
 
 import io.foreflow.agent.frameworks.files.TaskFiles;
+import io.foreflow.agent.server.Cache;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,11 +24,13 @@ final class TaskChores {
     private static final Path VMSTAT = Path.of("/proc/vmstat");
 
     private final LongSupplier spareBytes;
+    private final Consumer<Cache.Range> loader;
     private final List<Chore> chores = new ArrayList<>();
     private final AtomicLong earlyWrites = new AtomicLong();
     private final AtomicLong spillBytes = new AtomicLong();
 
-    TaskChores(LongSupplier spareBytes) {
+    TaskChores(LongSupplier spareBytes, Consumer<Cache.Range> loader) {
+        this.loader = loader;
         this.spareBytes = spareBytes;
     }
 
@@ -43,8 +47,15 @@ final class TaskChores {
             chores.add(new Chore(
                     "spills-" + disk,
                     SPILL_SHARE / count,
-                    new SpillReadAhead(files, () -> spareBytes.getAsLong() / count, spillBytes)));
+                    new SpillReadAhead(files, () -> spareBytes.getAsLong() / count, readerOn(disk))));
         }
+    }
+
+    private SpillReadAhead.Reader readerOn(int disk) {
+        return (path, start, end) -> {
+            spillBytes.addAndGet(end - start);
+            loader.accept(new Cache.Range(disk, path, start, end - start));
+        };
     }
 
     void bindTo(MeterRegistry metrics) {

@@ -32,7 +32,7 @@ class BlockPagesTest {
         checksums = Files.write(data.resolveSibling("blk_1.meta"), new byte[MIB]);
         device = (Long) Files.getAttribute(data, "unix:dev");
         files = new BlockFiles(data.toString(), checksums.toString(), (Integer) Files.getAttribute(data, "unix:uid"));
-        pages = new BlockPages(device, Device.under(data));
+        pages = new BlockPages(device, new Drive(Device.under(data)));
     }
 
     @Test
@@ -75,7 +75,8 @@ class BlockPagesTest {
                 .isEqualTo(Outcome.FAILED);
         assertThat(load(pages, new BlockFiles("\0", files.checksums(), files.uid())))
                 .isEqualTo(Outcome.FAILED);
-        assertThat(load(new BlockPages(device + 1, Device.UNKNOWN), files)).isEqualTo(Outcome.FAILED);
+        assertThat(load(new BlockPages(device + 1, new Drive(Device.UNKNOWN)), files))
+                .isEqualTo(Outcome.FAILED);
 
         assertThat(begun).hasValue(0);
         assertThat(DiskFiles.loadedBytes(data, 0, 16 * MIB)).isZero();

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.server.Cache.Range;
+import io.foreflow.agent.session.Timers;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.DefaultEventLoop;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PageCacheTest {
     private static final int MIB = 1 << 20;
 
-    private final PageCache cache = new PageCache();
+    private static final EventLoop LOOP = new DefaultEventLoop(new DefaultThreadFactory("loop", true));
+
+    private final PageCache cache = new PageCache(Timers.of(LOOP, Throwable::printStackTrace));
     private Path file = Path.of("");
 
     @BeforeEach
@@ -60,6 +68,40 @@ class PageCacheTest {
         load(0, 24 * MIB);
 
         assertThat(usedBytes() - before).isGreaterThanOrEqualTo(48 * MIB);
+    }
+
+    @Test
+    void aLoadBesideTablesComesInSlicesAndWhole() throws Exception {
+        DiskFiles.evict(file);
+        DiskPages pages = new DiskPages(0, new AtomicLong());
+        DiskOrder order = new DiskOrder(() -> 0);
+        SlicedLoad load = new SlicedLoad(
+                new Range(0, file, MIB + 1, 20 * MIB - 2), pages, order, Timers.of(LOOP, Throwable::printStackTrace));
+        boolean hasMore = LOOP.submit(() -> {
+                    order.tableWanted(System.nanoTime());
+                    order.add(load, 0, System.nanoTime());
+                    return load.hasMore();
+                })
+                .get();
+        assertThat(hasMore).isTrue();
+        assertThat(load.ended.join()).isEqualTo(Outcome.FROM_DISK);
+        assertThat(DiskFiles.loadedBytes(file, MIB, 21 * MIB)).isEqualTo(20 * MIB);
+        assertThat(DiskFiles.loadedBytes(file, 0, 24 * MIB)).isEqualTo(20 * MIB);
+    }
+
+    @Test
+    void aNewFilesHeadIsMadeActiveAndItsTailLeavesOnceItIsWritten() throws IOException {
+        long before = usedBytes();
+        Range head = new Range(0, file, 0, 8 * MIB);
+        // One that starts late is skipped.
+        await().until(() -> {
+            cache.keep(head);
+            return usedBytes() - before >= 16 * MIB;
+        });
+        cache.write(head);
+        cache.drop(new Range(0, file, 8 * MIB, 16 * MIB));
+        await().atMost(Duration.ofSeconds(100)).until(() -> DiskFiles.cachedBytes(file, 8 * MIB, 24 * MIB) == 0);
+        assertThat(DiskFiles.loadedBytes(file, 0, 8 * MIB)).isEqualTo(8 * MIB);
     }
 
     @Test
@@ -153,6 +195,7 @@ class PageCacheTest {
         assertThat(Device.describedAt(partition).pieceBytes()).isEqualTo(168 * Kernel.PAGE_BYTES);
         Files.writeString(queue.resolve("max_sectors_kb"), "256\n");
         assertThat(Device.describedAt(device).pieceBytes()).isEqualTo(256 * 1024);
+        assertThat(Device.describedAt(partition)).isEqualTo(Device.describedAt(device));
     }
 
     @Test

@@ -23,8 +23,9 @@ class SpillReadAheadTest {
     private static final int SPILL_BYTES = 33 * MIB;
 
     private final TaskFiles files = new TaskFiles();
+    private final DiskPages pages = new DiskPages(0, new AtomicLong());
     private final AtomicLong readBytes = new AtomicLong();
-    private final SpillReadAhead readAhead = new SpillReadAhead(files, () -> 128 * MIB, readBytes);
+    private final SpillReadAhead readAhead = new SpillReadAhead(files, () -> 128 * MIB, this::read);
     private Path spill = Path.of("");
 
     @BeforeEach
@@ -73,6 +74,10 @@ class SpillReadAheadTest {
 
         assertThat(DiskFiles.loadedBytes(spill, 21 * MIB, 24 * MIB)).isEqualTo(3 * MIB);
         assertThat(DiskFiles.loadedBytes(spill, 0, 20 * MIB)).isZero();
+    }
+
+    private void read(Path path, long start, long end) {
+        readBytes.addAndGet(pages.startLoad(path, start, end).join());
     }
 
     /** And has the agent look while the page that shows the read is sure to be there. */

@@ -1,0 +1,113 @@
+package io.foreflow.agent.scheduler.disk;
+
+import io.foreflow.agent.scheduler.KernelQueue;
+import io.foreflow.agent.scheduler.Load;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one order in which a device reads tables, shuffles and spills. Nothing overtakes what the kernel has been given, and a
+ * drive stays with a long read while others wait. So transfers wait here, and the kernel gets them in slices: each follows the
+ * last with no seek, unless a smaller job has come. journal/one-order.md has what each rule gains.
+ */
+public final class DiskOrder {
+    /** About what a spinning disk could read in the time of one seek. */
+    private static final long SEEK_BYTES = 1 << 20;
+
+    private static final double SLICE_SECONDS = 0.035;
+    /** One is being read, and the next keeps the disk busy until the agent has heard of that. */
+    private static final int SLICES_AT_ONCE = 2;
+    /** A transfer is not interrupted sooner, which bounds the time that is lost to seeks. */
+    private static final int SLICES_PER_TURN = 3;
+    /** Each doubling of a job's size beyond this puts its reads off by {@link #DELAY_NANOS_PER_DOUBLING}. */
+    private static final double SMALL_BYTES = 16 << 20;
+
+    private static final double DELAY_NANOS_PER_DOUBLING = 400e6;
+    private static final int DOUBLINGS_MAX = 4;
+    /** With no table read for this long, shuffles go to the kernel whole, where tasks that read their own host's files wait for them. */
+    private static final long SHARED_NANOS = 10_000_000_000L;
+
+    public final KernelQueue kernel;
+    private final NavigableSet<Transfer> waiting = new TreeSet<>((one, other) ->
+            Long.signum(one.dueNanos != other.dueNanos ? one.dueNanos - other.dueNanos : one.serial - other.serial));
+
+    private @Nullable Transfer current;
+    private int slicesInTurn;
+    private int shortReads;
+    private long queuedBytes;
+    private long serials;
+    private boolean isShared;
+    private long sharedNanos;
+
+    /** @param deviceBytes how much the device has ever moved, for any program */
+    public DiskOrder(LongSupplier deviceBytes) {
+        kernel = new KernelQueue(SEEK_BYTES, deviceBytes);
+    }
+
+    /** For how long others may overtake a transfer whose job asks so much of the disk. */
+    public static long delayNanos(long jobBytes) {
+        double doublings = Math.log(Math.max(1, (double) jobBytes / SMALL_BYTES)) / Math.log(2);
+        return (long) (DELAY_NANOS_PER_DOUBLING * Math.min(DOUBLINGS_MAX, doublings));
+    }
+
+    public void add(Transfer transfer, long delayNanos, long nowNanos) {
+        transfer.dueNanos = nowNanos + delayNanos;
+        transfer.serial = ++serials;
+        waiting.add(transfer);
+        beginSlices(nowNanos);
+    }
+
+    public void remove(Transfer transfer) {
+        waiting.remove(transfer);
+        current = current == transfer ? null : current;
+    }
+
+    public void sliceEnded(long bytes, Load.Outcome outcome, long nowNanos) {
+        queuedBytes -= Math.max(SEEK_BYTES, bytes);
+        kernel.ended(bytes, outcome, nowNanos);
+        beginSlices(nowNanos);
+    }
+
+    public void tableWanted(long nowNanos) {
+        isShared = true;
+        sharedNanos = nowNanos;
+    }
+
+    /** A read has gone to the kernel past the order. */
+    public void shortReadBegun() {
+        shortReads++;
+    }
+
+    public void shortReadEnded(long nowNanos) {
+        shortReads--;
+        beginSlices(nowNanos);
+    }
+
+    private void beginSlices(long nowNanos) {
+        isShared &= nowNanos - sharedNanos < SHARED_NANOS;
+        long sliceBytes =
+                Math.max(SEEK_BYTES, (long) (SLICE_SECONDS * kernel.bytesPerSecond()) / SEEK_BYTES * SEEK_BYTES);
+        while (!waiting.isEmpty() && (!isShared || queuedBytes + sliceBytes / 2 <= SLICES_AT_ONCE * sliceBytes)) {
+            if (slicesInTurn >= SLICES_PER_TURN && current == waiting.first() && isShared) {
+                // The drive turns to a short read only when the long one runs dry.
+                if (shortReads > 0 && queuedBytes > 0) {
+                    return;
+                }
+                slicesInTurn = queuedBytes > 0 ? slicesInTurn : 0;
+            } else if (current == null || slicesInTurn >= SLICES_PER_TURN) {
+                current = waiting.first();
+                slicesInTurn = 0;
+            }
+            Transfer transfer = Objects.requireNonNull(current);
+            slicesInTurn++;
+            kernel.begun(nowNanos);
+            queuedBytes += Math.max(SEEK_BYTES, transfer.beginSlice(isShared ? sliceBytes : Long.MAX_VALUE));
+            if (!transfer.hasMore()) {
+                remove(transfer);
+            }
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package io.foreflow.agent.scheduler.disk;
+
+/** A stretch of one file that waits in a {@link DiskOrder}, and is read a slice at a time. */
+public abstract class Transfer {
+    long dueNanos;
+    long serial;
+
+    /** Begins to read about so many more bytes, and returns how many. {@link DiskOrder#sliceEnded} must follow, later. */
+    protected abstract long beginSlice(long bytes);
+
+    protected abstract boolean hasMore();
+}
