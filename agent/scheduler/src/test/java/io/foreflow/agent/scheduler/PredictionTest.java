@@ -311,7 +311,7 @@ class PredictionTest {
     }
 
     @Test
-    void endingsAndShrinkingDemandAreReportedOnceASecond() {
+    void endingsAreReportedFourTimesASecondAndShrinkingDemandOnce() {
         MapOutput busy = host.write(1, 2 * MB);
         IntStream.range(0, 300).forEach(partition -> host.relay(busy, partition, REMOTE));
         host.run(0.1);
@@ -324,7 +324,7 @@ class PredictionTest {
         host.run(1.1);
 
         assertThat(host.endings)
-                .hasSizeBetween(5, 7)
+                .hasSizeBetween(20, 25)
                 .flatMap(Endings::getSequenceList)
                 .hasSize(300);
         assertThat(host.observations).flatMap(Observation::getDemandsList).hasSizeBetween(4, 7);

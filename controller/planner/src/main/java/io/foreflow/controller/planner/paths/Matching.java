@@ -11,6 +11,8 @@ public final class Matching {
     /** A waiting block's name is its sequence number above its host. */
     private static final int HOST_BITS = Character.SIZE;
 
+    private static final int READERS_MAX = 1 << 20;
+
     private final FlatTopology layout;
     private final TransferLoad ledger;
     private final Paths paths;
@@ -39,7 +41,9 @@ public final class Matching {
     }
 
     public void readBy(ShuffleState shuffle, int partition, int destination, long nowNanos) {
-        shuffle.readers.putIfAbsent(partition, destination);
+        if (shuffle.readers.size() < READERS_MAX) {
+            shuffle.readers.putIfAbsent(partition, destination);
+        }
         ReducerState standIn = shuffle.awaited.get(ReducerState.idOf(partition, Reports.UNBOUND));
         if (standIn == null) {
             return;
