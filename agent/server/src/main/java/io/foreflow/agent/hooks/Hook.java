@@ -3,6 +3,8 @@ package io.foreflow.agent.hooks;
 import io.foreflow.agent.frameworks.Allowance;
 import io.foreflow.agent.frameworks.Calls;
 import io.foreflow.agent.session.Mode;
+import io.foreflow.agent.session.ServedConnection;
+import io.foreflow.agent.session.ServedStream;
 import io.foreflow.agent.session.Session;
 import io.foreflow.agent.tables.DataNode;
 import io.foreflow.common.model.Block;
@@ -11,6 +13,8 @@ import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -33,7 +38,27 @@ final class Hook implements HookListener {
 
     private static final long ANSWER_BYTES_MAX = 1L << 40;
 
-    private record Client(Calls calls, HookedConnection connection) {}
+    private record Client(Calls calls, ServedConnection connection, HookedSocket socket, LongSet streams) {}
+
+    /** Its memory is given back only when both the stream and the look for its files are over. */
+    private final class Stream {
+        final ServedStream served;
+        final Client client;
+        final long heapBytes;
+        int users = 1;
+
+        Stream(ServedStream served, Client client, long heapBytes) {
+            this.served = served;
+            this.client = client;
+            this.heapBytes = heapBytes;
+        }
+
+        void unuse() {
+            if (--users == 0) {
+                memory.give(heapBytes);
+            }
+        }
+    }
 
     final int uid;
     final Orders orders;
@@ -50,9 +75,9 @@ final class Hook implements HookListener {
 
     private final Set<Calls> served = new HashSet<>();
     private final Long2ObjectMap<Client> clients = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<HookedStream> streams = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Stream> streams = new Long2ObjectOpenHashMap<>();
     /** Of this batch. While nothing is held, most of them end within it, and need no order. */
-    private final List<HookedStream> decided = new ArrayList<>();
+    private final List<ServedStream> decided = new ArrayList<>();
 
     private long recentAnswers;
     private volatile boolean replayed;
@@ -148,14 +173,12 @@ final class Hook implements HookListener {
         Optional<Calls> calls = session.adapter().callsOf(framework);
         if (calls.isPresent() && !clients.containsKey(connection) && take(CONNECTION_BYTES)) {
             HookedSocket socket = new HookedSocket(
-                    dscp -> orders.mark(connection, dscp),
-                    () -> hooks.paths.tcpInfo(server, client),
-                    hooks.timers::nanoTime);
-            HookedConnection hooked = new HookedConnection(session, hooks.paths, hooks.paths.hostOf(client), socket);
+                    hooks.paths, server, client, dscp -> orders.mark(connection, dscp), hooks.timers::nanoTime);
+            ServedConnection hooked = new ServedConnection(session, socket.clientHost, socket::steer);
             if (server.equals(ServiceLog.NO_SOCKET)) {
-                hooked.served.meter().untimed();
+                hooked.meter.untimed();
             }
-            clients.put(connection, new Client(calls.get(), hooked));
+            clients.put(connection, new Client(calls.get(), hooked, socket, new LongOpenHashSet(2)));
         }
     }
 
@@ -170,23 +193,25 @@ final class Hook implements HookListener {
         Calls.Opening opening =
                 client == null ? null : client.calls.opening(call, guest).orElse(null);
         boolean makesSense = number >= 0 && answered >= 0 && answered <= asked && asked <= chunks;
-        if (client == null || opening == null || !makesSense || opening.blocks() != chunks || !take(bytesOf(chunks))) {
+        long heapBytes = STREAM_BYTES + (long) CHUNK_BYTES * chunks;
+        if (client == null || opening == null || !makesSense || opening.blocks() != chunks || !take(heapBytes)) {
             orders.release(number, Orders.ALL);
             return;
         }
-        HookedStream stream = new HookedStream(number, chunks, client.connection, session, orders);
-        stream.beginAt(asked, answered);
-        stream.countBytes = session.meter()::sentUnlabelled;
-        client.connection.streams.add(stream);
+        boolean passesThrough =
+                session.mode() == Mode.PASS_THROUGH || !session.trial().includes(opening.shuffle());
+        LongConsumer count = passesThrough ? session.meter()::passedThrough : session.meter()::sentUnlabelled;
+        Stream stream =
+                new Stream(new ServedStream(client.connection, number, chunks, orders, count), client, heapBytes);
+        stream.served.beginAt(asked, answered);
+        client.streams.add(number);
         streams.put(number, stream);
-        if (session.mode() == Mode.PASS_THROUGH || !session.trial().includes(opening.shuffle())) {
-            stream.countBytes = session.meter()::passedThrough;
-            decided.add(stream);
-            return;
+        if (passesThrough) {
+            decided.add(stream.served);
+        } else {
+            stream.users++;
+            opening.resolve(blocks -> recovery.afterwards(blocks, () -> resolved(stream, blocks)));
         }
-        // Its memory is given back only when both the lookup and the stream are over.
-        stream.awaitsFiles = true;
-        opening.resolve(blocks -> recovery.afterwards(blocks, () -> resolved(stream, blocks)));
     }
 
     @Override
@@ -229,7 +254,7 @@ final class Hook implements HookListener {
     public void marked(long connection, int dscp) {
         Client client = clients.get(connection);
         if (client != null) {
-            client.connection.socket.marked(dscp);
+            client.socket.marked(dscp);
         }
     }
 
@@ -237,13 +262,11 @@ final class Hook implements HookListener {
     public void ended(long number) {
         tellTime();
         dataNode.ended(number);
-        HookedStream stream = streams.remove(number);
+        Stream stream = streams.remove(number);
         if (stream != null) {
-            stream.connection.streams.remove(stream);
-            stream.end();
-            if (!stream.awaitsFiles) {
-                memory.give(bytesOf(stream.chunks));
-            }
+            stream.client.streams.remove(number);
+            stream.served.end();
+            stream.unuse();
         }
     }
 
@@ -252,8 +275,10 @@ final class Hook implements HookListener {
         tellTime();
         Client client = clients.remove(connection);
         if (client != null) {
-            List.copyOf(client.connection.streams).forEach(stream -> ended(stream.number));
-            client.connection.close();
+            for (long stream : client.streams.toLongArray()) {
+                ended(stream);
+            }
+            client.socket.closed();
             memory.give(CONNECTION_BYTES);
         }
     }
@@ -267,7 +292,7 @@ final class Hook implements HookListener {
 
     @Override
     public void batchEnded() {
-        decided.forEach(HookedStream::freeIfUnheld);
+        decided.forEach(ServedStream::freeIfUnheld);
         decided.clear();
         inBatch = false;
     }
@@ -287,38 +312,29 @@ final class Hook implements HookListener {
         hooks.closed(this);
     }
 
-    private void resolved(HookedStream stream, List<Block> blocks) {
+    private void resolved(Stream stream, List<Block> blocks) {
         if (closed) {
             return;
         }
         session.readClock();
-        stream.awaitsFiles = false;
+        stream.unuse();
         if (!blocks.isEmpty()) {
-            stream.label(blocks);
-            decided.add(stream);
+            stream.served.label(blocks);
         }
-        if (streams.get(stream.number) != stream) {
-            memory.give(bytesOf(stream.chunks));
-        } else if (blocks.isEmpty()) {
-            letGo(stream.number);
-        }
+        decided.add(stream.served);
         if (!inBatch) {
             batchEnded();
         }
     }
 
-    private void tell(long number, Predicate<HookedStream> event) {
+    private void tell(long number, Predicate<ServedStream> event) {
         tellTime();
-        HookedStream stream = streams.get(number);
-        if (stream != null && !event.test(stream)) {
+        Stream stream = streams.get(number);
+        if (stream != null && !event.test(stream.served)) {
             hooks.refusedStream();
-            letGo(number);
+            orders.release(number, Orders.ALL);
+            ended(number);
         }
-    }
-
-    private void letGo(long number) {
-        orders.release(number, Orders.ALL);
-        ended(number);
     }
 
     private boolean take(long bytes) {
@@ -334,9 +350,5 @@ final class Hook implements HookListener {
             inBatch = true;
             session.readClock();
         }
-    }
-
-    private static long bytesOf(int chunks) {
-        return STREAM_BYTES + (long) CHUNK_BYTES * chunks;
     }
 }

@@ -3,30 +3,52 @@ package io.foreflow.agent.hooks;
 import io.foreflow.agent.marks.SocketMarks;
 import io.foreflow.agent.marks.SocketMarks.Flight;
 import io.foreflow.agent.marks.TcpInfoReader;
+import io.foreflow.common.model.Steering;
 import io.foreflow.hook.protocol.Events;
-import java.nio.ByteBuffer;
+import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** A socket in a hooked server. The hook sets its mark, and the kernel says how its bytes fare. */
 final class HookedSocket implements SocketMarks.Socket {
     /** A mark that the hook has not confirmed by then counts as taken off. */
     static final long CONFIRMATION_NANOS = 100_000_000;
 
+    final int clientHost;
+
+    private final Paths paths;
+    private final InetSocketAddress server;
+    private final InetSocketAddress client;
     private final IntConsumer order;
-    private final Supplier<Optional<ByteBuffer>> tcpInfo;
     private final LongSupplier clockNanos;
     private final TcpInfoReader tcp = new TcpInfoReader();
 
+    private Optional<SocketMarks.Mark> mark = Optional.empty();
     private long orderedNanos;
     private int confirmed;
 
-    HookedSocket(IntConsumer order, Supplier<Optional<ByteBuffer>> tcpInfo, LongSupplier clockNanos) {
+    HookedSocket(
+            Paths paths,
+            InetSocketAddress server,
+            InetSocketAddress client,
+            IntConsumer order,
+            LongSupplier clockNanos) {
+        this.paths = paths;
+        this.server = server;
+        this.client = client;
+        this.clientHost = paths.hostOf(client);
         this.order = order;
-        this.tcpInfo = tcpInfo;
         this.clockNanos = clockNanos;
+    }
+
+    void steer(Steering steering) {
+        mark = mark.or(() -> paths.marksTo(clientHost).map(marks -> marks.on(this)));
+        mark.ifPresent(present -> present.steer(steering, clockNanos.getAsLong()));
+    }
+
+    void closed() {
+        mark.ifPresent(SocketMarks.Mark::forget);
     }
 
     /** The hook's word. */
@@ -55,7 +77,7 @@ final class HookedSocket implements SocketMarks.Socket {
     public Flight flight() {
         return confirmed == Events.UNMARKABLE
                 ? Flight.CLOSED
-                : tcpInfo.get()
+                : paths.tcpInfo(server, client)
                         .map(info -> tcp.read(info, clockNanos.getAsLong()))
                         .orElse(Flight.CLOSED);
     }

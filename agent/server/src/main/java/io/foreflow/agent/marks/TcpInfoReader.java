@@ -1,7 +1,6 @@
 package io.foreflow.agent.marks;
 
 import io.foreflow.agent.marks.SocketMarks.Flight;
-import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
@@ -25,12 +24,6 @@ public final class TcpInfoReader {
 
     /** Linux answers a probe of its closed window at most twice a second, and the first ones come sooner. */
     private static final int EARLY_PROBES = 2;
-
-    private static final int IPPROTO_TCP = 6;
-    private static final int TCP_INFO = 11;
-
-    public static final RawUnixChannelOption OPTION =
-            new RawUnixChannelOption("TCP_INFO_RAW", IPPROTO_TCP, TCP_INFO, NOTSENT_BYTES + Integer.BYTES);
 
     private long bytesAcked = -1;
     private int sacked;

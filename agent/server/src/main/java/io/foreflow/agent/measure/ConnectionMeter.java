@@ -57,11 +57,6 @@ public final class ConnectionMeter {
         isTimed = false;
     }
 
-    /** Call it after every fetch has ended. */
-    public void closed() {
-        host.waiting.remove(this);
-    }
-
     void stoppedWaiting(ReducerId reducer) {
         reducers.remove(reducer);
         if (reducers.isEmpty()) {

@@ -185,7 +185,7 @@ final class Agent {
         problems.watch("The service's log cannot be read", () -> serviceLog.flatMap(ServiceLog::problem));
         relay.follow(config, cluster.first());
         cluster.follow(network, this::follow, problems);
-        problems.watch(HostScheduler.FAILURE, session.scheduler()::problem);
+        problems.watch(HostScheduler.FAILURE, session.guard()::problem);
         statusServer
                 .healthUnless(loop, this::problem)
                 .json("/api/status", loop, this::status)
@@ -232,7 +232,7 @@ final class Agent {
         session.start();
         hooks.start();
         session.meter().bindTo(statusServer.metrics());
-        session.scheduler().bindTo(statusServer.metrics());
+        session.guard().bindTo(statusServer.metrics());
         marks.ifPresent(this::startMarks);
         AgentMetrics metrics =
                 new AgentMetrics(statusServer.metrics(), framework.disks().size(), status());
@@ -374,22 +374,22 @@ final class Agent {
             term = control.status().session().term();
             LOG.info("Guided by the leader of term {}", term);
             leaderReports.resumed();
-            session.guidance().resumed(nowNanos);
+            session.scheduler().resumed(session.heard(nowNanos));
         }
 
         @Override
         public void advised(Advice advice, long nowNanos) {
-            session.guidance().advised(advice, nowNanos);
+            session.scheduler().advised(advice, session.heard(nowNanos));
         }
 
         @Override
         public void assigned(Assignments assignments, long nowNanos) {
-            session.guidance().assigned(assignments, nowNanos);
+            session.scheduler().assigned(assignments, session.heard(nowNanos));
         }
 
         @Override
         public void lapsed(long nowNanos) {
-            session.guidance().lapsed(nowNanos);
+            session.lapsed(nowNanos);
             LOG.info("The lease has lapsed: on default routing");
             steered.recordIn(history, term);
             looks.leaseChanged();
@@ -402,7 +402,7 @@ final class Agent {
             LOG.info("Guided again by the leader of term {}", term);
             // Sockets are marked at once. Timed by the frame's arrival, that would precede the record of its
             // acceptance.
-            session.guidance().restored(timers.nanoTime());
+            session.scheduler().restored(session.heard(timers.nanoTime()));
         }
     }
 }

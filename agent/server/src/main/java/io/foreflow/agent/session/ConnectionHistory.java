@@ -12,7 +12,7 @@ import java.util.Map;
 public final class ConnectionHistory {
     private static final long SECOND_NANOS = 1_000_000_000;
 
-    private record Wait(OpenRequest request, long sinceNanos) {}
+    private record Wait(ServedFetch fetch, long sinceNanos) {}
 
     private final History history;
     private final Collection<ServedConnection> connections;
@@ -22,7 +22,7 @@ public final class ConnectionHistory {
 
     public ConnectionHistory(History history, Session session) {
         this.history = history;
-        this.connections = session.busyConnections();
+        this.connections = session.busy;
         ordered = new Obedience(history, "ordered");
     }
 
@@ -34,9 +34,7 @@ public final class ConnectionHistory {
     /** {@code term} is that of the last lease. */
     public void sample(long term, long nowNanos) {
         ordered.look(
-                connections.stream()
-                        .flatMap(connection -> connection.open.fetches())
-                        .anyMatch(Fetch::waitsOnLeadersWord),
+                connections.stream().flatMap(ServedConnection::fetches).anyMatch(Fetch::waitsOnLeadersWord),
                 term,
                 nowNanos);
         followWaits(nowNanos);
@@ -52,24 +50,17 @@ public final class ConnectionHistory {
     private void followWaits(long nowNanos) {
         Map<ServedConnection, Wait> next = new HashMap<>();
         for (ServedConnection connection : connections) {
-            OpenRequest oldest = connection.open.oldestHeld();
-            if (oldest != null
-                    && !connection.awaitsAnswer()
-                    && connection.source.isFree()
-                    && !oldest.fetches.isEmpty()
-                    && !oldest.first().isBraked()) {
+            ServedFetch oldest = connection.held.isEmpty() ? null : connection.held.first();
+            if (oldest != null && connection.sent.isEmpty() && !connection.isHeldBack && !oldest.isBraked()) {
                 Wait last = waits.get(connection);
-                next.put(connection, last != null && last.request == oldest ? last : new Wait(oldest, nowNanos));
+                next.put(connection, last != null && last.fetch == oldest ? last : new Wait(oldest, nowNanos));
             }
         }
         waits = next;
     }
 
     private void record(Wait wait, long nowNanos) {
-        List<Integer> disks = wait.request.fetches.stream()
-                .map(fetch -> fetch.block().output().disk())
-                .distinct()
-                .toList();
+        List<Integer> disks = List.of(wait.fetch.block().output().disk());
         history.record("waiting", "disks", disks, "since_us", HistoryFiles.wallMicrosAgo(nowNanos - wait.sinceNanos));
     }
 }

@@ -32,13 +32,14 @@ final class SchedulerActions implements HostScheduler.Actions {
     @Override
     public void release(Fetch fetch) {
         ServedFetch served = (ServedFetch) fetch;
-        served.owner.release(served);
+        served.isRunning = true;
+        served.owner.release(served.chunk);
     }
 
     @Override
     public void steer(Fetch fetch, Steering steering) {
         ServedFetch served = (ServedFetch) fetch;
-        served.owner.answers().steer(served, steering);
+        served.owner.connection.steer(served, steering);
     }
 
     /** A real connection's ports are fixed. Only the simulator's baselines ask for this. */

@@ -4,15 +4,12 @@ import io.foreflow.agent.measure.FetchMeter;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
-import io.foreflow.common.plan.Guidance;
 import io.foreflow.common.plan.Observer;
-import io.foreflow.wire.Advice;
-import io.foreflow.wire.Assignments;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.Set;
 
-/** Tells the scheduler, and the meter, what the adapter has seen and what the controller has said. */
-final class SchedulerNews implements Observer, Guidance {
+/** Tells the scheduler, and the meter, what the adapter has seen. */
+final class SchedulerNews implements Observer {
     private final Session session;
     private final HostScheduler scheduler;
     private final FetchMeter meter;
@@ -68,33 +65,5 @@ final class SchedulerNews implements Observer, Guidance {
     @Override
     public void shuffleReadAgain(Shuffle shuffle, long nowNanos) {
         scheduler.shuffleReadAgain(shuffle, session.heard(nowNanos));
-    }
-
-    @Override
-    public void resumed(long nowNanos) {
-        scheduler.resumed(session.heard(nowNanos));
-    }
-
-    @Override
-    public void advised(Advice advice, long nowNanos) {
-        scheduler.advised(advice, session.heard(nowNanos));
-    }
-
-    @Override
-    public void assigned(Assignments assignments, long nowNanos) {
-        scheduler.assigned(assignments, session.heard(nowNanos));
-    }
-
-    @Override
-    public void lapsed(long nowNanos) {
-        long heardNanos = session.heard(nowNanos);
-        // The promise to fall back does not rest on the scheduler remembering every fetch that it steered.
-        session.unsteerAll();
-        scheduler.lapsed(heardNanos);
-    }
-
-    @Override
-    public void restored(long nowNanos) {
-        scheduler.restored(session.heard(nowNanos));
     }
 }

@@ -1,133 +1,169 @@
 package io.foreflow.agent.session;
 
 import io.foreflow.agent.measure.ConnectionMeter;
+import io.foreflow.agent.measure.Wait;
 import io.foreflow.agent.scheduler.Connection;
-import io.foreflow.agent.session.ServedFetch.Stage;
-import io.foreflow.common.model.Block;
-import java.util.ArrayList;
-import java.util.List;
+import io.foreflow.agent.scheduler.HoldLimit;
+import io.foreflow.common.model.Steering;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection to a shuffle server, which an executor's tasks may share, as its {@link Source} describes it. It tells the
- * scheduler of each request, and holds the request until that releases it or its last-resort deadline passes.
+ * One connection to a shuffle server, which an executor's tasks may share. It is the book of the fetches that are held and
+ * of those that the server has. It need not keep them in order, since the hook does.
  */
 public final class ServedConnection {
+    /**
+     * A fetch ends when its last byte has been written, and from then on nobody revises its class. Later jobs may take
+     * the classes above it and starve those bytes, and with them their reducer. So they keep it only for this long.
+     */
+    private static final long LAST_BYTES_STEERED_NANOS = 500_000_000;
+
+    public final ConnectionMeter meter;
+
+    final Session session;
     final int clientHost;
+
     /** What the scheduler keeps of it. */
     final Connection scheduled = new Connection();
 
-    final Source source;
-    final OpenRequests open = new OpenRequests();
+    /** In order of arrival. */
+    final ReferenceLinkedOpenHashSet<ServedFetch> held = new ReferenceLinkedOpenHashSet<>(2);
 
-    private final Session session;
-    private final ConnectionMeter meter;
-    private final Answers answers;
+    /** In the order in which the server got them, and so answers them. */
+    final ReferenceLinkedOpenHashSet<ServedFetch> sent = new ReferenceLinkedOpenHashSet<>(2);
 
-    ServedConnection(Session session, int clientHost, Source source) {
+    boolean isHeldBack;
+
+    private final Consumer<Steering> socket;
+
+    /** The fetch that is being answered or, for as long as the socket keeps its steering, the one that was last. */
+    private @Nullable ServedFetch steered;
+
+    private long answeredNanos;
+    private boolean wasHeldBack;
+
+    /**
+     * @param clientHost its number in the topology, or {@link io.foreflow.agent.scheduler.Fetch#UNKNOWN_HOST}
+     * @param socket sets the path and class of all that the server sends from then on
+     */
+    public ServedConnection(Session session, int clientHost, Consumer<Steering> socket) {
         this.session = session;
         this.clientHost = clientHost;
-        this.source = source;
+        this.socket = socket;
         this.meter = session.meter().connected();
-        this.answers = new Answers(this, session);
     }
 
-    /** A request has come that the server will accept. */
-    public void requested(OpenRequest request) {
-        long nowNanos = session.nowNanos();
-        request.arrivalNanos = nowNanos;
-        request.fetches = new ArrayList<>(request.blocks.size());
-        for (Block block : request.blocks) {
-            if (session.trial().includes(block.output().shuffle())) {
-                request.fetches.add(
-                        new ServedFetch(block, this, request, meter.arrived(block, session.isActive(), nowNanos)));
-            }
-        }
-        open.hold(request);
-        if (request.fetches.isEmpty()) {
-            open.release(request);
-        }
-        request.fetches.forEach(fetch -> session.scheduler().requested(fetch, nowNanos));
-        session.wantsTurn(this);
+    /** Whether the answers go only as fast as the client takes them. The scheduler hears at the next tick, which smooths that. */
+    public void heldBack(boolean heldBack) {
+        isHeldBack = heldBack;
+        meter.pacedBy(heldBack ? Wait.SENDING : Wait.READING, session.nowNanos());
     }
 
-    /** If these blocks need no holding, returns what is to hear of them. They then make no requests. */
-    public @Nullable UnheldFetches letPass(List<Block> blocks) {
-        boolean passes = session.isActive()
-                && session.scheduler().letPass(blocks, clientHost, session.heard(session.nowNanos()));
-        return passes ? new UnheldFetches(session, meter, blocks) : null;
+    void requested(ServedFetch fetch) {
+        held.add(fetch);
+        session.busy.add(this);
+        session.scheduler().requested(fetch, session.heard());
     }
 
-    /** The server has the request though it was not released, and so has all that came before it in its stream. */
-    public void went(OpenRequest request) {
-        open.releaseUpTo(request);
-        sendDue();
-        wake();
-    }
-
-    public Answers answers() {
-        return answers;
-    }
-
-    /** For what only a source can measure. */
-    public ConnectionMeter meter() {
-        return meter;
-    }
-
-    boolean awaitsAnswer() {
-        return open.firstSent() != null;
-    }
-
-    /** Its source has given up every request first. */
-    public void closed() {
-        meter.closed();
-    }
-
-    /** Has {@link Source#flush} called after the present batch of events, and ticks begin. */
-    void wake() {
-        session.wantsTurn(this);
-    }
-
-    void release(ServedFetch fetch) {
-        if (fetch.stage == Stage.REQUESTED && fetch == fetch.open.first()) {
-            fetch.stage = Stage.RUNNING;
-            open.release(fetch.open);
-            session.wantsTurn(this);
+    /** The server has its request. The scheduler's actions come here, so this must not call the scheduler. */
+    void went(ServedFetch fetch) {
+        held.remove(fetch);
+        sent.add(fetch);
+        fetch.timing.sent(session.nowNanos());
+        if (sent.size() == 1) {
+            steerFor(fetch);
         }
     }
 
-    /** Sends what has been released. Unlike the scheduler's actions, it may call the scheduler. */
-    void takeTurn() {
-        if (!session.isActive()) {
-            open.releaseAll();
+    /** A hook does not see an answer begin. But a server answers in order, so it is at the oldest request that it has. */
+    void runOldest() {
+        if (!sent.isEmpty()) {
+            run(sent.first());
         }
-        sendDue();
-        source.flush();
     }
 
-    /** Returns whether it needs another. */
+    void progressed(ServedFetch fetch, long soFarBytes) {
+        run(fetch);
+        long bytes = Math.max(0, soFarBytes - fetch.sentBytes);
+        fetch.sentBytes += bytes;
+        session.counts().servedBytes += bytes;
+        session.scheduler().progressed(fetch, bytes, session.heard());
+    }
+
+    void ended(ServedFetch fetch, boolean complete) {
+        sent.remove(fetch);
+        answeredNanos = session.nowNanos();
+        fetch.timing.ended(fetch.sentBytes, fetch.wasReadAhead(), answeredNanos);
+        session.scheduler().ended(fetch, complete, session.heard());
+    }
+
+    void steer(ServedFetch fetch, Steering steering) {
+        fetch.steering = steering;
+        if (fetch == steered) {
+            steerFor(fetch);
+        }
+    }
+
+    Stream<ServedFetch> fetches() {
+        return Stream.concat(sent.stream(), held.stream());
+    }
+
+    /** Returns whether it needs another tick. */
     boolean tick() {
-        long nowNanos = session.nowNanos();
-        for (OpenRequest request = open.oldestHeld();
-                request != null && nowNanos - request.deadlineNanos() >= 0;
-                request = open.oldestHeld()) {
-            session.heldTooLong(request);
-            open.release(request);
-            request.fetches.stream().limit(1).forEach(fetch -> fetch.runUnreleased(session));
-            session.wantsTurn(this);
-        }
-        return answers.tick() || open.count() > 0;
-    }
-
-    private void sendDue() {
-        for (OpenRequest due = open.takeDue(); due != null; due = open.takeDue()) {
-            due.send();
-            if (!due.fetches.isEmpty()) {
-                open.sent(due);
-                for (ServedFetch fetch : due.fetches) {
-                    fetch.timing.sent(session.nowNanos());
+        releaseOverdue();
+        runOldest();
+        if (isHeldBack || wasHeldBack) {
+            // Answers come in order, so a client with no room holds back every fetch that the server has.
+            for (ServedFetch fetch : sent) {
+                if (fetch.isRunning && fetch.isHeldBack != isHeldBack) {
+                    fetch.isHeldBack = isHeldBack;
+                    session.scheduler().heldBack(fetch, isHeldBack, session.heard());
                 }
             }
         }
+        wasHeldBack = isHeldBack;
+        if (steered != null && sent.isEmpty() && session.nowNanos() - answeredNanos >= LAST_BYTES_STEERED_NANOS) {
+            socket.accept(Steering.DEFAULT);
+            steered = null;
+        }
+        return steered != null || !held.isEmpty();
+    }
+
+    /** All are overdue once the agent has stopped acting. */
+    private void releaseOverdue() {
+        while (!held.isEmpty()) {
+            ServedFetch oldest = held.first();
+            long heldNanos = session.nowNanos() - oldest.arrivalNanos;
+            if (session.isActive() && heldNanos < HoldLimit.nanosFor(oldest)) {
+                return;
+            }
+            oldest.owner.release(oldest.chunk);
+            if (session.isActive()) {
+                session.heldTooLong(heldNanos);
+                noteRunning(oldest);
+            }
+        }
+    }
+
+    private void run(ServedFetch fetch) {
+        noteRunning(fetch);
+        if (fetch != steered) {
+            steerFor(fetch);
+        }
+    }
+
+    private void noteRunning(ServedFetch fetch) {
+        if (!fetch.isRunning) {
+            fetch.isRunning = true;
+            session.scheduler().started(fetch, session.heard());
+        }
+    }
+
+    private void steerFor(ServedFetch fetch) {
+        steered = fetch;
+        socket.accept(session.isActive() ? fetch.steering : Steering.DEFAULT);
     }
 }

@@ -6,67 +6,39 @@ import io.foreflow.agent.scheduler.Fetch;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
 
-/** A fetch, with the request and the connection that it came on, and what the scheduler has said of it. */
+/** One chunk of a {@link ServedStream}, from its request to its answer, and what the scheduler has said of it. */
 final class ServedFetch extends Fetch {
-    /** What the scheduler knows. It may skip stages, and never moves back. */
-    enum Stage {
-        REQUESTED,
-        RUNNING,
-        ENDED
-    }
-
-    final ServedConnection owner;
-    final OpenRequest open;
+    final ServedStream owner;
+    final int chunk;
     final FetchTiming timing;
+    final long arrivalNanos;
 
-    /** Kept, because asking the block goes through the index. */
-    final long sizeBytes;
+    /** Whether the scheduler knows that the server has it. */
+    boolean isRunning;
 
-    Stage stage = Stage.REQUESTED;
+    boolean isHeldBack;
+    long sentBytes;
     Steering steering = Steering.DEFAULT;
-    boolean heldBack;
-    private long receivedBytes;
 
-    ServedFetch(Block block, ServedConnection owner, OpenRequest open, FetchTiming timing) {
-        super(block, owner.clientHost);
+    private final long order;
+
+    /** @param order what it keeps its place in: see {@link Fetch#stream} */
+    ServedFetch(Block block, ServedStream owner, int chunk, long order, FetchTiming timing, long arrivalNanos) {
+        super(block, owner.connection.clientHost);
         this.owner = owner;
-        this.open = open;
+        this.chunk = chunk;
+        this.order = order;
         this.timing = timing;
-        this.sizeBytes = block.sizeBytes();
-    }
-
-    /** It runs though the scheduler has not released it, as a request's later blocks do. */
-    void runUnreleased(Session session) {
-        if (stage == Stage.REQUESTED) {
-            stage = Stage.RUNNING;
-            session.scheduler().started(this, session.nowNanos());
-        }
-    }
-
-    void progressed(long bytes, Session session) {
-        // A job may have rewritten its index, so the server can send more than was expected.
-        long expectedBytes = Math.max(0, Math.min(bytes, sizeBytes - receivedBytes));
-        receivedBytes += bytes;
-        session.scheduler().progressed(this, expectedBytes, session.nowNanos());
-    }
-
-    /** Only the first call counts. */
-    void end(boolean complete, Session session) {
-        if (stage != Stage.ENDED) {
-            stage = Stage.ENDED;
-            timing.ended(receivedBytes, wasReadAhead(), session.nowNanos());
-            session.counts().ended(complete);
-            session.scheduler().ended(this, complete, session.nowNanos());
-        }
+        this.arrivalNanos = arrivalNanos;
     }
 
     @Override
     protected Connection connection() {
-        return owner.scheduled;
+        return owner.connection.scheduled;
     }
 
     @Override
     protected long stream() {
-        return open.stream;
+        return order;
     }
 }

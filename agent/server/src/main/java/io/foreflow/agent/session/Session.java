@@ -5,7 +5,7 @@ import io.foreflow.agent.measure.FetchMeter;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.server.Cache;
 import io.foreflow.common.model.Block;
-import io.foreflow.common.plan.Guidance;
+import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Observer;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.List;
@@ -16,15 +16,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stands between the pure scheduler and every {@link Source} of requests, and knows no socket. It keeps the scheduler's
- * clock, lets it advance after each batch of events, and then gives a turn to each connection that it has touched. The event
+ * Stands between the pure scheduler and the hooks, and knows no socket. It keeps the scheduler's clock, and lets it advance
+ * after each batch of events. The event
  * loop owns it, and nothing calls it from within one of the scheduler's actions.
  */
 public final class Session {
-    /** Connections' turns, or the scheduler's, before sockets and timers have theirs. */
-    static final int TURNS_MAX = 512;
 
-    private static final long TURNS_NANOS_MAX = 5_000_000;
     private static final long SAMPLE_NANOS = 30_000_000;
     /** With less, a few running maps can fill the page cache before any of their outputs shows that. */
     private static final long PLENTY_BYTES = 1_000_000_000;
@@ -39,11 +36,11 @@ public final class Session {
 
     private final FetchCounts counts = new FetchCounts();
     /** The connections that have something open. The others cost nothing, however many there are. */
-    private final Set<ServedConnection> busy = new ReferenceLinkedOpenHashSet<>();
+    final Set<ServedConnection> busy = new ReferenceLinkedOpenHashSet<>();
 
-    private final ReferenceLinkedOpenHashSet<ServedConnection> wantingTurn = new ReferenceLinkedOpenHashSet<>();
     private final SchedulerActions actions;
-    private final GuardedScheduler scheduler;
+    private final SchedulerGuard guard;
+    private final HostScheduler scheduler;
     private final SchedulerNews news;
     private final Adapter adapter;
     private final FetchMeter meter;
@@ -69,7 +66,8 @@ public final class Session {
         this.longestTurn = new LongestTurn(nowNanos);
         this.meter = new FetchMeter(shuffle -> mode == Mode.PASS_THROUGH || !trial.includes(shuffle), nowNanos);
         this.actions = new SchedulerActions(this, timers, cache, memoryMaxBytes);
-        this.scheduler = new GuardedScheduler(newScheduler.apply(actions), () -> timers.execute(this::applyActivity));
+        this.guard = new SchedulerGuard(newScheduler.apply(actions), () -> timers.execute(this::applyActivity));
+        this.scheduler = guard.guarded;
         this.news = new SchedulerNews(this, scheduler, meter);
         this.adapter = newAdapter.apply(news);
     }
@@ -77,11 +75,6 @@ public final class Session {
     public void start() {
         adapter.watch();
         sampleLater();
-    }
-
-    /** The client is named by its number in the topology, or is {@link io.foreflow.agent.scheduler.Fetch#UNKNOWN_HOST}. */
-    public ServedConnection connected(int clientHost, Source source) {
-        return new ServedConnection(this, clientHost, source);
     }
 
     public Mode mode() {
@@ -110,24 +103,24 @@ public final class Session {
     /** The server sent these blocks without the scheduler hearing of their requests. */
     public void sentEarlier(List<Block> blocks) {
         if (!blocks.isEmpty()) {
-            scheduler.sentEarlier(blocks, heard(nowNanos));
+            scheduler.sentEarlier(blocks, heard());
         }
     }
 
     /** Whether it holds, steers and reads ahead. */
     public boolean isActive() {
-        return mode == Mode.ACTIVE && !scheduler.hasFailed();
-    }
-
-    public Guidance guidance() {
-        return news;
+        return mode == Mode.ACTIVE && guard.problem().isEmpty();
     }
 
     public HostScheduler.Actions actions() {
         return actions;
     }
 
-    public GuardedScheduler scheduler() {
+    public SchedulerGuard guard() {
+        return guard;
+    }
+
+    public HostScheduler scheduler() {
         return scheduler;
     }
 
@@ -144,7 +137,7 @@ public final class Session {
     }
 
     public int heldRequests() {
-        return busy.stream().mapToInt(connection -> connection.open.countHeld()).sum();
+        return busy.stream().mapToInt(connection -> connection.held.size()).sum();
     }
 
     /** In about the last minute. */
@@ -157,43 +150,39 @@ public final class Session {
         return nowNanos;
     }
 
-    /** A source calls it before each batch of events, so that one read of many small messages costs one reading. */
+    /** Call it before each batch of events, so that one read of many small messages costs one reading. */
     public long readClock() {
         nowNanos = timers.nanoTime();
         return nowNanos;
     }
 
-    Set<ServedConnection> busyConnections() {
-        return busy;
-    }
-
-    /** Puts every fetch back on default routing. */
-    void unsteerAll() {
+    /** The controller's lease is over. Falling back does not rest on the scheduler remembering every fetch that it steered. */
+    public void lapsed(long eventNanos) {
+        long heardNanos = heard(eventNanos);
         clearMarks.run();
-        busy.forEach(connection -> connection.answers().unsteer());
+        busy.forEach(connection -> connection.fetches().forEach(fetch -> connection.steer(fetch, Steering.DEFAULT)));
+        scheduler.lapsed(heardNanos);
     }
 
-    void heldTooLong(OpenRequest open) {
+    void heldTooLong(long heldNanos) {
         if (Long.bitCount(++counts.heldTooLong) == 1) {
             LOG.warn(
                     "The scheduler has not released a request in {} s, so it goes anyway ({} so far)",
-                    TimeUnit.NANOSECONDS.toSeconds(nowNanos - open.arrivalNanos),
+                    TimeUnit.NANOSECONDS.toSeconds(heldNanos),
                     counts.heldTooLong);
         }
     }
 
-    void wantsTurn(ServedConnection connection) {
-        if (wantingTurn.add(connection)) {
-            busy.add(connection);
-            requestSettle();
-        }
-    }
-
     /** The scheduler is about to hear of an event. Returns its time, which never runs backwards, whichever clock reading came first. */
-    long heard(long eventNanos) {
+    public long heard(long eventNanos) {
         nowNanos = eventNanos - nowNanos > 0 ? eventNanos : nowNanos;
         requestSettle();
         return nowNanos;
+    }
+
+    /** The same, for an event of the present batch. */
+    long heard() {
+        return heard(nowNanos);
     }
 
     /** Brings connections and the cache into line with {@link #isActive}. */
@@ -202,20 +191,16 @@ public final class Session {
         if (!isActive()) {
             actions.stop();
         }
-        busy.forEach(connection -> connection.answers().applySteering());
+
         clearMarks.run();
-        busy.forEach(this::wantsTurn);
+        busy.removeIf(connection -> !connection.tick());
     }
 
     private void sampleLater() {
         long dueNanos = timers.nanoTime() + SAMPLE_NANOS;
         timers.after(SAMPLE_NANOS, () -> {
             longestTurn.timerRan(dueNanos, readClock());
-            for (ServedConnection connection : List.copyOf(busy)) {
-                if (!connection.tick() && !wantingTurn.contains(connection)) {
-                    busy.remove(connection);
-                }
-            }
+            busy.removeIf(connection -> !connection.tick());
             boolean relaxed = scheduler.hasNothingToGain() && actions.memoryBytes() >= PLENTY_BYTES;
             adapter.setRelaxed(relaxed, relaxed && !scheduler.expectsTransfers(nowNanos));
             requestSettle();
@@ -230,25 +215,18 @@ public final class Session {
         }
     }
 
-    /** Work that is left when the budget is spent waits for sockets and timers, so that no lease lapses behind it. */
+    /** Work that is left when the scheduler's budget is spent waits for sockets and timers, so that no lease lapses behind it. */
     private void settle() {
-        long beganNanos = readClock();
-        for (int turn = 0; turn < TURNS_MAX && nowNanos - beganNanos < TURNS_NANOS_MAX; turn++) {
-            if (!wantingTurn.isEmpty()) {
-                wantingTurn.removeFirst().takeTurn();
-                continue;
-            }
-            long delayNanos = scheduler.advance(nowNanos);
-            if (wantingTurn.isEmpty() && delayNanos == 0) {
-                break;
-            } else if (wantingTurn.isEmpty()) {
-                settleRequested = false;
-                setAlarm(delayNanos);
-                return;
-            }
-            readClock();
+        long delayNanos = scheduler.advance(readClock());
+        if (guard.problem().isPresent()) {
+            return;
         }
-        timers.afterIo(this::settle);
+        if (delayNanos == 0) {
+            timers.afterIo(this::settle);
+        } else {
+            settleRequested = false;
+            setAlarm(delayNanos);
+        }
     }
 
     private void setAlarm(long delayNanos) {

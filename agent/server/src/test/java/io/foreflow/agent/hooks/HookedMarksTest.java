@@ -50,7 +50,7 @@ class HookedMarksTest {
         assertThat(server.nextRenewal().marksMillis()).isEqualTo(90);
 
         host.leaseLeftNanos = -1;
-        host.session.guidance().lapsed(host.timers.nanoTime());
+        host.session.lapsed(host.timers.nanoTime());
 
         assertThat(server.marks).containsExactly(ITS_MARK, 0);
         assertThat(server.nextRenewal().marksMillis()).isZero();

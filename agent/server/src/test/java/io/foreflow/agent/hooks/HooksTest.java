@@ -43,16 +43,15 @@ class HooksTest {
 
     @Test
     void fetchesToDiskKeepOneOrderAcrossTheirStreams() {
-        host.answers.put("advance", Long.MAX_VALUE);
-        server.open(1, "app", 0, 1);
+        server.open(1, "app", 9, 2);
         server.agent.opened(1, 2, 1, 0, 0, ToyCalls.call("app", 1, 1));
         server.agent.asked(1, 0, true, true);
+        server.agent.asked(1, 1, true, true);
         server.agent.asked(2, 0, true, true);
 
-        session.actions().release(host.fetches.get(1));
         assertThat(server.said().released(2)).isZero();
-        session.actions().release(host.fetches.get(0));
-        assertThat(server.said().released(2)).isOne();
+        assertThat(server.answer(1, 0).released(2)).isZero();
+        assertThat(server.answer(1, 1).released(2)).isOne();
     }
 
     @Test

@@ -100,7 +100,7 @@ class LyingHookTest {
         host.calls.finishLookups();
         host.timers.passMillis(1000);
 
-        assertThat(host.session.scheduler().problem()).isEmpty();
+        assertThat(host.session.guard().problem()).isEmpty();
         assertThat(host.session.counts().completed).isPositive();
         assertThat(host.heard.stream().filter("ended"::equals)).hasSameSizeAs(host.fetches);
         assertThat(host.session.heldRequests()).isZero();

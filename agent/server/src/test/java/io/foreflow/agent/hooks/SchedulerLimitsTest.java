@@ -3,7 +3,6 @@ package io.foreflow.agent.hooks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.scheduler.HostScheduler;
-import io.foreflow.agent.session.GuardedScheduler;
 import io.foreflow.agent.session.Mode;
 import io.foreflow.agent.session.Session;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -24,7 +23,7 @@ class SchedulerLimitsTest {
     @ValueSource(strings = {"requested", "advance", "progressed", "ended", "hasNothingToGain"})
     void anExceptionReleasesWhatIsHeld(String call) {
         SimpleMeterRegistry metrics = new SimpleMeterRegistry();
-        session.scheduler().bindTo(metrics);
+        session.guard().bindTo(metrics);
         LongStream.rangeClosed(1, 5).forEach(stream -> server.fetch(stream, "app", 1));
         assertThat(session.heldRequests()).isEqualTo(3);
 
@@ -36,7 +35,7 @@ class SchedulerLimitsTest {
         assertThat(LongStream.rangeClosed(1, 7)).allMatch(stream -> server.released(stream) > 0);
         LongStream.rangeClosed(2, 7).forEach(stream -> server.answer(stream, 0));
         assertThat(session.counts().completed).isEqualTo(7);
-        assertThat(session.scheduler().problem()).isPresent();
+        assertThat(session.guard().problem()).isPresent();
         assertThat(metrics.get("foreflow_agent_scheduler_faults")
                         .functionCounter()
                         .count())
@@ -44,23 +43,28 @@ class SchedulerLimitsTest {
     }
 
     @Test
-    void everyCallIsGuarded() throws NoSuchMethodException {
+    void aFailedSchedulerStillAnswersEveryQuestion() throws Throwable {
+        host.answers.put("advance", new IllegalStateException("a mistake"));
+        host.timers.passMillis(100);
+
         for (Method call : HostScheduler.class.getMethods()) {
-            assertThat(GuardedScheduler.class.getMethod(call.getName(), call.getParameterTypes()))
-                    .returns(GuardedScheduler.class, Method::getDeclaringClass);
+            if (call.getReturnType() != void.class) {
+                assertThat(session.guard().invoke(this, call, new Object[0]))
+                        .as(call.getName())
+                        .isNotNull();
+            }
         }
     }
 
+    /** The hook sends a stream's requests on in order, up to the one that is released. */
     @Test
-    void releasesOutOfOrderCannotReorderAStream() {
+    void aReleaseOutOfOrderTakesTheEarlierRequestsAlong() {
         host.answers.put("requested", "unheard");
-        server.fetch(1, "app", 2);
+        server.fetch(1, "app", 3);
 
         session.actions().release(host.fetches.get(1));
-        assertThat(server.said().released(1)).isZero();
-
-        session.actions().release(host.fetches.get(0));
         assertThat(server.said().released(1)).isEqualTo(2);
+        assertThat(session.heldRequests()).isOne();
     }
 
     @ParameterizedTest

@@ -2,36 +2,39 @@ package io.foreflow.agent.hooks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.agent.session.Answers;
-import io.foreflow.agent.session.OpenRequest;
 import io.foreflow.agent.session.ServedConnection;
-import io.foreflow.agent.session.Source;
+import io.foreflow.agent.session.ServedStream;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** What the session tells one connection's source as the server answers. */
-class SteeredAnswersTest implements Source {
+/** What the session tells one connection's socket as the server answers. */
+class SteeredAnswersTest {
     private static final Steering LOW_CLASS = new Steering(Steering.Basis.ASSIGNMENT, 2, 3);
 
     private final HookedHost host = new HookedHost();
-    private final ServedConnection connection = host.session.connected(1, this);
-    private final Answers answers = connection.answers();
     private Steering steering = Steering.DEFAULT;
+    private final ServedConnection connection = new ServedConnection(host.session, 1, next -> steering = next);
+    private final ServedStream stream = new ServedStream(connection, 1, 3, host.service(), bytes -> {});
+
+    SteeredAnswersTest() {
+        host.answers.put("requested", "unheard");
+        stream.label(IntStream.range(0, 3)
+                .mapToObj(map -> new Block(host.calls.write("app", map), 0, 1))
+                .toList());
+    }
 
     @Test
     void aLapseClearsPathAndClassAtOnceForRunningAndWaitingFetches() {
-        OpenRequest running = askSteered();
-        OpenRequest waiting = askSteered();
-        answers.blockStarted(running, 0);
+        int running = askSteered();
+        askSteered();
         assertThat(steering).isEqualTo(LOW_CLASS);
 
-        host.session.guidance().lapsed(host.timers.nanoTime());
+        host.session.lapsed(host.timers.nanoTime());
         assertThat(steering).isEqualTo(Steering.DEFAULT);
 
-        answers.answered(running, true);
-        answers.blockStarted(waiting, 0);
+        answer(running);
         assertThat(steering).isEqualTo(Steering.DEFAULT);
     }
 
@@ -44,51 +47,32 @@ class SteeredAnswersTest implements Source {
         assertThat(steering).isEqualTo(Steering.DEFAULT);
 
         answer(askSteered());
-        answers.blockStarted(askSteered(), 0);
+        askSteered();
         host.timers.passMillis(1000);
         assertThat(steering).isEqualTo(LOW_CLASS);
     }
 
     @Test
     void aFetchBehindOneWhoseClientHasNoRoomIsHeldBackToo() {
-        answers.blockStarted(askSteered(), 0);
+        askSteered();
         askSteered();
 
-        answers.heldBack(true);
+        connection.heldBack(true);
         host.timers.passMillis(60);
 
         assertThat(host.heard).filteredOn("heldBack"::equals).hasSize(2);
     }
 
-    private OpenRequest askSteered() {
+    private int askSteered() {
         int map = host.fetches.size();
-        OpenRequest request = new OpenRequest(1, List.of(new Block(host.calls.write("app", map), 0, 1))) {
-            @Override
-            protected void send() {}
-        };
-        host.answers.put("requested", "unheard");
-        connection.requested(request);
+        stream.asked(map, true, false);
         host.session.actions().steer(host.fetches.get(map), LOW_CLASS);
         host.session.actions().release(host.fetches.get(map));
         host.timers.passMillis(0);
-        return request;
+        return map;
     }
 
-    private void answer(OpenRequest request) {
-        answers.blockStarted(request, 0);
-        answers.answered(request, true);
-    }
-
-    @Override
-    public void steer(Steering next) {
-        steering = next;
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public boolean isFree() {
-        return true;
+    private void answer(int chunk) {
+        stream.answered(chunk, ToyCalls.BLOCK_BYTES);
     }
 }

@@ -11,7 +11,7 @@ class TcpInfoReaderTest {
     private static final long MILLI = 1_000_000;
 
     private final TcpInfoReader reader = new TcpInfoReader();
-    private final ByteBuffer info = ByteBuffer.allocate(TcpInfoReader.OPTION.length())
+    private final ByteBuffer info = ByteBuffer.allocate(TcpInfoReader.NOTSENT_BYTES + Integer.BYTES)
             .order(ByteOrder.nativeOrder())
             .putInt(TcpInfoReader.UNACKED, 10)
             .putInt(TcpInfoReader.LAST_ACK_MILLIS, 5)

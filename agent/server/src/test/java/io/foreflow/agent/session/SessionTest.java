@@ -8,19 +8,20 @@ import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.scheduler.PredictiveScheduler;
 import io.foreflow.agent.scheduler.SchedulerSettings;
 import io.foreflow.agent.server.pagecache.PageCache;
-import io.foreflow.common.model.Steering;
+import io.foreflow.common.model.Block;
+import io.foreflow.common.model.ListedOutput;
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.Size;
-import java.util.ArrayList;
+import io.foreflow.hook.protocol.OrderCodec;
+import io.foreflow.hook.protocol.Outbox;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the session costs the event loop. */
 class SessionTest {
-    private static final int CONNECTIONS = 20_000;
 
     private final FakeTimers timers = new FakeTimers();
     private final Session session = new Session(
@@ -35,35 +36,23 @@ class SessionTest {
                     actions,
                     Reports.NONE),
             observer -> Adapters.open(new FrameworkSettings(Framework.SPARK, List.of(), List.of()), timers, observer));
-    private int turns;
 
     SessionTest() {
         session.start();
     }
 
     @Test
-    void connectionsAtRestAreNotVisited() {
-        connect().forEach(ServedConnection::wake);
-        timers.passMillis(100);
-        turns = 0;
+    void aConnectionAtRestIsNotVisited() {
+        ServedStream stream = new ServedStream(
+                new ServedConnection(session, 1, steering -> {}), 1, 1, new OrderCodec(new Outbox(0)), bytes -> {});
+        stream.label(List.of(new Block(new ListedOutput(Shuffle.of("app", 0), 0, 0, 1, any -> 500), 0, 1)));
+        stream.asked(0, false, false);
+        timers.passMillis(1000);
+        assertThat(session.busy).hasSize(1);
 
-        session.setMode(Mode.OBSERVE);
-        session.guidance().lapsed(timers.nanoTime());
-        timers.passMillis(10_000);
-
-        assertThat(turns).isZero();
-        assertThat(session.busyConnections()).isEmpty();
-    }
-
-    @Test
-    void aTimerWaitsForOnlySoManyConnections() {
-        List<Integer> turnsAtTimer = new ArrayList<>();
-        connect().forEach(ServedConnection::wake);
-        timers.after(0, () -> turnsAtTimer.add(turns));
-        timers.passMillis(0);
-
-        assertThat(turnsAtTimer).containsExactly(Session.TURNS_MAX);
-        assertThat(turns).isEqualTo(CONNECTIONS);
+        stream.answered(0, 500);
+        timers.passMillis(1000);
+        assertThat(session.busy).isEmpty();
     }
 
     @Test
@@ -75,26 +64,5 @@ class SessionTest {
 
         timers.passMillis(32_000);
         assertThat(session.longestTurnNanos()).isZero();
-    }
-
-    private List<ServedConnection> connect() {
-        return Stream.generate(() -> session.connected(1, new Counted()))
-                .limit(CONNECTIONS)
-                .toList();
-    }
-
-    private final class Counted implements Source {
-        @Override
-        public void steer(Steering steering) {}
-
-        @Override
-        public void flush() {
-            turns++;
-        }
-
-        @Override
-        public boolean isFree() {
-            return true;
-        }
     }
 }
