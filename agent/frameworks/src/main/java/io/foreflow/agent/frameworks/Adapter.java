@@ -24,8 +24,8 @@ public interface Adapter extends AutoCloseable {
     /** Starts watching files and logs, and reports the map outputs that are already there. */
     void watch();
 
-    /** While set, news of files, or of logs, is gathered for some tens of milliseconds, which saves processor time. */
-    default void setRelaxed(boolean files, boolean logs) {}
+    /** News of files and logs may come this much later from now on, in batches, which saves processor time. */
+    default void gatherFor(long nanos) {}
 
     /** What reads the calls of the framework that a hook has named, if this adapter watches that framework's files. */
     default Optional<Calls> callsOf(String framework) {

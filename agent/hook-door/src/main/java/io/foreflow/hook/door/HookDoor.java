@@ -30,7 +30,12 @@ public final class HookDoor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HookDoor.class);
     private static final int HOOKS_MAX = 512;
     private static final int KNOCKS_PER_LOOK_MAX = 4096;
-    private static final long LOOK_MILLIS = 50;
+
+    /** Hooks knock soon after an agent's start, and later only as their own JVMs start, which takes seconds. */
+    private static final long EAGER_LOOK_MILLIS = 20;
+
+    private static final int EAGER_LOOKS = 25;
+    private static final long LOOK_MILLIS = 250;
     private static final Pattern NAME = Pattern.compile("[0-9a-f-]{36}");
 
     /**
@@ -64,6 +69,9 @@ public final class HookDoor implements AutoCloseable {
     public static HookDoor open(Path directory, Terms terms) throws IOException {
         HookDoor opened = new HookDoor(Claim.on(directory), terms);
         opened.porter.scheduleWithFixedDelay(opened::look, 0, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        for (int look = 1; look <= EAGER_LOOKS; look++) {
+            opened.porter.schedule(opened::look, look * EAGER_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+        }
         return opened;
     }
 

@@ -9,6 +9,9 @@ final class Lease {
     /** Of no agent. */
     static final Lease NONE = new Lease(0, 0);
 
+    /** A renewal can bring an end forward, so the lease is looked at this often even if none is near. */
+    private static final long LOOK_NANOS = MILLISECONDS.toNanos(25);
+
     private static final int QUIET_MILLIS_MIN = 500;
 
     final long quietNanos;
@@ -50,6 +53,17 @@ final class Lease {
     boolean allowsMarks(long nowNanos) {
         Term now = term;
         return now.marksNanos > 0 && nowNanos - now.startNanos < now.marksNanos;
+    }
+
+    /** How long whoever enforces it may sleep. */
+    long untilLookNanos(long nowNanos) {
+        Term now = term;
+        long untilNanos = LOOK_NANOS;
+        for (long lengthNanos : new long[] {now.holdNanos, now.marksNanos}) {
+            long leftNanos = lengthNanos - (nowNanos - now.startNanos);
+            untilNanos = leftNanos > 0 ? Math.min(untilNanos, leftNanos) : untilNanos;
+        }
+        return untilNanos;
     }
 
     private static long nanos(int millis, int millisMax) {

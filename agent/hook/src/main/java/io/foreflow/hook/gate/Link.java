@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * other two wait on the pipes, and last as long as that agent does.
  */
 public final class Link {
-    private static final long LOOK_MILLIS = 5;
+
     private static final long RETRY_MILLIS = 50;
 
     private final Book book;
@@ -72,7 +72,8 @@ public final class Link {
             start("foreflow-hook-writer", ending, () -> session.writeTo(pipes.out()));
             start("foreflow-hook-reader", ending, () -> read(pipes, session));
             while (session.isAlive()) {
-                String why = ending.poll(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+                String why =
+                        ending.poll(book.lease().untilLookNanos(book.clockNanos.getAsLong()), TimeUnit.NANOSECONDS);
                 if (why != null) {
                     return why;
                 }

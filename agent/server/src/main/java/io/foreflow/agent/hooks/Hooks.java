@@ -30,8 +30,6 @@ import java.util.function.Supplier;
 
 /** Makes the hooks on this host a source for the session, and keeps their leases. The event loop owns it. */
 public final class Hooks {
-    /** So that a lease outlasts a turn of the loop, or a collection, of over 100 ms. */
-    static final long RENEWAL_NANOS = 25_000_000;
 
     /** The scheduler's and the session's limits come first, as only they know which request should go. */
     private static final Duration HOLD_LIMIT = Duration.ofMillis(Orders.LIMIT_MILLIS_MAX);
@@ -109,14 +107,16 @@ public final class Hooks {
     }
 
     /**
-     * Renewals come from the thread that runs the scheduler and from no other, so whatever stops that thread frees every
+     * Renews the leases. The session calls it from the thread that runs the scheduler, so whatever stops that thread frees every
      * request.
      */
-    public void start() {
-        timers.every(RENEWAL_NANOS, () -> {
-            connected.stream().filter(Hook::hasReplayed).forEach(this::renew);
-            services.roundEnded();
-        });
+    public void tick() {
+        for (Hook hook : connected) {
+            if (hook.hasReplayed()) {
+                renew(hook);
+            }
+        }
+        services.roundEnded();
     }
 
     public HookStatus status() {

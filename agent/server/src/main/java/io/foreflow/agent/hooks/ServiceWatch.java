@@ -1,5 +1,6 @@
 package io.foreflow.agent.hooks;
 
+import io.foreflow.agent.session.Session;
 import it.unimi.dsi.fastutil.objects.Reference2LongMap;
 import it.unimi.dsi.fastutil.objects.Reference2LongOpenHashMap;
 import java.util.Optional;
@@ -10,7 +11,7 @@ import java.util.Optional;
  */
 final class ServiceWatch {
     private static final int SILENCE_SECONDS = 30;
-    private static final long SILENCE_ROUNDS = SILENCE_SECONDS * 1_000_000_000L / Hooks.RENEWAL_NANOS;
+    private static final long SILENCE_ROUNDS = SILENCE_SECONDS * 1_000_000_000L / Session.TICK_NANOS;
 
     private final Reference2LongMap<Hook> heardInRound = new Reference2LongOpenHashMap<>();
     private long round;

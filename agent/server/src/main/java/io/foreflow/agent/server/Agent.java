@@ -229,8 +229,7 @@ final class Agent {
         archive.load(loop, timers.nanoTime());
         timers.every(ARCHIVE_NANOS, () -> archive.saveIfIdle(timers.nanoTime()));
         control.start(new Leases());
-        session.start();
-        hooks.start();
+        session.start(hooks::tick);
         session.meter().bindTo(statusServer.metrics());
         session.guard().bindTo(statusServer.metrics());
         marks.ifPresent(this::startMarks);

@@ -22,7 +22,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class Session {
 
-    private static final long SAMPLE_NANOS = 30_000_000;
+    /**
+     * All that is periodic shares this tick, since on a busy host a waking costs far more than its work. With it, the hooks' lease
+     * outlasts a turn of the loop, or a collection, of over 100 ms.
+     */
+    public static final long TICK_NANOS = 40_000_000;
+
+    /** For how long news of files and logs is gathered while no transfer is to be predicted, and while all is cached too. */
+    private static final long GATHER_NANOS = 15_000_000;
+
+    private static final long CACHED_GATHER_NANOS = 40_000_000;
     /** With less, a few running maps can fill the page cache before any of their outputs shows that. */
     private static final long PLENTY_BYTES = 1_000_000_000;
 
@@ -72,9 +81,10 @@ public final class Session {
         this.adapter = newAdapter.apply(news);
     }
 
-    public void start() {
+    /** {@code onTick} runs at each tick. */
+    public void start(Runnable onTick) {
         adapter.watch();
-        sampleLater();
+        tickLater(onTick);
     }
 
     public Mode mode() {
@@ -196,15 +206,17 @@ public final class Session {
         busy.removeIf(connection -> !connection.tick());
     }
 
-    private void sampleLater() {
-        long dueNanos = timers.nanoTime() + SAMPLE_NANOS;
-        timers.after(SAMPLE_NANOS, () -> {
+    private void tickLater(Runnable onTick) {
+        long dueNanos = timers.nanoTime() + TICK_NANOS;
+        timers.after(TICK_NANOS, () -> {
             longestTurn.timerRan(dueNanos, readClock());
             busy.removeIf(connection -> !connection.tick());
-            boolean relaxed = scheduler.hasNothingToGain() && actions.memoryBytes() >= PLENTY_BYTES;
-            adapter.setRelaxed(relaxed, relaxed && !scheduler.expectsTransfers(nowNanos));
+            onTick.run();
+            boolean isRelaxed = scheduler.hasNothingToGain() && actions.memoryBytes() >= PLENTY_BYTES;
+            adapter.gatherFor(
+                    scheduler.expectsTransfers(nowNanos) ? 0 : isRelaxed ? CACHED_GATHER_NANOS : GATHER_NANOS);
             requestSettle();
-            sampleLater();
+            tickLater(onTick);
         });
     }
 
@@ -230,9 +242,9 @@ public final class Session {
     }
 
     private void setAlarm(long delayNanos) {
-        // The next sample comes in time for any longer delay.
+        // The next tick comes in time for any longer delay.
         long dueNanos = nowNanos + delayNanos;
-        if (delayNanos < SAMPLE_NANOS && (alarmNanos == NO_ALARM || dueNanos - alarmNanos < 0)) {
+        if (delayNanos < TICK_NANOS && (alarmNanos == NO_ALARM || dueNanos - alarmNanos < 0)) {
             alarmNanos = dueNanos;
             timers.after(delayNanos, () -> {
                 alarmNanos = alarmNanos == dueNanos ? NO_ALARM : alarmNanos;

@@ -63,8 +63,7 @@ final class HookedHost {
         paths.follow(TOPOLOGY);
         Tables tables = Tables.ofThisHost(session, timers, new Pages(), true, new SimpleMeterRegistry());
         hooks = new Hooks(session, timers, paths, tables, HEAP_BYTES);
-        session.start();
-        hooks.start();
+        session.start(hooks::tick);
         timers.every(SocketMarks.REVIEW_NANOS, () -> marks.review(timers.nanoTime()));
     }
 
@@ -157,7 +156,7 @@ final class HookedHost {
 
         Renewal nextRenewal() {
             renewals.clear();
-            timers.passMillis(Hooks.RENEWAL_NANOS / 1_000_000);
+            timers.passMillis(Session.TICK_NANOS / 1_000_000);
             return renewals.get(0);
         }
 

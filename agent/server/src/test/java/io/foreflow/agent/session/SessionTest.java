@@ -38,7 +38,7 @@ class SessionTest {
             observer -> Adapters.open(new FrameworkSettings(Framework.SPARK, List.of(), List.of()), timers, observer));
 
     SessionTest() {
-        session.start();
+        session.start(() -> {});
     }
 
     @Test
@@ -57,8 +57,8 @@ class SessionTest {
 
     @Test
     void theLongestTurnShowsForAboutAMinute() {
-        timers.passMillis(30);
-        timers.stallMillis(230);
+        timers.passMillis(40);
+        timers.stallMillis(240);
         timers.passMillis(29_000);
         assertThat(session.longestTurnNanos()).isEqualTo(200_000_000);
 

@@ -113,10 +113,10 @@ public final class Deployment implements AutoCloseable {
         }
     }
 
-    /** See {@link io.foreflow.agent.frameworks.Adapter#setRelaxed}. */
-    public void setRelaxed(boolean files, boolean logs) {
-        diskEvents.started().ifPresent(inotify -> inotify.setRelaxed(files));
-        logEvents.started().ifPresent(inotify -> inotify.setRelaxed(logs));
+    /** See {@link io.foreflow.agent.frameworks.Adapter#gatherFor}. */
+    public void gatherFor(long nanos) {
+        diskEvents.started().ifPresent(inotify -> inotify.gatherFor(nanos));
+        logEvents.started().ifPresent(inotify -> inotify.gatherFor(nanos));
     }
 
     /** How often a directory was listed again because its events were lost. */

@@ -40,9 +40,6 @@ final class Inotify implements AutoCloseable {
     /** After events that nobody wanted, so that a map's hundreds of temporary files come in a few batches. */
     private static final long PAUSE_NANOS = 2_000_000;
 
-    /** After any events, while relaxed. A busy executor logs hundreds of lines a second, and each would wake three threads. */
-    private static final long RELAXED_PAUSE_NANOS = 40_000_000;
-
     /** Called on the reading thread, which it must not block. */
     interface Subscriber {
         /** Returns whether the name matters. It exists unless it has been deleted or renamed. */
@@ -60,7 +57,7 @@ final class Inotify implements AutoCloseable {
     private final Map<Integer, List<Subscriber>> subscribers = new HashMap<>();
 
     private boolean closed;
-    private volatile boolean relaxed;
+    private volatile long gatherNanos;
 
     Inotify() {
         this(newInstance());
@@ -102,8 +99,9 @@ final class Inotify implements AutoCloseable {
         return failure.getCause() instanceof LastErrorException e && e.getErrorCode() == Libc.ENOSPC;
     }
 
-    void setRelaxed(boolean relaxed) {
-        this.relaxed = relaxed;
+    /** A busy executor logs hundreds of lines a second, and each would wake three threads. */
+    void gatherFor(long nanos) {
+        gatherNanos = nanos;
     }
 
     /** Ending a watch raises an event, which wakes the reading thread to close the descriptor. */
@@ -148,8 +146,8 @@ final class Inotify implements AutoCloseable {
                 }
                 wanted = dispatch(ByteBuffer.wrap(events, 0, length).order(ByteOrder.nativeOrder()));
             }
-            if ((relaxed || !wanted) && length < events.length / 2) {
-                LockSupport.parkNanos(relaxed ? RELAXED_PAUSE_NANOS : PAUSE_NANOS);
+            if (length < events.length / 2) {
+                LockSupport.parkNanos(wanted ? gatherNanos : Math.max(gatherNanos, PAUSE_NANOS));
             }
         }
     }

@@ -58,8 +58,8 @@ public final class SparkAdapter implements Adapter {
     }
 
     @Override
-    public void setRelaxed(boolean files, boolean logs) {
-        deployment.setRelaxed(files, logs);
+    public void gatherFor(long nanos) {
+        deployment.gatherFor(nanos);
     }
 
     @Override

@@ -33,8 +33,8 @@ public final class YarnAdapter implements Adapter {
     }
 
     @Override
-    public void setRelaxed(boolean files, boolean logs) {
-        deployment.setRelaxed(files, logs);
+    public void gatherFor(long nanos) {
+        deployment.gatherFor(nanos);
     }
 
     @Override

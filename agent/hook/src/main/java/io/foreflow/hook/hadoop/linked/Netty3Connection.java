@@ -9,11 +9,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jboss.netty.channel.Channel;
 import org.jboss.netty.channel.socket.nio.NioSocketChannel;
+import org.jspecify.annotations.Nullable;
 
 /** A connection of a server that is built on Netty 3. */
 final class Netty3Connection implements Connection {
     private final NioSocketChannel channel;
     private final ScheduledExecutorService timer;
+    private volatile @Nullable Object jdkSocket;
 
     Netty3Connection(Channel channel, ScheduledExecutorService timer) {
         this.channel = (NioSocketChannel) channel;
@@ -44,9 +46,18 @@ final class Netty3Connection implements Connection {
     public void mark(int dscp) throws ReflectiveOperationException {
         if (channel.isOpen()) {
             channel.getConfig().setTrafficClass(JdkSockets.trafficClass(dscp));
-            Field socket = NioSocketChannel.class.getSuperclass().getDeclaredField("channel");
-            socket.setAccessible(true);
-            JdkSockets.markIpv4(socket.get(channel), dscp);
+            JdkSockets.markIpv4(jdkSocket(), dscp);
         }
+    }
+
+    private Object jdkSocket() throws ReflectiveOperationException {
+        Object socket = jdkSocket;
+        if (socket == null) {
+            Field field = NioSocketChannel.class.getSuperclass().getDeclaredField("channel");
+            field.setAccessible(true);
+            socket = field.get(channel);
+            jdkSocket = socket;
+        }
+        return socket;
     }
 }
