@@ -104,6 +104,11 @@ public final class Replica implements ReplicatedLog {
     }
 
     @Override
+    public long quietNanos(long term) {
+        return logic.quietNanos(term);
+    }
+
+    @Override
     public void resign(long term, int successor) {
         logic.resign(term, successor);
     }

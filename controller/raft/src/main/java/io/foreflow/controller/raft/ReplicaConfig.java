@@ -26,7 +26,7 @@ public record ReplicaConfig(
 
         @Setting("Holds the log and the snapshot.") Path directory,
 
-        @Setting(value = "A leader silent for this long is replaced.", byDefault = "300ms")
+        @Setting(value = "A leader silent for this long is replaced.", byDefault = "200ms")
         Duration electionTimeout,
 
         @Setting("The most that the directory may hold, with whatever else is in it. Beyond that the disk counts as"

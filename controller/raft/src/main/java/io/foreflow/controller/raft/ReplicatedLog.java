@@ -31,6 +31,14 @@ public interface ReplicatedLog extends AutoCloseable {
     CompletableFuture<Void> confirmLeadership(long term);
 
     /**
+     * No {@link #confirmLeadership} that an earlier leader has called within this time can complete. It is at least the time
+     * since this replica won {@code term}, and 0 if it does not lead that term or cannot tell.
+     */
+    default long quietNanos(long term) {
+        return 0;
+    }
+
+    /**
      * Hands office over, if this replica leads {@code term}. It takes no more entries, and steps down once the successor
      * has them all, or after an election timeout. It does not wait for the state machine. If no other replica can win,
      * this one is elected again.

@@ -184,7 +184,7 @@ public final class Controller implements StateMachine {
             leadership = Leadership.NONE;
             return ROUND_NANOS;
         }
-        held.leaderLoop().runCycle(nowNanos);
+        held.leaderLoop().runCycle(nowNanos, held.leaderLoop().isActive() ? 0 : log.quietNanos(held.term().number));
         if (held.leaderLoop().maySteer(nowNanos) && nowNanos - roundNanos >= ROUND_NANOS) {
             roundNanos = nowNanos;
             watchdog.renewals.step();

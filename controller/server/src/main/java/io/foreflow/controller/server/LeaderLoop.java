@@ -78,7 +78,8 @@ final class LeaderLoop {
         this.rollCall = new RollCall(parts.topology().serving(), ledger, proposals);
     }
 
-    void runCycle(long nowNanos) {
+    /** @param quietNanos every lease of an earlier leader is at least this old */
+    void runCycle(long nowNanos, long quietNanos) {
         proposals.runCommitted(nowNanos);
         for (PeerEvent request = term.inbox.poll(); request != null; request = term.inbox.poll()) {
             take(request, nowNanos);
@@ -91,7 +92,7 @@ final class LeaderLoop {
         proposals.proposeIfIdle(nowNanos);
         outbox.flush();
         boolean allFenced = sessionTable.countFenced() == roster.size();
-        if (!active && (allFenced || nowNanos - electedNanos >= HANDOVER_NANOS)) {
+        if (!active && (allFenced || Math.max(quietNanos, nowNanos - electedNanos) >= HANDOVER_NANOS)) {
             active = true;
             history.record("took_office", "term", term.number, "all_fenced", allFenced);
         }

@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 /** The production controller and replica, on simulated threads and a simulated disk. */
 final class ControllerMachine extends Node {
     /** The product's timeout, with a snapshot every few entries. */
-    private static final RaftTiming TIMING = new RaftTiming(Duration.ofMillis(300), 1000, 12, 200);
+    private static final RaftTiming TIMING = new RaftTiming(Duration.ofMillis(200), 1000, 12, 200);
 
     enum Part {
         LEADER_LOOP,

@@ -84,6 +84,12 @@ final class Promises {
         }
     }
 
+    void guidedInTerm(NodeId node, long term) {
+        if (term < activeTerm) {
+            broken(Promise.EPOCHS, node + " is guided by term " + term + " with term " + activeTerm + " active");
+        }
+    }
+
     /** 0 if none of its announcements waits. */
     long longestWaitNanos(NodeId node) {
         return waitingAt(node.toString()).values().stream()

@@ -72,6 +72,7 @@ abstract class ReceiverNode extends Node implements ControllerLinks {
 
     /** Called whenever this node acts on a controller's guidance. */
     final void usedGuidance() {
+        world.promises.guidedInTerm(id, receiver.status().term());
         world.promises.guided(id, time.now() - latestWordSentNanos, "since a controller sent it anything");
         if (tap != null) {
             tap.forEachLack((what, sinceNanos) -> world.promises.guided(id, time.now() - sinceNanos, what));

@@ -41,6 +41,10 @@ enum Sabotage {
     NO_ROLL_CALL,
     /** Epochs are not compared, and a leader renews leases without asking its quorum. */
     NO_FENCE,
+    /** A new leader takes its predecessor's leases to be over. */
+    NO_HANDOVER,
+    /** A new leader goes by when it last confirmed its predecessor itself, and not by when its majority did. */
+    HANDOVER_BY_OWN_WORD,
     /** Relays have the keys of stamps, so an agent cannot tell its word from the leader's. */
     TRUSTED_RELAY,
     /** Every excerpt passes for a snapshot, so an agent cannot tell that it has missed one. */
@@ -80,6 +84,9 @@ enum Sabotage {
     }
 
     PeerMessage onPeerMessage(PeerMessage message, ReplicaLogic receiver) {
+        if (this == HANDOVER_BY_OWN_WORD && message.hasPong()) {
+            return message.toBuilder().setQuietNanos(Timeline.SECOND).build();
+        }
         if (this == NO_GENERATIONS) {
             return message.toBuilder()
                     .setGeneration(1)
@@ -159,6 +166,11 @@ enum Sabotage {
             @Override
             public CompletableFuture<Void> confirmLeadership(long term) {
                 return unless(NO_FENCE, log.confirmLeadership(term));
+            }
+
+            @Override
+            public long quietNanos(long term) {
+                return Sabotage.this == NO_HANDOVER ? Timeline.SECOND : log.quietNanos(term);
             }
 
             @Override

@@ -65,14 +65,23 @@ final class Elections {
 
     /** Only for a candidate. It takes the place of any earlier trial. */
     void holdTrial(Runnable standAgain) {
-        int nextTerm = state.term() + 1;
         trial = new Trial(state.term(), new HashSet<>(Set.of(incarnations.self())), standAgain);
-        VoteRequest request =
-                VoteRequest.newBuilder().setTrial(true).setLast(last()).build();
-        incarnations
-                .others()
-                .forEach(peer ->
-                        send(peer, PeerMessage.newBuilder().setTerm(nextTerm).setVoteRequest(request)));
+        incarnations.others().forEach(this::askForTrial);
+    }
+
+    /** A peer that is behind cannot win. It may have refused this replica's trial because it had yet to miss the leader. */
+    void askedBy(int peer, VoteRequest request) {
+        if (request.getTrial() && isHoldingTrial() && !Positions.reaches(request.getLast(), last())) {
+            askForTrial(peer);
+        }
+    }
+
+    private void askForTrial(int peer) {
+        send(
+                peer,
+                PeerMessage.newBuilder()
+                        .setTerm(state.term() + 1)
+                        .setVoteRequest(VoteRequest.newBuilder().setTrial(true).setLast(last())));
     }
 
     /** For the term after this one. */

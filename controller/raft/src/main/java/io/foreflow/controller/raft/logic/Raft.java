@@ -247,6 +247,11 @@ final class Raft {
         elections.tick();
         if (heartbeats.tickFindsSilence()) {
             timeOut();
+            if (role() == Role.FOLLOWER && state.leader() != null && state.preCandidateState() == null) {
+                // MicroRaft would do this a tick later.
+                node.leader(null);
+                node.runPreVote();
+            }
         }
     }
 
@@ -286,6 +291,7 @@ final class Raft {
                 if (floor.admits(message.getVoteRequest().getLast())) {
                     node.handle(messages.decode(from, term, message.getVoteRequest()));
                 }
+                elections.askedBy(from, message.getVoteRequest());
             }
             case VOTE -> onVote(from, term, message.getVote());
             case SNAPSHOT_OFFER -> onOffer(new SnapshotFetch.Offer(from, term, message.getSnapshotOffer()), false);

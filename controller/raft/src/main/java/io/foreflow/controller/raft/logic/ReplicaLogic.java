@@ -110,7 +110,7 @@ public final class ReplicaLogic implements ReplicatedLog {
         generations = membership.generations();
         incarnations = new ReplicaIncarnations(self, peers.size(), membership, world.peers(), world.random());
         floor = new VoteFloor(self, peers.size(), stored);
-        Heartbeats heartbeats = new Heartbeats(incarnations);
+        Heartbeats heartbeats = new Heartbeats(incarnations, world.clockNanos());
         Ballot ballot = stored.ballot().orElse(Ballot.getDefaultInstance());
         parts = new Parts(
                 membership,
@@ -158,7 +158,7 @@ public final class ReplicaLogic implements ReplicatedLog {
         if (fromHolder && message.hasPing()) {
             parts.heartbeats().onPing(from, message.getTerm(), message.getPing());
         } else if (fromHolder && message.hasPong()) {
-            parts.heartbeats().onPong(from, message.getTerm(), message.getPong());
+            parts.heartbeats().onPong(from, message.getTerm(), message.getPong(), message.getQuietNanos());
         } else if (fromHolder && message.hasNote()) {
             notes.put(from, message.getNote());
         } else {
@@ -250,6 +250,11 @@ public final class ReplicaLogic implements ReplicatedLog {
     @Override
     public CompletableFuture<Void> confirmLeadership(long term) {
         return parts.heartbeats().confirm(term);
+    }
+
+    @Override
+    public long quietNanos(long term) {
+        return parts.heartbeats().quietNanos(term);
     }
 
     @Override
