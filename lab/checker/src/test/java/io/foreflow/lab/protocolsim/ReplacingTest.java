@@ -95,6 +95,22 @@ class ReplacingTest {
     }
 
     @Test
+    void aProcessThatIsReplacedBeforeTheClusterHasANameStopsToo() {
+        world = new World(1, 3);
+        world.nodes().forEach(Node::start);
+        replaced = world.controllers.get(2);
+        world.time.demand("all take part", SECOND, () -> world.controllers.stream()
+                .allMatch(each -> each.disk.recover().ballot().isPresent()));
+        world.weather.cast(Spell.betweenControllers(List.of(replaced)), 3 * SECOND);
+        Life first = replaced.life;
+        new Replacements(world).byCommand(new ControllerMachine(world, 2), MS);
+        world.time.runFor(2900 * MS);
+        assertThat(replaced.replica.clusterName()).isZero();
+
+        world.time.demand("it stops", 2 * SECOND, () -> !first.isAlive());
+    }
+
+    @Test
     void replicasThatDialTheReplacedMachineAtDifferentTimesDoNotAddUpToAClaim() {
         replace(3, Sabotage.NONE, false);
         Life successors = successor.life;

@@ -144,7 +144,10 @@ public final class ReplicaLogic implements ReplicatedLog {
             return false;
         }
         if (generations.isSuperseded(from, message.getGeneration())) {
-            return membership.isShared(message) || membership.sharesGenerations(message);
+            // One that was replaced before it had learnt the cluster's name still knows this process's claim.
+            return membership.isShared(message)
+                    || membership.sharesGenerations(message)
+                    || generations.isOwnKnownTo(message);
         }
         if (incarnations.tallies().showsForgetting(from, message)) {
             loop.fail(new RevertedException(from));
