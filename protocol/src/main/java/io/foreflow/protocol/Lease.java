@@ -25,10 +25,10 @@ final class Lease {
         return lastNonce;
     }
 
-    /** A nonce that was never sent, or too long ago to remember, renews nothing. */
-    void renew(long nonce) {
+    /** A nonce that was never sent, or too long ago to remember, renews nothing. A shortened lease runs from that much earlier. */
+    void renew(long nonce, long shortenedNanos) {
         if (nonce > 0 && nonce <= lastNonce && lastNonce - nonce < REMEMBERED) {
-            sinceNanos += Math.max(0, sentNanos[(int) (nonce % REMEMBERED)] - sinceNanos);
+            sinceNanos += Math.max(0, sentNanos[(int) (nonce % REMEMBERED)] - shortenedNanos - sinceNanos);
         }
     }
 

@@ -342,7 +342,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
             return;
         }
         current.answersWithoutFrame = 0;
-        current.lease.renew(stamp.nonce());
+        current.lease.renew(stamp.nonce(), excerpt.getShortenedNanos());
         accept(current, epoch, BodyCase.FRAME, nowNanos);
         if (excerpt.getEnd() > current.position) {
             current.position = excerpt.getEnd();

@@ -207,6 +207,7 @@ public final class ClusterPlanner implements Planner {
         routing.links().advance(nowNanos);
         if (published == null || nowNanos - roundNanos >= roundIntervalNanos) {
             roundNanos = nowNanos;
+            output.beginsRound(roundIntervalNanos);
             routing.reconsider(nowNanos, pulse);
             replan(nowNanos, output);
         }

@@ -18,6 +18,9 @@ import io.foreflow.wire.Transfers;
 public interface Planner {
     /** Where decisions go that nobody has just asked for. */
     interface Output {
+        /** It sets about a new plan, as it does this often. */
+        default void beginsRound(long intervalNanos) {}
+
         /** Adds an item to the feed that all agents hear. One that joins needs only the last item with a plan. */
         void publish(Advice advice);
 

@@ -12,13 +12,14 @@ import java.util.function.LongSupplier;
 public final class Beats {
     /** An excerpt as all its receivers get it. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Shared(long sequence, ByteString encrypted, byte[] digest) {}
+    record Shared(long sequence, ByteString encrypted, byte[] digest, boolean shortened) {}
 
     private final Feed feed;
     private final long term;
     private final LongSupplier sequences;
     private final ExcerptCipher cipher;
     private long position;
+    private long shortenedNanos;
 
     /** {@code sequences} gives the sequence of a new epoch at each call. */
     public Beats(Feed feed, long term, LongSupplier sequences) {
@@ -28,7 +29,9 @@ public final class Beats {
         this.cipher = new ExcerptCipher(feed.key());
     }
 
-    public void beat(List<Subscriber> subscribers) {
+    /** @param lateNanos what to take off the leases that this beat renews */
+    public void beat(List<Subscriber> subscribers, long lateNanos) {
+        shortenedNanos = lateNanos;
         // First, so that the excerpts have a position which covers every acknowledgement.
         subscribers.forEach(Subscriber::takeAcknowledgements);
         long end = feed.endOfBeat(position);
@@ -50,8 +53,11 @@ public final class Beats {
 
     private Shared encode(long start, long end) {
         long sequence = sequences.getAsLong();
-        ByteString encrypted = cipher.encrypt(
-                feed.excerpt(start, end).setTerm(term).setSequence(sequence).build());
-        return new Shared(sequence, encrypted, cipher.digest(encrypted));
+        ByteString encrypted = cipher.encrypt(feed.excerpt(start, end)
+                .setTerm(term)
+                .setSequence(sequence)
+                .setShortenedNanos(shortenedNanos)
+                .build());
+        return new Shared(sequence, encrypted, cipher.digest(encrypted), shortenedNanos > 0);
     }
 }

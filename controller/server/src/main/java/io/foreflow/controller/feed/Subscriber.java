@@ -111,8 +111,8 @@ public final class Subscriber {
     }
 
     void send(Beats.Shared excerpt) {
-        owed = false;
-
+        // A later beat may give the rest of the lease.
+        owed = excerpt.shortened();
         if (need == Need.SNAPSHOT) {
             need = Need.LATEST;
             snapshotSequence = excerpt.sequence();

@@ -299,8 +299,13 @@ public final class Controller implements StateMachine {
 
     private Tenure begin(long number, ReplicatedLog log) {
         Admission admission = new Admission(new LedgerRoom(parts.transfersMax(), ledger::size));
-        Term term =
-                new Term(number, log.replicaCount(), admission, parts.planners().get(), parts.wakeLeader());
+        Term term = new Term(
+                number,
+                log.replicaCount(),
+                admission,
+                parts.planners().get(),
+                parts.wakeLeader(),
+                parts.clockNanos().getAsLong());
         Planning planning = new Planning(
                 term, new EarlierTransfers(ledger::readers), parts, meters, agentReports, watchdog.planning);
         Proposals proposals = new Proposals(log, term, meters, parts.wakeLeader());

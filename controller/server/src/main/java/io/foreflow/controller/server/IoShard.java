@@ -120,18 +120,19 @@ public final class IoShard {
         }
         long round = term.confirmedRound();
         long nowNanos = clockNanos.getAsLong();
+        long lateNanos = term.punctuality.lateNanos(nowNanos);
         List<Subscriber> subscribers = new ArrayList<>(peers.size());
         int agents = 0;
         int switches = 0;
         for (Peer peer : peers) {
-            Session session = peer.renew(round, nowNanos);
+            Session session = peer.renew(round, lateNanos > 0, nowNanos);
             if (session != null) {
                 subscribers.add(session.subscriber);
                 agents += session.isAgent() && session.isLeased(nowNanos) ? 1 : 0;
                 switches += !session.isAgent() && session.isLeased(nowNanos) ? 1 : 0;
             }
         }
-        beats.beat(subscribers);
+        beats.beat(subscribers, lateNanos);
         agentsLeased = agents;
         switchesLeased = switches;
     }

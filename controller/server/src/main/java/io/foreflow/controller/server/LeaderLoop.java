@@ -126,7 +126,7 @@ final class LeaderLoop {
     boolean maySteer(long nowNanos) {
         return delayNanos(nowNanos) < Protocol.LEASE_NANOS
                 && proposals.delayNanos(nowNanos) < LOG_STUCK_NANOS
-                && planning.keepsUp(roster.hosts(), nowNanos);
+                && term.punctuality.lateNanos(nowNanos) < Protocol.LEASE_NANOS;
     }
 
     /** How long the oldest unanswered report has waited. */

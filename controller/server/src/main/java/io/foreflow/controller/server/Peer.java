@@ -90,11 +90,12 @@ public final class Peer {
 
     /** Takes note of the last round that a quorum has answered, and returns the session, if there is one. */
     @Nullable
-    Session renew(long round, long nowNanos) {
+    Session renew(long round, boolean shortened, long nowNanos) {
         Session current = session;
         if (current != null && current.subscriber.confirm(round)) {
             current.renewedNanos = nowNanos;
-            if (!current.subscriber.hasKeys()) {
+            // Keys grant a whole lease, from the first nonce.
+            if (!current.subscriber.hasKeys() && !shortened) {
                 Keys.Builder keys =
                         Keys.newBuilder().setStamps(current.subscriber.key()).setExcerpts(current.term.feed.key());
                 send(current, FromController.newBuilder().setKeys(keys));

@@ -22,18 +22,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The planning thread's work for one term: telling the planner what has happened, and sending out what it decides. No
- * announcement and no news waits for any of it, but leases are renewed only while it keeps up.
+ * announcement and no news waits for any of it, but leases last only while it keeps up.
  */
 final class Planning implements Planner.Output {
     private static final Logger LOG = LoggerFactory.getLogger(Planning.class);
-
-    /** A lease that is renewed this long after the planner has failed it still ends within 200 ms of that. */
-    private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
-    /** A round and a storm take a sound planner longer the more hosts there are. It is late only after this. */
-    private static final long DUE_NANOS_PER_HOST = TimeUnit.MICROSECONDS.toNanos(100);
-
-    private static final long PULSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private record Input(LongConsumer task, long atNanos) {}
 
@@ -48,12 +40,6 @@ final class Planning implements Planner.Output {
     private final EarlierTransfers earlier;
     private final ShardOutbox outbox = new ShardOutbox();
     private Supplier<Planner> planners;
-
-    /** Its last sign of life. */
-    private volatile long aliveNanos;
-
-    /** It has taken everything that was handed to it before this, and done what was due. */
-    private volatile long caughtUpNanos;
 
     Planning(
             Term term,
@@ -70,8 +56,7 @@ final class Planning implements Planner.Output {
         this.planners = parts.planners();
         this.meters = meters;
         this.agentReports = agentReports;
-        this.aliveNanos = clockNanos.getAsLong();
-        this.caughtUpNanos = aliveNanos;
+
         term.planner.onProgress(this::pulse);
     }
 
@@ -94,12 +79,6 @@ final class Planning implements Planner.Output {
                 nowNanos);
     }
 
-    /** Whether the planner is neither stuck nor late. */
-    boolean keepsUp(int hosts, long nowNanos) {
-        return nowNanos - aliveNanos < GRACE_NANOS
-                && nowNanos - caughtUpNanos < hosts * DUE_NANOS_PER_HOST + GRACE_NANOS;
-    }
-
     // On the planning thread.
 
     /** Returns whether more is ready. */
@@ -107,9 +86,13 @@ final class Planning implements Planner.Output {
         pulse();
         try {
             while (!inbox.isEmpty() && inbox.element().atNanos() - nowNanos <= 0) {
-                inbox.remove().task().accept(nowNanos);
+                Input input = inbox.remove();
+                input.task().accept(nowNanos);
+                term.punctuality.doneUntil(input.atNanos());
             }
+            term.punctuality.doneUntil(nowNanos);
             term.planner.advance(nowNanos, this);
+            term.punctuality.endRound(clockNanos.getAsLong());
             if (!earlier.isEmpty()) {
                 pulse();
                 earlier.tellPiece(term.planner, nowNanos);
@@ -124,8 +107,12 @@ final class Planning implements Planner.Output {
         }
         outbox.flush();
         meters.planning.record(clockNanos.getAsLong() - nowNanos, TimeUnit.NANOSECONDS);
-        caughtUpNanos = nowNanos;
         return !earlier.isEmpty();
+    }
+
+    @Override
+    public void beginsRound(long intervalNanos) {
+        term.punctuality.beginRound(intervalNanos, clockNanos.getAsLong());
     }
 
     @Override
@@ -156,10 +143,7 @@ final class Planning implements Planner.Output {
     }
 
     private void pulse() {
-        long nowNanos = clockNanos.getAsLong();
-        // Other threads read these, so they are written seldom.
-        if (nowNanos - aliveNanos >= PULSE_NANOS) {
-            aliveNanos = nowNanos;
+        if (term.punctuality.pulse(clockNanos.getAsLong())) {
             progress.step();
         }
     }

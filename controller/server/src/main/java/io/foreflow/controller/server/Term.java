@@ -13,6 +13,7 @@ final class Term {
     final long number;
     final int replicaCount;
     final Admission admission;
+    final Punctuality punctuality;
     final Feed feed = new Feed();
 
     /** From the shards and the ledger to the leader loop. {@link #admission} bounds it. */
@@ -29,7 +30,8 @@ final class Term {
     private final AtomicLong rounds = new AtomicLong();
     private final AtomicLong confirmedRound = new AtomicLong();
 
-    Term(long number, int replicaCount, Admission admission, Planner planner, Runnable wakeLeader) {
+    Term(long number, int replicaCount, Admission admission, Planner planner, Runnable wakeLeader, long nowNanos) {
+        this.punctuality = new Punctuality(nowNanos);
         this.wakeLeader = wakeLeader;
         this.replicaCount = replicaCount;
         this.planner = planner;

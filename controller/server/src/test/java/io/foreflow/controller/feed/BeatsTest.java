@@ -105,7 +105,7 @@ class BeatsTest {
     /** Returns the items of its first frame. */
     private List<Advice> beat() {
         sent.clear();
-        beats.beat(agents);
+        beats.beat(agents, 0);
         return sent.isEmpty()
                 ? List.of()
                 : new ExcerptCipher(feed.key()).decrypt(sent.get(0)).getItemsList();

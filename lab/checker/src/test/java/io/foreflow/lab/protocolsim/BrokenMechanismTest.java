@@ -152,9 +152,33 @@ class BrokenMechanismTest {
         });
     }
 
-    @Test
-    void withoutADeadlineForPlanningAgentsFollowAnOldPlan() {
-        compareInSimulation(Sabotage.NO_PLANNING_DEADLINE, Promise.FALLBACK, 3, world -> {}, world -> {
+    /** The successor has long missed the pings of the leader that resigns in its favour, and one rack hears of neither. */
+    @ParameterizedTest
+    @EnumSource(names = {"NO_HANDOVER", "HANDOVER_BY_OWN_WORD"})
+    void aHastyHandoverLeavesTwoLeadersGuiding(Sabotage sabotage) {
+        compare(sabotage, Promise.EPOCHS, 3, world -> {
+            for (int handover = 0; handover < 10; handover++) {
+                ControllerMachine leader = world.leader().orElseThrow();
+                ControllerMachine successor = world.controllers.get((leader.id.index() + 1) % 3);
+                submitJobs(world);
+                successor.dialler.missesPings = true;
+                world.time.runFor(500 * MS);
+                world.weather.cast(
+                        Spell.cut((from, to) ->
+                                from instanceof ControllerMachine && to instanceof AgentMachine && to.id.index() < 2),
+                        500 * MS);
+                leader.replica.resign(leader.replica.status().term(), successor.id.index());
+                world.time.demand("it leads", SECOND, successor::leads);
+                successor.dialler.missesPings = false;
+                world.time.runFor(SECOND);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NO_PLANNING_DEADLINE", "NO_SHORTENING"})
+    void withoutADeadlineForPlanningAgentsFollowAnOldPlan(Sabotage sabotage) {
+        compareInSimulation(sabotage, Promise.FALLBACK, 3, world -> {}, world -> {
             submitJobs(world);
             world.leader().orElseThrow().planSlowly(2 * SECOND);
             world.time.runFor(3 * SECOND);

@@ -17,6 +17,9 @@ final class Dialler implements Peers {
     long incarnation;
     /** Only its connections for heartbeats work. */
     boolean losesBulk;
+
+    /** Its process gets all but pings. */
+    boolean missesPings;
     /** What each of its other connections carries, if that is limited. */
     long bulkBytesPerSecond;
 
@@ -72,6 +75,9 @@ final class Dialler implements Peers {
 
     private void deliver(int to, PeerMessage sent) {
         ControllerMachine peer = moved.getOrDefault(to, self.peers.get(to));
+        if (sent.hasPing() && peer.dialler != null && peer.dialler.missesPings) {
+            return;
+        }
         self.tell(peer, () -> {
             PeerMessage message = self.world.sabotage.onPeerMessage(sent, peer.replica);
             // Replicas that list different counts refuse each other's connections.

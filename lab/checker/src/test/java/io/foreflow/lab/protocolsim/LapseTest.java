@@ -4,6 +4,7 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,43 @@ class LapseTest {
         world.time.demand("leases are back", 100 * MS, () -> world.allLeasedAfter(0));
 
         assertThat(world.tally.sessions).isEqualTo(sessions);
+    }
+
+    @Test
+    void aPlannerThatPausesForMostOfALeaseCostsNone() {
+        long leases = world.tally.leases;
+        for (int pause = 0; pause < 20; pause++) {
+            leader.threadOf(ControllerMachine.Part.PLANNING).spend(150 * MS);
+            world.time.runFor(407 * MS);
+        }
+
+        assertThat(world.allLeasedAfter(0)).isTrue();
+        assertThat(world.tally.leases).isEqualTo(leases);
+    }
+
+    @Test
+    void aSessionThatBeginsUnderALatePlannerGetsNoWholeLease() {
+        for (int millis = 0; millis < 150; millis += 10) {
+            world.agents.forEach(agent -> agent.kill(false));
+            world.agents.forEach(Node::start);
+            world.time.runFor(millis * MS);
+            leader.planSlowly(400 * MS);
+            world.time.runFor(200 * MS);
+            assertThat(world.receivers()).noneMatch(node -> node.receiver.isLeased(world.time.now()));
+            world.time.runFor(SECOND);
+        }
+    }
+
+    @Test
+    void aLatePlannerIsLeftAsSoonInALargeCluster() {
+        IntStream.range(0, 200).forEach(rack -> leader.addRack());
+        world.time.runFor(SECOND);
+        assertThat(world.allLeasedAfter(0)).isTrue();
+
+        leader.planSlowly(SECOND);
+        world.time.runFor(200 * MS);
+
+        assertThat(world.receivers()).noneMatch(node -> node.receiver.isLeased(world.time.now()));
     }
 
     @Test

@@ -55,6 +55,8 @@ enum Sabotage {
     NO_PATIENCE,
     /** A planner that gives signs of life passes for one that keeps up. */
     NO_PLANNING_DEADLINE,
+    /** A leader whose planner is late renews whole leases. */
+    NO_SHORTENING,
     /** Chunks are numbered as they arrive. */
     NO_REORDERING,
     NO_LEASE;
@@ -120,6 +122,11 @@ enum Sabotage {
     }
 
     FromController onControllerMessage(FromController message, Wiretap tap) {
+        if (this == NO_SHORTENING && message.hasFrame()) {
+            Excerpt.Builder whole =
+                    tap.excerptOf(message.getFrame()).toBuilder().clearShortenedNanos();
+            return tap.forge(tap.stampOf(message.getFrame()).orElseThrow(), whole.build(), true);
+        }
         if (!message.hasFrame() || (this != NO_GAP_CHECK && this != NO_MESSAGE_COUNT && this != NO_WAIT_FOR_REDUCERS)) {
             return message;
         }
