@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,6 +99,10 @@ public final class AgentReceiver extends Receiver implements Reports {
     /** The log's position, by the last word of a leader that had resumed this agent. */
     private long committed;
 
+    /** What waits for its turn at a new leader. Null once that has come. */
+    private Observation.@Nullable Builder heldDemand;
+
+    private long demandDueNanos;
     private long refusals;
     private long announcedAgain;
 
@@ -170,7 +175,10 @@ public final class AgentReceiver extends Receiver implements Reports {
         }
         int demands = observation.getDemandsCount();
         int reducers = observation.getReducersCount();
-        if (observation.getSerializedSize() <= OBSERVATION_MAX_BYTES) {
+        if (heldDemand != null && demands > 0) {
+            heldDemand.addAllDemands(observation.getDemandsList());
+            observed(observation.toBuilder().clearDemands().build());
+        } else if (observation.getSerializedSize() <= OBSERVATION_MAX_BYTES) {
             send(ToController.newBuilder().setObservation(observation));
         } else if (demands > 1 || reducers > 1) {
             // A frame beyond the controller's limit would cost the session, and again in each next one.
@@ -244,6 +252,8 @@ public final class AgentReceiver extends Receiver implements Reports {
         committed = resume.getCommitted();
         // Whatever is left waits for this leader from now.
         hasUntimedTransfers = true;
+        heldDemand = resume.getDemandDelayNanos() > 0 ? Observation.newBuilder() : null;
+        demandDueNanos = nowNanos + resume.getDemandDelayNanos();
         guidance.resumed(nowNanos);
         flush(nowNanos);
     }
@@ -298,6 +308,11 @@ public final class AgentReceiver extends Receiver implements Reports {
 
     @Override
     void renewing(long nowNanos) {
+        if (heldDemand != null && nowNanos - demandDueNanos >= 0) {
+            Observation demand = heldDemand.build();
+            heldDemand = null;
+            observed(demand);
+        }
         if (mayAnnounce(nowNanos) || (inFlight.isEmpty() && backlog.hasEndings())) {
             offer(nowNanos);
         }

@@ -48,7 +48,8 @@ final class Connections implements ControllerLinks {
                 new SplittableRandom(SEEDS.nextLong()),
                 history,
                 Safeguards.STANDARD,
-                access.topology());
+                access.topology(),
+                access.ciphers());
     }
 
     void start(Receiver receiver, MeterRegistry registry) {

@@ -1,8 +1,10 @@
 package io.foreflow.protocol;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.wire.TopologySummary;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * How a receiver reaches the controllers, and what it tells them of itself.
@@ -19,9 +22,15 @@ import java.util.function.Consumer;
  * @param controllers every replica, in order of number; with none, there is never a lease
  * @param relays those of an agent's rack, in order of preference
  * @param toRelays how a relay is dialled
+ * @param ciphers makes a term's from its key
  */
 public record ControllerAccess(
-        Network network, List<Address> controllers, List<Address> relays, TopologySummary topology, Dialler toRelays) {
+        Network network,
+        List<Address> controllers,
+        List<Address> relays,
+        TopologySummary topology,
+        Dialler toRelays,
+        Function<ByteString, ExcerptCipher> ciphers) {
 
     /** Opens a connection that has no TLS of its own. However the attempt fails, the future's channel closes. */
     @FunctionalInterface
@@ -29,10 +38,10 @@ public record ControllerAccess(
         ChannelFuture dial(EventLoop loop, Address address, Consumer<Channel> setUp);
     }
 
-    /** Over sockets. */
+    /** For a receiver that has its process to itself. */
     public ControllerAccess(
             Network network, List<Address> controllers, List<Address> relays, TopologySummary topology) {
-        this(network, controllers, relays, topology, network::connectUnsecured);
+        this(network, controllers, relays, topology, network::connectUnsecured, ExcerptCipher::new);
     }
 
     /** For a switch. */
@@ -77,7 +86,8 @@ public record ControllerAccess(
                         .setHostName(host.name())
                         .setRack(host.rack())
                         .build(),
-                toRelays);
+                toRelays,
+                ciphers);
     }
 
     List<Address> allowed(List<Address> addresses) {

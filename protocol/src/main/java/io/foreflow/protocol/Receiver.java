@@ -1,8 +1,11 @@
 package io.foreflow.protocol;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Epoch;
 import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.feed.ExcerptCipher;
+import io.foreflow.protocol.feed.Seal;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Close;
@@ -16,6 +19,7 @@ import io.foreflow.wire.ToController;
 import io.foreflow.wire.TopologySummary;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +61,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private final ControllerLinks wire;
     private final RandomGenerator random;
 
+    private final Function<ByteString, ExcerptCipher> ciphers;
     private final Replicas replicas;
     private final Backoff backoff;
     private final Renewals renewals;
@@ -79,6 +84,7 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     Receiver(NodeId self, ReceiverIo surroundings, long nowNanos) {
         this.history = surroundings.history();
         this.safeguards = surroundings.safeguards();
+        this.ciphers = surroundings.ciphers();
         this.wire = surroundings.wire();
         this.random = surroundings.random();
         this.backoff = new Backoff(surroundings.random(), nowNanos);
@@ -294,7 +300,9 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
     private void take(Session current, FromController message, long nowNanos) {
         current.received++;
         if (message.hasKeys()) {
-            current.use(message.getKeys());
+            current.use(
+                    new Seal(message.getKeys().getStamps()),
+                    ciphers.apply(message.getKeys().getExcerpts()));
 
             send(ToController.newBuilder()
                     .setJoin(witness()

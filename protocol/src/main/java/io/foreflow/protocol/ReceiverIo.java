@@ -1,7 +1,10 @@
 package io.foreflow.protocol;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.history.History;
+import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.wire.TopologySummary;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -9,6 +12,7 @@ import java.util.random.RandomGenerator;
  *
  * @param controllers how many replicas there are
  * @param random must give other numbers after a restart, because it names incarnations and sessions
+ * @param ciphers makes a term's from its key
  */
 public record ReceiverIo(
         int controllers,
@@ -16,4 +20,16 @@ public record ReceiverIo(
         RandomGenerator random,
         History history,
         Safeguards safeguards,
-        TopologySummary topology) {}
+        TopologySummary topology,
+        Function<ByteString, ExcerptCipher> ciphers) {
+
+    public ReceiverIo(
+            int controllers,
+            ControllerLinks wire,
+            RandomGenerator random,
+            History history,
+            Safeguards safeguards,
+            TopologySummary topology) {
+        this(controllers, wire, random, history, safeguards, topology, ExcerptCipher::new);
+    }
+}

@@ -5,7 +5,6 @@ import io.foreflow.protocol.feed.Seal;
 import io.foreflow.protocol.feed.Stamp;
 import io.foreflow.wire.Excerpt;
 import io.foreflow.wire.FeedFrame;
-import io.foreflow.wire.Keys;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +42,9 @@ final class Session {
         this.lease = lease;
     }
 
-    void use(Keys keys) {
-        seal = new Seal(keys.getStamps());
-        cipher = new ExcerptCipher(keys.getExcerpts());
+    void use(Seal ofStamps, ExcerptCipher ofExcerpts) {
+        seal = ofStamps;
+        cipher = ofExcerpts;
     }
 
     Optional<Authentic> verify(FeedFrame frame) {

@@ -17,7 +17,7 @@ import javax.crypto.spec.SecretKeySpec;
  * nothing: that is for a {@link Seal}. An encrypted excerpt begins with its epoch's sequence, which no other of the term has, and
  * which is the upper half of the counter. One thread owns it.
  */
-public final class ExcerptCipher {
+public class ExcerptCipher {
     private final SecretKeySpec key;
     private final Cipher cipher;
     private final MessageDigest sha;

@@ -85,6 +85,19 @@ public final class ClusterPlanner implements Planner {
     }
 
     @Override
+    public void inherit(StandingPlan plan, long holdNanos, long nowNanos, Output output) {
+        if (plan.getSpines() != routing.paths.plan().getSpines() || (plan.getKeyCount() > 0 && !settings.order())) {
+            return;
+        }
+        published = plan;
+        roundNanos = sweepNanos = nowNanos;
+        // Uneven weights stand until this planner's own can follow the links.
+        roundIntervalNanos = Math.max(holdNanos, plan.getUpWeightCount() > 0 ? Routing.HOLD_NANOS : 0);
+        routing.reconsider(nowNanos, pulse);
+        output.publish(Advice.newBuilder().setPlan(plan).build());
+    }
+
+    @Override
     public void topologyChanged(Topology next, long nowNanos) {
         routing.follow(next, pulse);
     }

@@ -9,6 +9,7 @@ import io.foreflow.wire.Destinations;
 import io.foreflow.wire.Endings;
 import io.foreflow.wire.Observation;
 import io.foreflow.wire.Rules;
+import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 
 /**
@@ -28,6 +29,12 @@ public interface Planner {
 
         void install(int rack, Rules rules);
     }
+
+    /**
+     * Publishes an earlier leader's plan, if it fits the settings, and lets it stand for {@code holdNanos}, in which agents tell
+     * of their demand again. Only as the first call.
+     */
+    void inherit(StandingPlan plan, long holdNanos, long nowNanos, Output output);
 
     /** Hosts or racks have been added or retired, or rates have changed. Each host keeps its number and rack, and all else is kept too. */
     void topologyChanged(Topology next, long nowNanos);

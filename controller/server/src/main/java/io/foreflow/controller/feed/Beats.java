@@ -29,7 +29,7 @@ public final class Beats {
         this.cipher = new ExcerptCipher(feed.key());
     }
 
-    /** @param lateNanos what to take off the leases that this beat renews */
+    /** The leases that it renews are shorter by {@code lateNanos}. */
     public void beat(List<Subscriber> subscribers, long lateNanos) {
         shortenedNanos = lateNanos;
         // First, so that the excerpts have a position which covers every acknowledgement.

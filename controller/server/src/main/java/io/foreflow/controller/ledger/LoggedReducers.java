@@ -3,9 +3,13 @@ package io.foreflow.controller.ledger;
 import com.google.protobuf.CodedInputStream;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.StoredReducers;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
@@ -19,7 +23,8 @@ public final class LoggedReducers {
     /** About 70 MB. Further reducers are not logged, and their holders state each destination. */
     private static final int SIZE_MAX = 4_000_000;
 
-    private record Batch(StoredReducers reducers, long dueEntry) {}
+    /** @param isFresh whether it stands where its entry put it, and has not been kept on */
+    private record Batch(StoredReducers reducers, long dueEntry, boolean isFresh) {}
 
     /** The first is due first. */
     private final Deque<Batch> batches = new ArrayDeque<>();
@@ -46,13 +51,33 @@ public final class LoggedReducers {
         return selected.build();
     }
 
+    /** A hash, which two reducers all but never share. */
+    public static long nameOf(long shuffle, int partition, int host) {
+        return shuffle + HashCommon.murmurHash3((long) partition << 32 | host);
+    }
+
+    /** The {@linkplain #nameOf names} of about {@code count} of the newest, but for at least {@code skipped} that are newer still. */
+    public LongSet recent(int skipped, int count) {
+        LongSet names = new LongOpenHashSet();
+        int passed = 0;
+        for (Iterator<Batch> older = batches.descendingIterator(); older.hasNext() && passed < skipped + count; ) {
+            Batch batch = older.next();
+            StoredReducers reducers = batch.reducers();
+            for (int i = 0; passed >= skipped && i < reducers.getShuffleCount(); i++) {
+                names.add(nameOf(reducers.getShuffle(i), reducers.getPartition(i), reducers.getHost(i)));
+            }
+            passed += batch.isFresh() || passed >= skipped ? reducers.getShuffleCount() : 0;
+        }
+        return names;
+    }
+
     /** Safe from any thread. */
     public boolean hasRoom() {
         return size.get() < SIZE_MAX;
     }
 
     public void apply(StoredReducers reducers) {
-        keep(reducers, Protocol.REDUCER_KEPT_ENTRIES);
+        keep(reducers, Protocol.REDUCER_KEPT_ENTRIES, true);
     }
 
     /** Call after each entry that has a position. */
@@ -61,7 +86,7 @@ public final class LoggedReducers {
         while (!batches.isEmpty() && batches.getFirst().dueEntry() <= entries) {
             StoredReducers due = batches.removeFirst().reducers();
             size.addAndGet(-due.getShuffleCount());
-            apply(select(due, hasTransfers));
+            keep(select(due, hasTransfers), Protocol.REDUCER_KEPT_ENTRIES, false);
         }
     }
 
@@ -80,13 +105,13 @@ public final class LoggedReducers {
         size.set(0);
         for (int i = 0; i < count; i++) {
             StoredReducers stored = StoredReducers.parseFrom(in.readByteArray());
-            keep(stored, stored.getEntriesLeft());
+            keep(stored, stored.getEntriesLeft(), false);
         }
     }
 
-    private void keep(StoredReducers reducers, long forEntries) {
+    private void keep(StoredReducers reducers, long forEntries, boolean isFresh) {
         if (reducers.getShuffleCount() > 0) {
-            batches.addLast(new Batch(reducers, entries + forEntries));
+            batches.addLast(new Batch(reducers, entries + forEntries, isFresh));
             size.addAndGet(reducers.getShuffleCount());
         }
     }

@@ -2,6 +2,7 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
+import io.foreflow.controller.ledger.FeatureLevel;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.raft.ReplicatedLog;
@@ -286,7 +287,10 @@ public final class Controller implements StateMachine {
 
     private @Nullable Tenure followLog(ReplicatedLog log) {
         Tenure held = tenure;
-        long wanted = leadingTerm;
+        // A term's first entry would stop every replica of an earlier release.
+        boolean mayWrite =
+                ledger.featureLevel() == FeatureLevel.NEWEST || log.replicaCount() == 1 || watchdog.arePeersUpgraded();
+        long wanted = mayWrite ? leadingTerm : 0;
         if (wanted == (held == null ? 0 : held.term().number)) {
             return held;
         }
@@ -299,13 +303,16 @@ public final class Controller implements StateMachine {
 
     private Tenure begin(long number, ReplicatedLog log) {
         Admission admission = new Admission(new LedgerRoom(parts.transfersMax(), ledger::size));
+        Planner planner = parts.planners().get();
+        long nowNanos = parts.clockNanos().getAsLong();
         Term term = new Term(
                 number,
                 log.replicaCount(),
                 admission,
-                parts.planners().get(),
+                planner,
+                new Inheritance(log, number, ledger, parts.topology().hosts().size(), nowNanos),
                 parts.wakeLeader(),
-                parts.clockNanos().getAsLong());
+                nowNanos);
         Planning planning = new Planning(
                 term, new EarlierTransfers(ledger::readers), parts, meters, agentReports, watchdog.planning);
         Proposals proposals = new Proposals(log, term, meters, parts.wakeLeader());

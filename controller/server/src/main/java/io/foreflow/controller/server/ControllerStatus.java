@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledger its {@link Completeness}: {@code complete}, {@code unconfirmed} or {@code recovering}
  * @param hostsAwaited on a leader, the hosts whose agents have yet to confirm the ledger
  * @param ledgerWentBack when an agent last showed that the ledger had gone back, in seconds since 1970, or 0
+ * @param featureLevel which releases can read its state: the highest that has been committed
  * @param awaited the replicas that a recovering one waits for
  * @param unreachable on a leader, the replicas that have not answered it lately
  * @param certificateExpiry in seconds since 1970, or 0 without TLS
@@ -39,6 +40,7 @@ public record ControllerStatus(
         String ledger,
         int hostsAwaited,
         long ledgerWentBack,
+        int featureLevel,
         long lastIndex,
         long appliedIndex,
         long snapshotIndex,
@@ -76,6 +78,7 @@ public record ControllerStatus(
                 completeness.name().toLowerCase(Locale.ROOT),
                 leadership.hostsAwaited(),
                 controller.ledger().loss().atSeconds(),
+                controller.ledger().featureLevel(),
                 replica.lastIndex(),
                 replica.appliedIndex(),
                 replica.snapshotIndex(),

@@ -139,7 +139,7 @@ final class LeaderLoop {
         if (request instanceof PeerEvent.Joined joined) {
             join(joined, nowNanos);
         } else if (request instanceof PeerEvent.Resumed resumed) {
-            resume(resumed);
+            resume(resumed, nowNanos);
         } else if (request instanceof PeerEvent.ConfirmedLedger) {
             if (sessionTable.isCurrent(session)) {
                 rollCall.answered(session.host());
@@ -168,6 +168,9 @@ final class LeaderLoop {
     private void tell(Advice news, long nowNanos) {
         Advice.Builder told = Advice.newBuilder();
         for (Reducer reducer : news.getReducersList()) {
+            if (term.inheritance.isOldNews(reducer, nowNanos)) {
+                continue;
+            }
             boolean isLogged = Reducers.bindsBlocks(reducer) && ledger.hasRoomForReducers();
             told.addReducers(reducer.toBuilder().setLoggedAt(isLogged ? proposals.add(reducer, nowNanos) : 0));
         }
@@ -202,13 +205,16 @@ final class LeaderLoop {
         }
     }
 
-    private void resume(PeerEvent.Resumed resumed) {
+    private void resume(PeerEvent.Resumed resumed, long nowNanos) {
         if (sessionTable.isCurrent(resumed.session())) {
             outbox.send(
                     resumed.session(),
                     FromController.newBuilder()
-                            .setResume(
-                                    resumed.live().toResume(resumed.goneBack()).setCommitted(term.feed.committed())));
+                            .setResume(resumed.live()
+                                    .toResume(resumed.goneBack())
+                                    .setCommitted(term.feed.committed())
+                                    .setDemandDelayNanos(term.inheritance.demandDelayNanos(
+                                            resumed.session().host(), nowNanos))));
             forPlanner.add(resumed);
         }
     }

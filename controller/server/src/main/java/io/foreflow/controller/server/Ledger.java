@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.foreflow.common.history.History;
 import io.foreflow.controller.ledger.Book;
 import io.foreflow.controller.ledger.Books;
+import io.foreflow.controller.ledger.FeatureLevel;
 import io.foreflow.controller.ledger.LoggedReducers;
 import io.foreflow.controller.ledger.Positions;
 import io.foreflow.controller.ledger.Product;
@@ -16,6 +17,7 @@ import io.foreflow.wire.Join;
 import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.RunLogChange;
 import io.foreflow.wire.SnapshotHeader;
+import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.StoredReducers;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -36,11 +38,6 @@ import java.util.function.Supplier;
  * posted at once and entered later, by {@link #catchUp} or by whoever next reads a book.
  */
 public final class Ledger {
-    /** Format 1 has no reducers, and a destination for every transfer. */
-    static final int SNAPSHOT_FORMAT = 2;
-
-    /** The same goes for entries of format 2. Those of format 1 hold no packed transfers either. */
-    static final int ENTRY_FORMAT = 3;
 
     /** Beyond this the log's thread enters them itself, which slows commits and so admission. */
     private static final long POSTED_MAX_BYTES = 16L << 20;
@@ -61,10 +58,12 @@ public final class Ledger {
     private final Queue<byte[]> posted = new ConcurrentLinkedQueue<>();
     private final AtomicLong postedBytes = new AtomicLong();
 
+    private final FeatureLevel level = new FeatureLevel();
     private final RunLog runs = new RunLog();
     private final RosterLog roster = new RosterLog();
     private final History history;
 
+    private volatile StandingPlan plan = StandingPlan.getDefaultInstance();
     private volatile Loss loss = new Loss(0, false);
 
     Ledger(History history) {
@@ -122,6 +121,21 @@ public final class Ledger {
         return loss;
     }
 
+    /** As of the entries that have been entered. It never waits. */
+    public int featureLevel() {
+        return level.committed();
+    }
+
+    /** The same. */
+    StandingPlan lastPlan() {
+        return plan;
+    }
+
+    /** See {@link LoggedReducers#recent}. */
+    synchronized LongSet recentReducers(int skipped, int count) {
+        return reducers.recent(skipped, count);
+    }
+
     long postedBytes() {
         return postedBytes.get();
     }
@@ -144,7 +158,10 @@ public final class Ledger {
     private void enter(byte[] bytes) {
         try {
             LedgerEntry entry = LedgerEntry.parseFrom(bytes);
-            requireKnown(entry.getFormat(), ENTRY_FORMAT);
+            level.admit(entry.getFormat());
+            if (entry.hasPlan()) {
+                plan = StandingPlan.parseFrom(entry.getPlan());
+            }
             for (Change change : entry.getChangesList()) {
                 apply(change);
             }
@@ -169,7 +186,8 @@ public final class Ledger {
         List<Supplier<StoredReducers>> frozenReducers = reducers.snapshot();
         RunLogChange frozenRuns = runs.snapshot();
         SnapshotHeader header = SnapshotHeader.newBuilder()
-                .setFormat(SNAPSHOT_FORMAT)
+                .setFormat(level.ofSnapshots())
+                .setPlan(plan.toByteString())
                 .setBooks(frozenBooks.size())
                 .setReducerBatches(frozenReducers.size())
                 .setRoster(roster.snapshot())
@@ -193,7 +211,8 @@ public final class Ledger {
         // Not parseDelimitedFrom, which takes a message that is cut off between two fields for a whole one.
         CodedInputStream messages = CodedInputStream.newInstance(in);
         SnapshotHeader header = SnapshotHeader.parseFrom(messages.readByteArray());
-        requireKnown(header.getFormat(), SNAPSHOT_FORMAT);
+        level.admit(header.getFormat());
+        plan = StandingPlan.parseFrom(header.getPlan());
         runs.restore(RunLogChange.parseFrom(header.getRuns()));
         roster.restore(header.getRoster());
         loss = new Loss(header.getWentBackSeconds(), header.getRecovering());
@@ -223,12 +242,5 @@ public final class Ledger {
             loss = new Loss(change.getAtSeconds(), true);
         }
         books.apply(change);
-    }
-
-    private static void requireKnown(int format, int newest) {
-        if (format < 1 || format > newest) {
-            throw new IllegalStateException("the stored state has format " + format + ", and this version reads up to "
-                    + newest + "; run the version that wrote it");
-        }
     }
 }

@@ -56,6 +56,7 @@ final class Planning implements Planner.Output {
         this.planners = parts.planners();
         this.meters = meters;
         this.agentReports = agentReports;
+        post(takenNanos -> term.inheritance.handTo(term.planner, this), clockNanos.getAsLong());
 
         term.planner.onProgress(this::pulse);
     }
@@ -106,6 +107,7 @@ final class Planning implements Planner.Output {
             term.planner.onProgress(this::pulse);
         }
         outbox.flush();
+        term.inheritance.logIfDue(clockNanos.getAsLong());
         meters.planning.record(clockNanos.getAsLong() - nowNanos, TimeUnit.NANOSECONDS);
         return !earlier.isEmpty();
     }
@@ -118,6 +120,9 @@ final class Planning implements Planner.Output {
     @Override
     public void publish(Advice advice) {
         term.publish(advice, clockNanos.getAsLong());
+        if (advice.hasPlan()) {
+            term.inheritance.published(advice.getPlan());
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.foreflow.controller.server;
 
+import io.foreflow.controller.ledger.FeatureLevel;
 import io.foreflow.controller.ledger.Positions;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.wire.Change;
@@ -31,7 +32,7 @@ final class Proposals {
     private final Runnable wake;
     private final Queue<Proposed> committed = new ConcurrentLinkedQueue<>();
     private final Queue<Proposed> inFlight = new ArrayDeque<>();
-    private final LedgerEntry.Builder entry = LedgerEntry.newBuilder().setFormat(Ledger.ENTRY_FORMAT);
+    private final LedgerEntry.Builder entry = LedgerEntry.newBuilder().setFormat(FeatureLevel.NEWEST);
     private final StoredReducers.Builder reducers = StoredReducers.newBuilder();
     private List<LongConsumer> onCommit = new ArrayList<>();
     private int entryBytes;
@@ -68,6 +69,7 @@ final class Proposals {
         for (Proposed done = committed.poll(); done != null; done = committed.poll()) {
             inFlight.remove();
             meters.commit.record(nowNanos - done.atNanos(), TimeUnit.NANOSECONDS);
+            term.inheritance.committedIn(nowNanos - done.atNanos());
             term.feed.committed(done.position(), done.hasReducers());
             if (done.hasReducers()) {
                 term.wantBeat();

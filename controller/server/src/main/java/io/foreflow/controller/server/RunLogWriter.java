@@ -1,6 +1,7 @@
 package io.foreflow.controller.server;
 
 import io.foreflow.controller.jobs.JobWatch;
+import io.foreflow.controller.ledger.FeatureLevel;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.RunLogChange;
@@ -15,7 +16,7 @@ record RunLogWriter(Controller controller, ReplicatedLog log) implements JobWatc
     @Override
     public void commit(RunLogChange change) {
         LedgerEntry entry = LedgerEntry.newBuilder()
-                .setFormat(Ledger.ENTRY_FORMAT)
+                .setFormat(FeatureLevel.NEWEST)
                 .setRuns(change.toByteString())
                 .build();
         log.append(controller.leadership().term(), entry.toByteArray()).join();

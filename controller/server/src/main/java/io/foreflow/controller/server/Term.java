@@ -14,6 +14,7 @@ final class Term {
     final int replicaCount;
     final Admission admission;
     final Punctuality punctuality;
+    final Inheritance inheritance;
     final Feed feed = new Feed();
 
     /** From the shards and the ledger to the leader loop. {@link #admission} bounds it. */
@@ -30,7 +31,15 @@ final class Term {
     private final AtomicLong rounds = new AtomicLong();
     private final AtomicLong confirmedRound = new AtomicLong();
 
-    Term(long number, int replicaCount, Admission admission, Planner planner, Runnable wakeLeader, long nowNanos) {
+    Term(
+            long number,
+            int replicaCount,
+            Admission admission,
+            Planner planner,
+            Inheritance inheritance,
+            Runnable wakeLeader,
+            long nowNanos) {
+        this.inheritance = inheritance;
         this.punctuality = new Punctuality(nowNanos);
         this.wakeLeader = wakeLeader;
         this.replicaCount = replicaCount;

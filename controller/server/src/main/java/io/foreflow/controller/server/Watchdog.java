@@ -2,6 +2,7 @@ package io.foreflow.controller.server;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.foreflow.controller.ledger.FeatureLevel;
 import io.foreflow.controller.raft.ReplicaStatus;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.protocol.Protocol;
@@ -42,7 +43,7 @@ final class Watchdog {
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
 
-    private record Note(boolean fit, boolean running, BitSet reached, OptionalLong syncNanos, long look) {}
+    private record Note(int level, boolean fit, boolean running, BitSet reached, OptionalLong syncNanos, long look) {}
 
     private record Shard(Executor thread, Progress progress, AtomicBoolean asked) {
         /** It runs only when it has work, so it is given some. */
@@ -84,6 +85,8 @@ final class Watchdog {
     private long lookedNanos;
     private long appliedIndex;
     private long ledLook;
+    private long olderPeerLook;
+    private volatile boolean peersUpgraded;
     private volatile boolean adrift;
     private volatile List<String> stalled = List.of();
     private volatile BitSet reachedByAny = new BitSet();
@@ -107,6 +110,11 @@ final class Watchdog {
         return adrift;
     }
 
+    /** Whether the other replicas have been found to read the newest feature level. Safe from any thread. */
+    boolean arePeersUpgraded() {
+        return peersUpgraded;
+    }
+
     /** Whether any replica has lately been in touch with the host's agent. Safe from any thread. */
     boolean isReached(int host) {
         return reachedByAny.get(host);
@@ -126,6 +134,7 @@ final class Watchdog {
         findStalls(status);
         BitSet own = reached.at(nowNanos);
         compareNotes(log, status, own);
+        compareLevels(status);
         if (status.role() != ReplicaStatus.Role.LEADER) {
             succession.follow();
             return;
@@ -142,6 +151,27 @@ final class Watchdog {
             LOG.warn("Handing term {} over to controller{}, because {}", status.term(), heir.replica(), heir.reason());
             log.resign(status.term(), heir.replica());
         });
+    }
+
+    /** A minority that stays silent is not waited for, since it may be gone for good. */
+    private void compareLevels(ReplicaStatus status) {
+        List<Integer> older = notes.entrySet().stream()
+                .filter(note -> note.getValue().level() < FeatureLevel.NEWEST)
+                .map(Map.Entry::getKey)
+                .toList();
+        if (older.isEmpty()) {
+            int needed = looks - olderPeerLook < ADRIFT_LOOKS ? replicaCount - 1 : replicaCount / 2;
+            peersUpgraded = arePeersUpgraded() || notes.size() >= needed;
+            return;
+        }
+        olderPeerLook = looks;
+        peersUpgraded = false;
+        if (status.role() == ReplicaStatus.Role.LEADER && looks >= nextWarningLook) {
+            nextWarningLook = looks + LOOKS_BETWEEN_WARNINGS;
+            LOG.warn(
+                    "Controllers {} run an earlier release. Upgraded agents work alone until those are upgraded too",
+                    older);
+        }
     }
 
     /** Every leader needs a majority's disks, so what they explain is not held against this one. */
@@ -211,6 +241,7 @@ final class Watchdog {
                 .setFit(status.caughtUp() && !isStalled())
                 .setRunning(stalled.stream().allMatch(applying.name::equals))
                 .setSyncNanos(status.syncNanos())
+                .setFeatureLevel(FeatureLevel.NEWEST)
                 .setLeaderless(status.leader().isEmpty())
                 .setReached(ByteString.copyFrom(own.toByteArray()))
                 .build();
@@ -227,6 +258,7 @@ final class Watchdog {
             notes.put(
                     replica,
                     new Note(
+                            its.getFeatureLevel(),
                             its.getFit(),
                             its.getRunning(),
                             BitSet.valueOf(its.getReached().toByteArray()),

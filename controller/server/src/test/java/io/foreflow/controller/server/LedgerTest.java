@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foreflow.common.history.History;
+import io.foreflow.controller.ledger.FeatureLevel;
 import io.foreflow.controller.raft.StateMachine;
 import io.foreflow.wire.Change;
 import io.foreflow.wire.JobRun;
 import io.foreflow.wire.LedgerEntry;
 import io.foreflow.wire.Report;
 import io.foreflow.wire.RunLogChange;
+import io.foreflow.wire.SnapshotHeader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +32,7 @@ class LedgerTest {
                 .setStartMillis(5)
                 .build();
         ledger.post(LedgerEntry.newBuilder()
-                .setFormat(Ledger.ENTRY_FORMAT)
+                .setFormat(FeatureLevel.NEWEST)
                 .setRuns(RunLogChange.newBuilder().addRuns(run).build().toByteString())
                 .build()
                 .toByteArray());
@@ -88,6 +91,21 @@ class LedgerTest {
     }
 
     @Test
+    void itsSnapshotsSuitTheEarlierReleaseUntilALaterLevelIsCommitted() throws IOException {
+        List<Integer> formats = new ArrayList<>();
+        Ledger upgraded = new Ledger(History.NONE);
+        for (int level : List.of(2, 3, 2)) {
+            upgraded.post(LedgerEntry.newBuilder().setFormat(level).build().toByteArray());
+            ByteArrayOutputStream stored = new ByteArrayOutputStream();
+            upgraded.snapshot().writeTo(stored);
+            formats.add(SnapshotHeader.parseDelimitedFrom(new ByteArrayInputStream(stored.toByteArray()))
+                    .getFormat());
+        }
+
+        assertThat(formats).containsExactly(1, 3, 3);
+    }
+
+    @Test
     void refusesALaterFormat() {
         byte[] entry = LedgerEntry.newBuilder().setFormat(4).build().toByteArray();
 
@@ -116,7 +134,7 @@ class LedgerTest {
     }
 
     private static byte[] entry(Change.Builder... changes) {
-        LedgerEntry.Builder entry = LedgerEntry.newBuilder().setFormat(Ledger.ENTRY_FORMAT);
+        LedgerEntry.Builder entry = LedgerEntry.newBuilder().setFormat(FeatureLevel.NEWEST);
         Arrays.stream(changes).forEach(entry::addChanges);
         return entry.build().toByteArray();
     }

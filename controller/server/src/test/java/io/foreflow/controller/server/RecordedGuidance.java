@@ -4,6 +4,7 @@ import io.foreflow.common.plan.Guidance;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import io.foreflow.wire.Reducer;
+import io.foreflow.wire.StandingPlan;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -12,6 +13,7 @@ class RecordedGuidance implements Guidance {
     final Set<Reducer> reducers = ConcurrentHashMap.newKeySet();
     volatile boolean leased;
     volatile boolean hasPlan;
+    volatile StandingPlan plan = StandingPlan.getDefaultInstance();
     int sessions;
     int lapses;
 
@@ -30,6 +32,7 @@ class RecordedGuidance implements Guidance {
     @Override
     public void advised(Advice advice, long nowNanos) {
         if (advice.hasPlan()) {
+            plan = advice.getPlan();
             hasPlan = true;
         }
         reducers.addAll(advice.getReducersList());

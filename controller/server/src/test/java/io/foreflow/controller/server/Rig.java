@@ -39,6 +39,7 @@ final class Rig implements ReplicatedLog {
         final Queue<Runnable> unheard = new ArrayDeque<>();
         boolean running = true;
         int reportsSent;
+        int demandsSent;
         String objection = "";
 
         /** What the controller sends waits meanwhile. */
@@ -58,6 +59,7 @@ final class Rig implements ReplicatedLog {
 
         @Override
         public void send(int to, ToController message) {
+            demandsSent += message.getObservation().getDemandsCount();
             reportsSent += message.hasReport() ? 1 : 0;
             events.add(() -> {
                 try {

@@ -34,6 +34,7 @@ class BrokenMechanismTest {
     void acknowledgingBeforeTheCommitLosesTransfers(Sabotage sabotage) {
         compare(sabotage, Promise.DURABILITY, 3, world -> {
             IntStream.range(0, 10).forEach(job -> world.time.after(20 * MS * job, world.jobs::submit));
+            world.agents.forEach(world.jobs::leaveWaiting);
             world.time.runFor(60 * MS);
             cutFromPeers(world, List.of(world.leader().orElseThrow()), 10 * SECOND);
             world.time.runFor(3 * SECOND);
@@ -129,6 +130,11 @@ class BrokenMechanismTest {
         compareInSimulation(sabotage, Promise.FALLBACK, 3, World::addRelays, world -> {
             world.relays.forEach(relay -> relay.play(trick, 3 * SECOND));
             submitJobs(world);
+            world.time.runFor(3 * SECOND);
+            // Again with every transfer acknowledged, since a wait for that ends a lease too.
+            submitJobs(world);
+            world.time.runFor(300 * MS);
+            world.relays.forEach(relay -> relay.play(trick, 3 * SECOND));
             world.time.runFor(3 * SECOND);
         });
     }

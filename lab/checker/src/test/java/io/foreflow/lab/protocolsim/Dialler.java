@@ -1,5 +1,6 @@
 package io.foreflow.lab.protocolsim;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.raft.logic.Peers;
 import io.foreflow.wire.replica.PeerMessage;
@@ -20,6 +21,9 @@ final class Dialler implements Peers {
 
     /** Its process gets all but pings. */
     boolean missesPings;
+
+    /** Its notes name no feature level, and it asks for no vote. */
+    boolean posesAsOlder;
     /** What each of its other connections carries, if that is limited. */
     long bulkBytesPerSecond;
 
@@ -53,6 +57,10 @@ final class Dialler implements Peers {
 
     @Override
     public void send(int to, PeerMessage sent) {
+        if (posesAsOlder && (sent.hasNote() || sent.hasVoteRequest())) {
+            deliver(to, sent.toBuilder().setNote(ByteString.EMPTY).build());
+            return;
+        }
         boolean isBulk = !sent.hasPing() && !sent.hasPong() && !sent.hasNote();
         if (to >= self.peers.size() || (losesBulk && isBulk)) {
             return;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -86,7 +87,7 @@ class GoingBackTest {
     @CsvSource({"0, 1, 0", "0, 2, 0", "1, 2, 0", "1, 3, 0", "0, 1, 1", "0, 2, 1", "1, 3, 1"})
     void directoriesOfAnAbandonedHistoryStopAndSayWhatToDo(long seed, int count, int jobsSince) {
         start(seed, Sabotage.NONE);
-        runJobs(2);
+        runJobs(2 + 2 * jobsSince);
         List<MemoryDisk> abandoned =
                 world.controllers.stream().map(each -> each.disk.copy()).toList();
         strike(Loss.RECOVERED_FROM_A_BACKUP);
@@ -102,6 +103,8 @@ class GoingBackTest {
         for (ControllerMachine each : returning) {
             each.kill(true);
             each.disk = abandoned.get(each.id.index());
+            assertThat(each.disk.recover().snapshot().getIndex())
+                    .isGreaterThanOrEqualTo(leader.replica.status().snapshotIndex());
             each.onRefusal = refusal -> reasons.add(refusal.getMessage());
             each.start();
         }
@@ -119,6 +122,32 @@ class GoingBackTest {
         world.controllers.forEach(Node::start);
         world.time.demand("every node follows", 5 * SECOND, () -> world.allLeasedAfter(0));
         runJobs(1);
+    }
+
+    @Test
+    void aDirectoryOfAnAbandonedHistoryIsOverwrittenByALongerOne() {
+        start(0, Sabotage.NONE);
+        runJobs(2);
+        List<MemoryDisk> abandoned =
+                world.controllers.stream().map(each -> each.disk.copy()).toList();
+        strike(Loss.RECOVERED_FROM_A_BACKUP);
+        world.time.runFor(3 * SECOND);
+        ControllerMachine leader = world.leader().orElseThrow();
+        ControllerMachine returning = world.controllers.get(leader.id.index() == 0 ? 1 : 0);
+        MemoryDisk old = abandoned.get(returning.id.index());
+        while (leader.replica.status().snapshotIndex()
+                <= old.recover().snapshot().getIndex()) {
+            runJobs(1);
+        }
+
+        returning.kill(true);
+        returning.disk = old;
+        returning.start();
+        world.time.runFor(5 * SECOND);
+
+        assertThat(returning.replica.status().caughtUp()).isTrue();
+        assertThat(returning.disk.recover().snapshot().getTerm())
+                .isEqualTo(leader.replica.status().term());
     }
 
     private void runJobs(int count) {

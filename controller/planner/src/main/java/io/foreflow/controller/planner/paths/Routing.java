@@ -12,7 +12,7 @@ import java.util.function.BiConsumer;
 /** Keeps the spine weights, the leaves' rules and the fast transfers' paths in step with what the links can carry. */
 public final class Routing {
     /** Paths stay as they are for this long after a change. Meanwhile agents take a dead link for a stall. */
-    private static final long HOLD_NANOS = 1_000_000_000;
+    public static final long HOLD_NANOS = 1_000_000_000;
     /** Uneven weights also depend on the traffic, so they are worked out again now and then. */
     private static final long REFRESH_NANOS = 10_000_000_000L;
 

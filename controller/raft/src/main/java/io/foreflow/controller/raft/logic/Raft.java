@@ -471,7 +471,7 @@ final class Raft {
                 loop.schedule(task, delay * timing.tickNanos());
             } else if (task instanceof LeaderBackoffResetTask) {
                 // An unanswered append is sent again after four to eight of these.
-                loop.schedule(task, 2 * timing.tickNanos());
+                loop.schedule(task, 3 * timing.tickNanos());
             } else if (task instanceof LeaderElectionTimeoutTask) {
                 awaitVotes(term(), unit.toNanos(delay), task);
             } else {

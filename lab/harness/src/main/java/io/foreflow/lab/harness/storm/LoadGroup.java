@@ -1,5 +1,6 @@
 package io.foreflow.lab.harness.storm;
 
+import com.google.protobuf.ByteString;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
@@ -11,6 +12,7 @@ import io.foreflow.lab.emulator.switches.RuleTable;
 import io.foreflow.protocol.AgentClient;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.SwitchClient;
+import io.foreflow.protocol.feed.ExcerptCipher;
 import io.foreflow.protocol.relay.RackRelay;
 import io.foreflow.wire.TopologySummary;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,6 +50,7 @@ final class LoadGroup {
     private final Queue<Step> steps = new PriorityQueue<>(Comparator.comparingLong(Step::offsetNanos));
     private final Map<Integer, RuleTable> tableByRack = new HashMap<>();
 
+    private final Map<ByteString, ExcerptCipher> ciphers = new HashMap<>();
     private @Nullable NightPlayer night;
     private long stepsTaken;
 
@@ -69,7 +72,13 @@ final class LoadGroup {
         for (int host = 0; host < topology.hosts().size(); host++) {
             if (topology.rackOf(host) == rack) {
                 Network network = networks.apply(new NodeId(Role.AGENT, host));
-                ControllerAccess access = new ControllerAccess(network, controllers, relays, summary, inMemory)
+                ControllerAccess access = new ControllerAccess(
+                                network,
+                                controllers,
+                                relays,
+                                summary,
+                                inMemory,
+                                key -> ciphers.computeIfAbsent(key, SharedCipher::new))
                         .from(topology.hosts().get(host), relays);
                 AgentClient client = new AgentClient(loop, access, host, History.NONE, noMeters);
                 LoadAgent agent = new LoadAgent(host, topology, client, paths);
