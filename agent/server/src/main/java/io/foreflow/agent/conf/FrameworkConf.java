@@ -95,14 +95,32 @@ public final class FrameworkConf {
 
     /** The JVM options of the process that holds the shuffle service, with the variables that are in doubt unexpanded. */
     public String serviceOptions() {
-        Stream<Value> values = !isOnYarn()
-                ? workerOptions()
-                : Stream.of("hadoop-env.sh", "yarn-env.sh")
-                        .map(hadoopDirectory::resolve)
-                        .map(script -> new ShellVariables(script, textOf(script)))
-                        .flatMap(script -> Stream.of("YARN_NODEMANAGER_OPTS", "YARN_OPTS", "HADOOP_OPTS")
-                                .flatMap(name -> script.get(name).stream()));
-        return values.map(Value::text).collect(Collectors.joining(" "));
+        return isOnYarn()
+                ? hadoopOptions("YARN_NODEMANAGER_OPTS", "YARN_OPTS", "HADOOP_OPTS")
+                : workerOptions().map(Value::text).collect(Collectors.joining(" "));
+    }
+
+    public String dataNodeOptions() {
+        return hadoopOptions("HDFS_DATANODE_OPTS");
+    }
+
+    /** An entry may begin with its kind of storage and a scheme, as in {@code [DISK]file:///data}. */
+    public List<Path> dataNodeDirectories() {
+        return new SiteFiles(hadoopDirectory, List.of("core-site.xml", "hdfs-site.xml"))
+                .get("dfs.datanode.data.dir").filter(value -> value.doubt().isEmpty()).stream()
+                        .flatMap(value -> Stream.of(value.text().split("[,\n]")))
+                        .map(entry -> Path.of(entry.strip().replaceFirst("^(\\[\\w+]\\s*)?(file:)?", "")))
+                        .filter(Path::isAbsolute)
+                        .toList();
+    }
+
+    private String hadoopOptions(String... variables) {
+        return Stream.of("hadoop-env.sh", "yarn-env.sh")
+                .map(hadoopDirectory::resolve)
+                .map(script -> new ShellVariables(script, textOf(script)))
+                .flatMap(script -> Stream.of(variables).flatMap(name -> script.get(name).stream()))
+                .map(Value::text)
+                .collect(Collectors.joining(" "));
     }
 
     public String executorOptions() {

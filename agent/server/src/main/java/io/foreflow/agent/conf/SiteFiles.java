@@ -35,7 +35,11 @@ final class SiteFiles {
     private final Set<String> finals = new HashSet<>();
 
     SiteFiles(Path directory) {
-        FILES.stream().map(directory::resolve).filter(Files::isRegularFile).forEach(this::read);
+        this(directory, FILES);
+    }
+
+    SiteFiles(Path directory, List<String> files) {
+        files.stream().map(directory::resolve).filter(Files::isRegularFile).forEach(this::read);
     }
 
     static boolean areIn(Path directory) {

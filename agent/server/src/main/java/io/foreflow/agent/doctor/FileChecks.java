@@ -23,6 +23,7 @@ final class FileChecks {
     static final long WATCHES_PER_DISK = 64 * 65;
 
     private static final int QUEUED_EVENTS_MIN = 16_384;
+    private static final String ACCESS = "run the agent as the framework's user";
 
     /** Where the checks learn what only the host's kernel knows. */
     record Kernel(Path inotifyLimits, FileSystems fileSystems) {
@@ -45,12 +46,12 @@ final class FileChecks {
     void run(FrameworkSettings framework, AgentConfig config) {
         Map<Object, Path> byDevice = new HashMap<>();
         for (Path disk : framework.disks()) {
-            if (checkReadable(disk, "disk", Level.FAIL)) {
+            if (checkReadable(disk, "disk", Level.FAIL, ACCESS, findings)) {
                 checkOwnDevice(disk, byDevice);
                 checkFileSystem(disk);
             }
         }
-        framework.logs().forEach(logs -> checkReadable(logs, "log directory", Level.WARN));
+        framework.logs().forEach(logs -> checkReadable(logs, "log directory", Level.WARN, ACCESS, findings));
         if (framework.logs().isEmpty()) {
             findings.add(Level.WARN, "no task logs are watched, so reducers are seen late", "set 'framework.logs'");
         }
@@ -97,7 +98,7 @@ final class FileChecks {
     }
 
     /** Frameworks make their subdirectories private, so the first level is tried too. */
-    boolean checkReadable(Path directory, String what, Level level) {
+    static boolean checkReadable(Path directory, String what, Level level, String access, Findings findings) {
         try {
             DiskAccess.inTime(() -> {
                         // The first call only notes how far the device has got.
@@ -112,8 +113,7 @@ final class FileChecks {
                         }
                     })
                     .ifPresentOrElse(
-                            closed -> findings.add(
-                                    Level.WARN, "cannot read " + closed, "run the agent as the framework's user"),
+                            closed -> findings.add(Level.WARN, "cannot read " + closed, access),
                             () -> findings.ok("the " + what + " " + directory + " can be read"));
             return true;
         } catch (IOException e) {
@@ -121,7 +121,7 @@ final class FileChecks {
                     level,
                     String.valueOf(BadInputException.ofFile("cannot read the " + what + " " + directory, e)
                             .getMessage()),
-                    "correct the path, mend the disk, or run the agent as the framework's user");
+                    "correct the path, mend the disk, or " + access);
             return false;
         }
     }

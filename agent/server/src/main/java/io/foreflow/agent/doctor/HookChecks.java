@@ -39,18 +39,25 @@ final class HookChecks {
         } else if (status.has("mode")) {
             findings.add(Level.FAIL, "the running agent takes no hooks", "restart it from this release");
         }
+        conf.ifPresent(found -> DataNodeChecks.run(found, status, findings));
+    }
+
+    static boolean loadsHook(String options) {
+        return OPTION.matcher(options).find() || COMMAND.matcher(options).find();
     }
 
     private void checkSettings(FrameworkConf conf) {
         String service = conf.serviceOptions();
         String executors = conf.executorOptions();
-        OPTION.matcher(service + " " + executors).results().forEach(this::checkOption);
+        OPTION.matcher(service + " " + executors + " " + conf.dataNodeOptions())
+                .results()
+                .forEach(this::checkOption);
         String needed = conf.hasShuffleService() ? service : executors;
         String where = !conf.hasShuffleService()
                 ? "spark.executor.extraJavaOptions"
                 : conf.isOnYarn() ? "YARN_NODEMANAGER_OPTS in yarn-env.sh" : "SPARK_WORKER_OPTS in spark-env.sh";
         String fix = "add what 'foreflow hook --dir " + directory + "' prints to " + where;
-        if (OPTION.matcher(needed).find() || COMMAND.matcher(needed).find()) {
+        if (loadsHook(needed)) {
             findings.ok("the framework's settings load the hook");
         } else if (status.path("hooks").asInt() > 0) {
             findings.add(

@@ -23,7 +23,7 @@ class FileChecksTest {
 
     public static void main(String[] arguments) {
         Findings findings = new Findings();
-        new FileChecks(findings, FileChecks.Kernel.RUNNING).checkReadable(Path.of(arguments[0]), "disk", Level.FAIL);
+        FileChecks.checkReadable(Path.of(arguments[0]), "disk", Level.FAIL, "ask", findings);
         findings.all().forEach(finding -> System.out.println(finding.text()));
         FrameworkConf conf = FrameworkConf.read(Path.of(arguments[0], "private"), Optional.empty());
         System.out.println("has a service: " + conf.hasShuffleService());

@@ -128,6 +128,24 @@ class HookChecksTest {
     }
 
     @Test
+    void followsADataNodeFromNoHookToOneThatIsConnectedAndReadable() throws IOException {
+        Path blocks = host.directory.resolve("blocks");
+        host.write(
+                "conf/hdfs-site.xml",
+                "<configuration><property><name>dfs.datanode.data.dir</name><value>[DISK]file://" + blocks
+                        + "</value></property></configuration>");
+        assertProblems("NOTE the DataNode has no hook");
+
+        host.write("conf/hadoop-env.sh", "export HDFS_DATANODE_OPTS=" + option + "s");
+        assertProblems("FAIL the hook looks for the agent in", "WARN cannot read the DataNode's directory " + blocks);
+
+        host.write("blocks/VERSION", "");
+        host.write("conf/hadoop-env.sh", "export HDFS_DATANODE_OPTS=" + option);
+        assertProblemsWith(List.of(server(true)), "WARN no DataNode is connected");
+        assertProblemsWith(List.of(server(true), new HookStatus.Server(2, 2, false, List.of("hdfs 3.5.0"), List.of())));
+    }
+
+    @Test
     void failsForJobsThatStillFetchFromThePortOfAProxyThatHasGone() throws IOException {
         int server = host.server.getLocalPort();
         spark(

@@ -1,0 +1,37 @@
+package io.foreflow.agent.doctor;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.agent.conf.FrameworkConf;
+import io.foreflow.agent.doctor.Findings.Level;
+import io.foreflow.hook.protocol.BlockCall;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Checks that a DataNode on this host loads the hook, and that the agent can open its blocks. */
+final class DataNodeChecks {
+    private DataNodeChecks() {}
+
+    /** @param status what the running agent says, or a missing node */
+    static void run(FrameworkConf conf, JsonNode status, Findings findings) {
+        boolean isSet = HookChecks.loadsHook(conf.dataNodeOptions());
+        boolean isConnected = status.at("/hook/servers").findValues("serving").stream()
+                .flatMap(JsonNode::valueStream)
+                .anyMatch(server -> server.asText().startsWith(BlockCall.FRAMEWORK + " "));
+        List<Path> directories = conf.dataNodeDirectories();
+        if (isConnected) {
+            findings.ok("a DataNode is connected through its hook");
+        } else if (isSet && status.has("hook")) {
+            findings.add(Level.WARN, "no DataNode is connected through its hook", "restart the DataNode");
+        } else if (!isSet && !directories.isEmpty()) {
+            findings.add(Level.NOTE, "the DataNode has no hook, so tables are not scheduled", "see docs/tables.md");
+        }
+        if (isSet || isConnected) {
+            directories.forEach(directory -> FileChecks.checkReadable(
+                    directory,
+                    "DataNode's directory",
+                    Level.WARN,
+                    "let the agent in, as docs/tables.md says",
+                    findings));
+        }
+    }
+}
