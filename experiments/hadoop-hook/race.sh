@@ -2,7 +2,7 @@
 # race.sh MAPS REDUCERS BLOCK_KB WAY...   times one host's MapReduce shuffle on a spindle. See README.md.
 set -eu
 here=$(dirname "$(realpath "$0")")
-: "${NEW:=$here/../..}" "${SEEDS:=1 2 3}" "${SLOTS:=16}" "${MEMORY:=400MB}" "${OPTIONS:=}" "${JARS:=}" "${TLS:=false}"
+: "${NEW:=$here/../..}" "${SEEDS:=1 2 3}" "${SLOTS:=16}" "${MEMORY:=400MB}" "${OPTIONS:=}" "${JARS:=}" "${TLS:=false}" "${USERS:=false}"
 if [ -z "${WORK:-}" ]; then
     export WORK=$(mktemp -d)
     trap '"$NEW/lab/spindle/device.sh" down "$WORK/disk"; [ -n "${KEEP:-}" ] || rm -rf "$WORK"' EXIT
@@ -26,20 +26,28 @@ if $TLS; then
         <property name="ssl.server.keystore.password" value="password"/></configuration>' > ssl-server.xml
 fi
 
-race() { exec java -Xmx1g -XX:+UseSerialGC -XX:-UsePerfData -XX:ActiveProcessorCount=16 --add-opens=java.base/java.io=ALL-UNNAMED -cp "$path" $shape -Dseed="$seed" $OPTIONS "$@"; }
+as_yarn=()
+if $USERS; then
+    mkdir jars && cp $(tr : '\n' <<< "$path" | grep 'jar$') jars && path=.:$NEW/agent/hook/target/server-classes:jars/*
+    chown nobody . disk/mnt && chmod 755 .
+    as_yarn=(setpriv --reuid=nobody --regid=3000 --clear-groups)
+fi
+
+race() { exec ${as:-} java -Xmx1g -XX:+UseSerialGC -XX:-UsePerfData -XX:ActiveProcessorCount=16 --add-opens=java.base/java.io=ALL-UNNAMED -cp "$path" $shape -Dseed="$seed" $OPTIONS "$@"; }
 await() { for _ in {1..900}; do "$@" > /dev/null 2>&1 && return; sleep 0.1; done; tail ./*.log; exit 1; }
 counter() { awk -v name="$1" '$1 == name { print $2 }' disk/fuse/stats; }
 status() { curl -s 127.0.0.1:7612/api/status | jq -c "$1" | grep -vx false; }
 agent() {
     echo "{host: 0, topology: topology.yaml, framework: {name: hadoop, disks: [disk/mnt]}, status: 7612, scheduler: {memory: $MEMORY}, $1}" > agent.yaml
     shift
-    "$@" --config agent.yaml >> agent.log 2>&1 &
+    "${as_yarn[@]}" "$@" --config agent.yaml >> agent.log 2>&1 &
     agent=$!
 }
 
 for seed in $SEEDS; do
     rm -rf disk/mnt/usercache
     (race Race write disk/mnt)
+    if $USERS; then chown -R 2001:3000 disk/mnt/usercache/user && chmod -R u=rwX,g=rX,o= disk/mnt/usercache/user; fi
     sync -f disk/mnt
     for way in "$@"; do
         server=() reducers=() agent=
@@ -56,7 +64,7 @@ for seed in $SEEDS; do
             ;;
         esac
         : > server.log
-        race "${server[@]}" -Dmapreduce.shuffle.port=13562 Race serve "$WORK/disk/mnt" < <(sleep 1d) >> server.log 2>&1 &
+        as=${as_yarn[*]} race "${server[@]}" -Dmapreduce.shuffle.port=13562 Race serve "$WORK/disk/mnt" < <(sleep 1d) >> server.log 2>&1 &
         handler=$!
         await grep -x 13562 server.log
         [ -z "$agent" ] || await status '.sight.outputs > 0'

@@ -4,12 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.lab.harness.launch.Child;
-import java.io.IOException;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -18,12 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real Spark jobs with a repartition, while their agent is killed, paused and absent. Not one fetch may be tried twice. */
 class HookFaultsIT {
-    /** Writes new shuffle files out and drops them from memory, since an agent holds no request for what is cached. */
-    private static final String MAKE_COLD = "find \"$0\" -name 'shuffle_*.data' -newermt '-3 seconds'"
-            + " -exec dd of={} oflag=nocache conv=notrunc,nocreat,fdatasync count=0 status=none ';'";
-
-    @AutoClose("shutdownNow")
-    private final ScheduledExecutorService cooler = Executors.newSingleThreadScheduledExecutor();
+    @AutoClose
+    private final Cooler cooler = new Cooler();
 
     private final Random random = new Random(41);
     private long letGoAtLapses;
@@ -45,7 +37,7 @@ class HookFaultsIT {
             // The first round has never seen an agent.
             Child driver = spark.run("io.foreflow.lab.spark.Rounds");
             driver.await("end a round", () -> !rounds(driver).isEmpty());
-            cooler.scheduleWithFixedDelay(() -> makeCold(spark), 0, 50, TimeUnit.MILLISECONDS);
+            cooler.watch(spark.disk, "shuffle_*.data");
             Child agent = spark.startAgent();
             int faults = 0;
             // It goes on until a fault has caught requests that were held, or it would show nothing.
@@ -103,16 +95,5 @@ class HookFaultsIT {
                 .lines()
                 .filter(line -> line.startsWith("round "))
                 .toList();
-    }
-
-    private static void makeCold(HookedSpark spark) {
-        try {
-            new ProcessBuilder("sh", "-c", MAKE_COLD, spark.disk.toString())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .waitFor();
-        } catch (IOException | InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

@@ -22,6 +22,11 @@ public interface MapOutput {
         return false;
     }
 
+    /** Whether many tasks may each read all of it, so that its pages are still needed once it has been sent. */
+    default boolean mayBeBroadcast() {
+        return false;
+    }
+
     /** Whether its application is known to fetch through the agent. If not, its files are left alone until it does. */
     default boolean isFetchedThroughAgent() {
         return true;

@@ -7,7 +7,7 @@ import java.util.UUID;
  * One exchange between a job's maps and its reducers.
  *
  * @param key the same on every host, and all that the wire and the log carry
- * @param name for people: the framework's application or job id, a slash, and the shuffle's number within it
+ * @param name for people: the framework's application or job id, a slash, and the shuffle's number or label within it
  */
 public record Shuffle(long key, String name) {
     /** What an application's encrypted fetches are reported as, since they do not show their shuffle. */
@@ -21,7 +21,11 @@ public record Shuffle(long key, String name) {
     }
 
     public static Shuffle of(String application, int number) {
-        String name = Names.printable(application) + "/" + number;
+        return of(application, Integer.toString(number));
+    }
+
+    public static Shuffle of(String application, String label) {
+        String name = Names.printable(application) + "/" + label;
         return new Shuffle(
                 UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits(), name);
     }

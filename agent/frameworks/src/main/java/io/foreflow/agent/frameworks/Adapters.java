@@ -30,7 +30,7 @@ public final class Adapters {
                         settings.kubernetes()
                                 .<Layout>map(KubernetesSettings::layout)
                                 .orElse(Layout.HOST));
-            case HADOOP -> new HadoopAdapter(deployment, observer);
+            case HADOOP -> new HadoopAdapter(deployment, observer, YarnAdapter.ON_SHUFFLE_HANDLER);
             case YARN -> new YarnAdapter(deployment, observer);
         };
     }

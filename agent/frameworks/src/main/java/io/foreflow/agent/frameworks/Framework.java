@@ -3,8 +3,10 @@ package io.foreflow.agent.frameworks;
 /** The frameworks that have an adapter. */
 public enum Framework {
     SPARK,
+
+    /** MapReduce and Tez. */
     HADOOP,
 
-    /** Spark and MapReduce together, under one NodeManager. */
+    /** All three together, under one NodeManager. */
     YARN
 }

@@ -9,7 +9,8 @@ import java.util.Optional;
 /** Which framework runs on this host, and where it leaves its traces. */
 public record FrameworkSettings(
         @Setting(
-                value = "The framework that runs on this host. With yarn, Spark and MapReduce are both served.",
+                value =
+                        "The framework that runs on this host. hadoop is MapReduce and Tez, and yarn adds Spark to them.",
                 byDefault = "spark")
         Framework name,
 

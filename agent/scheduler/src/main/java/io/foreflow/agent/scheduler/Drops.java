@@ -92,7 +92,7 @@ final class Drops {
                 from = Math.max(blocks.held.previousSetBit(from), blocks.done.previousClearBit(from - 1)) + 1;
             }
             // The page cache needs no telling while all fits, and a block that is read again then costs nothing.
-            if (!allFits.getAsBoolean()) {
+            if (!allFits.getAsBoolean() && !output.file.mayBeBroadcast()) {
                 // A page on the border of two blocks would otherwise stay, and cut a later run into a read for each
                 // block.
                 actions.drop(new Block(

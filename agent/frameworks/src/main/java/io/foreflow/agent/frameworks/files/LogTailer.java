@@ -94,6 +94,7 @@ public final class LogTailer implements TreeWatcher.Listener {
     }
 
     private final String fileName;
+    private final boolean isOfTasks;
     private final Predicate<Path> isForeign;
     private final Function<Path, Reader> readers;
     private final Map<Path, Tail> tails = new HashMap<>();
@@ -104,9 +105,19 @@ public final class LogTailer implements TreeWatcher.Listener {
 
     /** It serves one watcher, which must follow all writes. It passes over the root's entries that are foreign. */
     public LogTailer(String fileName, Predicate<Path> isForeign, Function<Path, Reader> readers) {
+        this(fileName, false, isForeign, readers);
+    }
+
+    private LogTailer(String fileName, boolean isOfTasks, Predicate<Path> isForeign, Function<Path, Reader> readers) {
         this.fileName = fileName;
+        this.isOfTasks = isOfTasks;
         this.isForeign = isForeign;
         this.readers = readers;
+    }
+
+    /** For containers that begin a log for each task. There may be thousands of old ones, so no old line is read. */
+    public static LogTailer ofTasks(String prefix, Function<Path, Reader> readers) {
+        return new LogTailer(prefix, true, directory -> false, readers);
     }
 
     /** The application that a log belongs to. */
@@ -134,7 +145,11 @@ public final class LogTailer implements TreeWatcher.Listener {
 
     @Override
     public boolean wants(List<String> directory, String name) {
-        return directory.size() < DEPTH - 1 || (directory.size() == DEPTH - 1 && name.equals(fileName));
+        return directory.size() < DEPTH - 1 || (directory.size() == DEPTH - 1 && isLog(name));
+    }
+
+    private boolean isLog(String name) {
+        return isOfTasks ? name.startsWith(fileName) : name.equals(fileName);
     }
 
     /** A container is dormant if its log is, and an application if all its containers are. */
@@ -156,7 +171,7 @@ public final class LogTailer implements TreeWatcher.Listener {
 
     @Override
     public boolean appeared(Path file, boolean old) {
-        if (!file.endsWith(fileName)) {
+        if (!isLog(file.getFileName().toString())) {
             return false;
         }
         Tail before = gone.remove(file);
@@ -202,7 +217,7 @@ public final class LogTailer implements TreeWatcher.Listener {
             if (size < tail.position) {
                 tail.jumpTo(0);
             }
-            tail.read(file, Math.min(size, HEAD_BYTES), buffer, old);
+            tail.read(file, Math.min(size, isOfTasks ? 0 : HEAD_BYTES), buffer, old);
             long unreadMaxBytes = old ? 0 : BACKLOG_BYTES_MAX;
             if (size - tail.position > unreadMaxBytes) {
                 tail.jumpTo(size - unreadMaxBytes);

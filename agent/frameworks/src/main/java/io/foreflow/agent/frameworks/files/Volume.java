@@ -1,12 +1,15 @@
 package io.foreflow.agent.frameworks.files;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A local directory or a log directory. It has threads of its own, so that its disk's trouble reaches no other. */
 public final class Volume {
+    private static final Duration LOG_REVIEW_PERIOD = Duration.ofSeconds(30);
+
     private final Path root;
     private final int number;
     private final Supplier<TreeWatcher> newWatcher;
@@ -14,6 +17,7 @@ public final class Volume {
     private final TaskFiles taskFiles = new TaskFiles();
     final Lookups lookups;
     private @Nullable TreeWatcher watcher;
+    private boolean isTailed;
 
     Volume(Path root, int number, Lookups lookups, Supplier<TreeWatcher> newWatcher, Executor loop) {
         RegularFile.allowLinksAbove(root);
@@ -67,5 +71,14 @@ public final class Volume {
         if (watcher != null) {
             watcher.close();
         }
+    }
+
+    /** Follows the logs under it. Only the loop may call this. */
+    public void tail(LogTailer logs) {
+        if (!isTailed) {
+            isTailed = true;
+            watcher().reviewEvery(LOG_REVIEW_PERIOD);
+        }
+        watcher().watch(root, TreeWatcher.Writes.ALL, logs);
     }
 }

@@ -1,9 +1,8 @@
 package io.foreflow.agent.frameworks.hadoop;
 
-import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Calls;
+import io.foreflow.agent.frameworks.DeployedAdapter;
 import io.foreflow.agent.frameworks.files.Deployment;
-import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.OutputTable;
 import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.agent.frameworks.files.TreeWatcher;
@@ -19,24 +18,25 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** Watches Hadoop MapReduce on YARN through its index files, its containers' launch scripts and its fetch requests. */
-public final class HadoopAdapter implements Adapter {
+/** Watches the index files and the requests of a NodeManager's ShuffleHandler, and the launch scripts of MapReduce's tasks. */
+public final class HadoopAdapter extends DeployedAdapter {
     /** Each is sought on every disk, under every user. Hadoop's own requests name at most 20 maps. */
     private static final int MAPS_SOUGHT_MAX = 64;
 
     private record Found(LocalDirs.MapFile file, Part part) {}
 
-    private final Deployment deployment;
+    final List<Traits> frameworks;
     private final Observer observer;
-    private final OutputTable<Attempt> outputs;
+    private final OutputTable<OutputName> outputs;
     private final HadoopCalls calls = new HadoopCalls(this);
     private long unresolvedBlocks;
 
-    public HadoopAdapter(Deployment deployment, Observer observer) {
-        this.deployment = deployment;
+    public HadoopAdapter(Deployment deployment, Observer observer, List<Traits> frameworks) {
+        super(deployment);
+        this.frameworks = frameworks;
         this.observer = observer;
         this.outputs = new OutputTable<>(
-                Attempt::application,
+                OutputName::application,
                 (map, index, data) -> new HadoopOutput(map, index, data, calls::isHooked),
                 deployment.quota(),
                 observer);
@@ -47,11 +47,19 @@ public final class HadoopAdapter implements Adapter {
         for (Volume disk : deployment.disks()) {
             disk.watcher().watch(disk.root(), TreeWatcher.Writes.FINISHED, new Watch(disk));
         }
+        frameworks.forEach(traits -> traits.tasks().begin(deployment, this, observer));
     }
 
     @Override
     public Optional<Calls> callsOf(String framework) {
         return framework.equals("hadoop") ? Optional.of(calls) : Optional.empty();
+    }
+
+    /** Empty unless it is known, and is that application's. */
+    public Optional<MapOutput> outputOf(String application, String name) {
+        return Optional.ofNullable(OutputName.parse(name, frameworks))
+                .filter(map -> map.application().equals(application))
+                .map(outputs::get);
     }
 
     /** Answers now or later, with no blocks unless every one is found. */
@@ -65,7 +73,7 @@ public final class HadoopAdapter implements Adapter {
     /** The same for a request of some time ago, whose files may rightly be gone. */
     void find(Query query, Consumer<List<Block>> then) {
         // The request may have outrun the watcher.
-        List<Attempt> unknown = query.maps().stream()
+        List<OutputName> unknown = query.maps().stream()
                 .filter(map -> outputs.get(map) == null && outputs.admits(map))
                 .limit(MAPS_SOUGHT_MAX)
                 .toList();
@@ -94,28 +102,19 @@ public final class HadoopAdapter implements Adapter {
     }
 
     @Override
-    public Path fileOf(MapOutput output) {
-        return ((IndexedOutput) output).dataFile();
+    public int outputs() {
+        return outputs.size();
     }
 
     @Override
-    public Sight sight() {
-        return new Sight(
-                outputs.size(),
-                unresolvedBlocks,
-                deployment.rescans(),
-                deployment.limits().recent());
-    }
-
-    @Override
-    public void close() {
-        deployment.close();
+    public long unresolvedBlocks() {
+        return unresolvedBlocks;
     }
 
     /** All of the request's blocks, or none. */
     private List<Block> blocksOf(Query query) {
         List<Block> blocks = new ArrayList<>(query.maps().size());
-        for (Attempt map : query.maps()) {
+        for (OutputName map : query.maps()) {
             MapOutput output = outputs.get(map);
             if (output == null || query.partition() >= output.partitions()) {
                 return List.of();
@@ -146,8 +145,8 @@ public final class HadoopAdapter implements Adapter {
         outputs.remove(file.map(), file.kind());
     }
 
-    private void reducerSeen(Attempt ofJob, int partition) {
-        observer.reducerSeen(ofJob.shuffle(), partition, partition + 1, System.nanoTime());
+    private void reducerSeen(String job, int partition) {
+        observer.reducerSeen(Traits.shuffleOfJob(job), partition, partition + 1, System.nanoTime());
     }
 
     /** Runs on the disk's watcher thread. Indexes and scripts are written in place, and are taken once they are whole. */
@@ -171,13 +170,13 @@ public final class HadoopAdapter implements Adapter {
         @Override
         public boolean appeared(Path path, boolean old) {
             if (path.endsWith(LocalDirs.LAUNCH_SCRIPT)) {
-                Attempt launched = LaunchScript.read(path);
+                LaunchScript.Task launched = LaunchScript.read(path);
                 if (launched != null && !launched.isMap()) {
-                    disk.onLoop(() -> reducerSeen(launched, launched.task()));
+                    disk.onLoop(() -> reducerSeen(launched.job(), launched.number()));
                 }
                 return launched != null;
             }
-            Optional<Found> found = Optional.ofNullable(LocalDirs.parse(path))
+            Optional<Found> found = Optional.ofNullable(LocalDirs.parse(path, frameworks))
                     .filter(file -> outputs.admits(file.map()))
                     .flatMap(file -> read(disk, file, old));
             found.ifPresent(part -> disk.onLoop(() -> add(part)));
@@ -186,7 +185,7 @@ public final class HadoopAdapter implements Adapter {
 
         @Override
         public void removed(Path path) {
-            LocalDirs.MapFile file = LocalDirs.parse(path);
+            LocalDirs.MapFile file = LocalDirs.parse(path, frameworks);
             if (file != null) {
                 disk.onLoop(() -> remove(file));
             }

@@ -37,18 +37,21 @@ final class HadoopCalls implements Calls {
     @Override
     public void accepted(byte[] call) {}
 
-    /** Only a NodeManager serves MapReduce, so a job's hook is not believed at all. */
+    /** Only a NodeManager has a ShuffleHandler, so a job's hook is not believed at all. */
     @Override
     public Optional<Opening> opening(byte[] call, OptionalInt owner) {
         return Optional.ofNullable(
-                        owner.isPresent() ? null : Query.ofTarget(new String(call, StandardCharsets.ISO_8859_1)))
+                        owner.isPresent()
+                                ? null
+                                : Query.ofTarget(new String(call, StandardCharsets.ISO_8859_1), adapter.frameworks))
                 .map(query -> new Reply(adapter, query));
     }
 
     private record Reply(HadoopAdapter adapter, Query query) implements Opening {
+        /** A request does not say how many partitions there are, so this stands for all shuffles of its maps. */
         @Override
         public Shuffle shuffle() {
-            return query.maps().get(0).shuffle();
+            return query.maps().get(0).shuffle(0);
         }
 
         /** A job's outputs on a host are all deleted together. */

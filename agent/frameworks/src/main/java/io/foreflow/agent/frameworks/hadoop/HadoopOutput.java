@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A map's {@code file.out} and its index, which are often on different disks. */
 final class HadoopOutput extends IndexedOutput {
+    private final Traits traits;
     private final Path directory;
     private final Part.@Nullable Data indexPlace;
     private final boolean old;
     private final BooleanSupplier hooked;
 
-    HadoopOutput(Attempt map, Part.Index index, Part.Data data, BooleanSupplier hooked) {
-        super(map.shuffle(), (long) map.task() << Integer.SIZE | map.number(), data.disk(), index.offsets());
+    HadoopOutput(OutputName map, Part.Index index, Part.Data data, BooleanSupplier hooked) {
+        super(map.shuffle(index.offsets().partitions()), map.attempt(), data.disk(), index.offsets());
+        traits = map.traits();
         directory = data.directory();
         indexPlace = index.place();
         old = index.old();
@@ -24,7 +26,12 @@ final class HadoopOutput extends IndexedOutput {
 
     @Override
     public boolean isFetchedByOwnHost() {
-        return true;
+        return traits.fetchesFromOwnHost();
+    }
+
+    @Override
+    public boolean mayBeBroadcast() {
+        return traits.broadcasts() && partitions() == 1;
     }
 
     @Override
@@ -47,10 +54,9 @@ final class HadoopOutput extends IndexedOutput {
         return old;
     }
 
-    /** Each is a new JVM. */
     @Override
     public boolean hasSlowStartingReducers() {
-        return true;
+        return traits.startsJvmForEachTask();
     }
 
     /** The server reads a request's indexes before the hook can hold anything, on a thread that other connections share. */

@@ -21,7 +21,7 @@ final class LocalDirs {
     private static final List<String> TO_SCRIPT = List.of("nmPrivate", ANY, ANY);
 
     /** A map's index or data. */
-    record MapFile(Attempt map, Part.Kind kind, Path path) {}
+    record MapFile(OutputName map, Part.Kind kind, Path path) {}
 
     private LocalDirs() {}
 
@@ -48,22 +48,22 @@ final class LocalDirs {
     }
 
     /** Null for any other file, and for one that claims to be another job's. */
-    static @Nullable MapFile parse(Path file) {
+    static @Nullable MapFile parse(Path file, List<Traits> frameworks) {
         int names = file.getNameCount();
         Part.Kind kind = kindOf(file.getFileName().toString());
-        Attempt map = kind == null || names <= TO_OUTPUT.size()
+        OutputName map = kind == null || names <= TO_OUTPUT.size()
                 ? null
-                : Attempt.parse(file.getName(names - 2).toString());
+                : OutputName.parse(file.getName(names - 2).toString(), frameworks);
         return kind != null && map != null && file.endsWith(fromUser(map).resolve(nameOf(kind)))
                 ? new MapFile(map, kind, file)
                 : null;
     }
 
     /** Reads the disk. Looks under every user, because a request does not say whose job it is for. */
-    static List<MapFile> search(Path root, List<Attempt> maps) {
+    static List<MapFile> search(Path root, List<OutputName> maps) {
         List<MapFile> found = new ArrayList<>();
         for (Path user : Directories.in(root.resolve(TO_OUTPUT.get(0)))) {
-            for (Attempt map : maps) {
+            for (OutputName map : maps) {
                 for (Part.Kind kind : Part.Kind.values()) {
                     Path file = user.resolve(fromUser(map)).resolve(nameOf(kind));
                     if (RegularFile.isAt(file)) {
@@ -75,8 +75,8 @@ final class LocalDirs {
         return found;
     }
 
-    private static Path fromUser(Attempt map) {
-        return Path.of("appcache", map.application(), "output", map.name());
+    private static Path fromUser(OutputName map) {
+        return Path.of("appcache", map.application(), "output", map.text());
     }
 
     private static Part.@Nullable Kind kindOf(String name) {

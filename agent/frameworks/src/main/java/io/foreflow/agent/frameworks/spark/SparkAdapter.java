@@ -1,26 +1,17 @@
 package io.foreflow.agent.frameworks.spark;
 
-import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Calls;
+import io.foreflow.agent.frameworks.DeployedAdapter;
 import io.foreflow.agent.frameworks.files.Deployment;
-import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.LogTailer;
-import io.foreflow.agent.frameworks.files.TaskFiles;
-import io.foreflow.agent.frameworks.files.TreeWatcher;
 import io.foreflow.agent.frameworks.files.Volume;
-import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.plan.Observer;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Watches Apache Spark 3.5 and 4 through its index files, its executors' logs and the calls to its shuffle servers. */
-public final class SparkAdapter implements Adapter {
-    private static final Duration LOG_REVIEW_PERIOD = Duration.ofSeconds(30);
-
-    private final Deployment deployment;
+public final class SparkAdapter extends DeployedAdapter {
     private final Layout layout;
     private final Catalog catalog;
     private final Applications applications;
@@ -32,7 +23,7 @@ public final class SparkAdapter implements Adapter {
     }
 
     public SparkAdapter(Deployment deployment, Observer observer, Layout layout) {
-        this.deployment = deployment;
+        super(deployment);
         this.layout = layout;
         ShuffleNames shuffles = new ShuffleNames();
         this.applications = new Applications(shuffles, deployment.limits(), observer);
@@ -48,18 +39,8 @@ public final class SparkAdapter implements Adapter {
     public void watch() {
         catalog.watch();
         for (Volume logs : deployment.logs()) {
-            logs.watcher().reviewEvery(LOG_REVIEW_PERIOD);
-            logs.watcher()
-                    .watch(
-                            logs.root(),
-                            TreeWatcher.Writes.ALL,
-                            new LogTailer(layout.logName(), layout::isForeign, log -> reader(logs, log)));
+            logs.tail(new LogTailer(layout.logName(), layout::isForeign, log -> reader(logs, log)));
         }
-    }
-
-    @Override
-    public void gatherFor(long nanos) {
-        deployment.gatherFor(nanos);
     }
 
     @Override
@@ -68,27 +49,13 @@ public final class SparkAdapter implements Adapter {
     }
 
     @Override
-    public Path fileOf(MapOutput output) {
-        return ((IndexedOutput) output).dataFile();
+    public int outputs() {
+        return catalog.countOutputs();
     }
 
     @Override
-    public List<TaskFiles> taskFiles() {
-        return deployment.disks().stream().map(Volume::taskFiles).toList();
-    }
-
-    @Override
-    public Sight sight() {
-        return new Sight(
-                catalog.countOutputs(),
-                calls.unresolvedBlocks(),
-                deployment.rescans(),
-                deployment.limits().recent());
-    }
-
-    @Override
-    public void close() {
-        deployment.close();
+    public long unresolvedBlocks() {
+        return calls.unresolvedBlocks();
     }
 
     private LogTailer.Reader reader(Volume logs, Path log) {

@@ -1,29 +1,29 @@
 package io.foreflow.agent.frameworks.yarn;
 
-import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Calls;
+import io.foreflow.agent.frameworks.DeployedAdapter;
 import io.foreflow.agent.frameworks.files.Deployment;
-import io.foreflow.agent.frameworks.files.TaskFiles;
 import io.foreflow.agent.frameworks.hadoop.HadoopAdapter;
+import io.foreflow.agent.frameworks.hadoop.Traits;
 import io.foreflow.agent.frameworks.spark.SparkAdapter;
-import io.foreflow.common.model.MapOutput;
+import io.foreflow.agent.frameworks.tez.Tez;
 import io.foreflow.common.plan.Observer;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Spark and MapReduce under one NodeManager. They share its disks and one observer, and so one set of gates.
+ * Spark, MapReduce and Tez under one NodeManager. They share its disks and one observer, and so one set of gates.
  */
-public final class YarnAdapter implements Adapter {
-    private final Deployment deployment;
-    private final Adapter spark;
-    private final Adapter hadoop;
+public final class YarnAdapter extends DeployedAdapter {
+    public static final List<Traits> ON_SHUFFLE_HANDLER = List.of(Traits.MAPREDUCE, Tez.TRAITS);
+
+    private final DeployedAdapter spark;
+    private final DeployedAdapter hadoop;
 
     public YarnAdapter(Deployment deployment, Observer observer) {
-        this.deployment = deployment;
+        super(deployment);
         this.spark = new SparkAdapter(deployment, observer);
-        this.hadoop = new HadoopAdapter(deployment, observer);
+        this.hadoop = new HadoopAdapter(deployment, observer, ON_SHUFFLE_HANDLER);
     }
 
     @Override
@@ -33,39 +33,17 @@ public final class YarnAdapter implements Adapter {
     }
 
     @Override
-    public void gatherFor(long nanos) {
-        deployment.gatherFor(nanos);
-    }
-
-    @Override
     public Optional<Calls> callsOf(String framework) {
         return spark.callsOf(framework).or(() -> hadoop.callsOf(framework));
     }
 
     @Override
-    public Path fileOf(MapOutput output) {
-        // Both kinds of output know their own file.
-        return spark.fileOf(output);
+    public int outputs() {
+        return spark.outputs() + hadoop.outputs();
     }
 
     @Override
-    public List<TaskFiles> taskFiles() {
-        return spark.taskFiles();
-    }
-
-    @Override
-    public Sight sight() {
-        Sight one = spark.sight();
-        Sight other = hadoop.sight();
-        return new Sight(
-                one.outputs() + other.outputs(),
-                one.unresolvedBlocks() + other.unresolvedBlocks(),
-                deployment.rescans(),
-                deployment.limits().recent());
-    }
-
-    @Override
-    public void close() {
-        deployment.close();
+    public long unresolvedBlocks() {
+        return spark.unresolvedBlocks() + hadoop.unresolvedBlocks();
     }
 }

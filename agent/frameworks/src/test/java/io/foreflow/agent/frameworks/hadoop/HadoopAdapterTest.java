@@ -125,8 +125,8 @@ class HadoopAdapterTest implements Observer {
     void believesNoJobsHookAndLeavesOtherFrameworksRequestsAlone() {
         assertThat(calls().opening(REQUEST.getBytes(ISO_8859_1), OptionalInt.of(1000)))
                 .isEmpty();
-        String tez = "/mapOutput?job=job_17_0001&dag=1&reduce=1&map=attempt_17_0001_1_00_000002_0_10003";
-        assertThat(calls().opening(tez.getBytes(ISO_8859_1), OptionalInt.empty()))
+        String other = "/mapOutput?job=job_17_0001&reduce=1&map=attempt_17_0001_x_000002_0";
+        assertThat(calls().opening(other.getBytes(ISO_8859_1), OptionalInt.empty()))
                 .isEmpty();
     }
 

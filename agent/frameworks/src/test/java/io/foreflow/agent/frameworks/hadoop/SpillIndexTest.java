@@ -15,7 +15,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-class SpillIndexTest {
+public class SpillIndexTest {
     @Property(seed = "8", tries = 100)
     void givesTheLengthsThatWereWrittenAndRefusesAnyDamage(@ForAll long seed) throws IOException {
         Random random = new Random(seed);
@@ -44,7 +44,7 @@ class SpillIndexTest {
     }
 
     /** Raw lengths are larger, as when the output is compressed. */
-    static byte[] index(long... lengths) {
+    public static byte[] index(long... lengths) {
         ByteBuffer index = ByteBuffer.allocate(24 * lengths.length + 8);
         long offset = 0;
         for (long length : lengths) {
