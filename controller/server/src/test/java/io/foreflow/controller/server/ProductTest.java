@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +91,22 @@ class ProductTest {
     }
 
     @Test
+    void aDestinationIsNotStatedBeforeTheLedgerHasRoomForItsBlock() {
+        reader.announce(0, 98);
+        writeOutput();
+        bind(3, READER, 0);
+        rig.pass(300);
+        assertThat(ledger.size()).isEqualTo(100);
+        assertThat(durable).isEmpty();
+
+        reader.receiver.ended(Fixtures.completed(0L, 1L));
+        rig.pass(300);
+        assertThat(durable).containsExactly(3L);
+        assertThat(destinations()).isEqualTo(List.of(List.of(3L, 2L)));
+    }
+
+    /** The next leader's positions are as often above the last one's as below. */
+    @RepeatedTest(16)
     void aReducerThatALeaderToldOfAndNeverCommittedIsStatedToTheNext() {
         writeOutput();
         rig.committing = false;
