@@ -79,7 +79,9 @@ final class InitCommand implements Runnable {
 
     @Override
     public void run() {
-        if (!frameworkConf.isAbsolute()) {
+        if (controllers.size() % 2 == 0) {
+            throw new BadInputException("--controllers must name an odd number of machines, such as three");
+        } else if (!frameworkConf.isAbsolute()) {
             throw new BadInputException("--framework-conf must be an absolute path");
         }
         try {

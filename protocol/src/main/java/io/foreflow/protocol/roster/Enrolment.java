@@ -65,7 +65,7 @@ public final class Enrolment {
         this.settings = settings;
         this.controllers = controllers;
         this.racks = racks;
-        this.files = new JoinedFiles(state);
+        this.files = settings.filesIn(state);
         this.followed = files.loadRoster();
         this.client = new RosterClient(controllers, followed);
     }
@@ -155,7 +155,7 @@ public final class Enrolment {
     }
 
     private Claim describe() throws IOException {
-        String name = settings.name().orElseGet(ThisMachine::hostName);
+        String name = files.name();
         String address =
                 settings.address().isPresent() ? settings.address().get() : ThisMachine.addressOf(name, controllers);
         NodeKey key = files.key();

@@ -2,6 +2,7 @@ package io.foreflow.protocol.roster;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.net.Certificates;
+import io.foreflow.common.net.ThisMachine;
 import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.net.Token;
 import io.foreflow.common.settings.Setting;
@@ -34,6 +35,10 @@ public record JoinSettings(
         name = name.or(() -> variable("FOREFLOW_NAME"));
         address = address.or(() -> variable("FOREFLOW_ADDRESS"));
         rack = rack.or(() -> variable("FOREFLOW_RACK"));
+    }
+
+    public JoinedFiles filesIn(Path state) {
+        return new JoinedFiles(state, name.orElseGet(ThisMachine::hostName));
     }
 
     /** Reads the files at each call, since they may be replaced while a host waits. */

@@ -17,10 +17,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
-/** What a host that has joined keeps in its directory, so that it can start again with no controller and no token. */
-public record JoinedFiles(Path directory) {
+/**
+ * What a host that has joined keeps in its directory, so that it can start again with no controller and no token. Its key is
+ * filed under its name, so a machine that is made from an image of another joins as itself.
+ */
+public record JoinedFiles(Path directory, String name) {
     public TlsFiles tls() {
-        return Authority.filesOf(directory, "host");
+        return Authority.filesOf(directory, "host-" + name);
     }
 
     public int number() {
@@ -95,7 +98,7 @@ public record JoinedFiles(Path directory) {
     }
 
     private BadInputException notJoined() {
-        return new BadInputException("this machine has not joined the cluster, or this user cannot read " + directory
+        return new BadInputException(name + " has not joined the cluster, or this user cannot read " + directory
                 + "; the agent's log says why it waits");
     }
 

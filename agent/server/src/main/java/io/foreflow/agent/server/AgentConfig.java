@@ -104,7 +104,7 @@ public record AgentConfig(
 
     /** Empty with a topology file. */
     public Optional<JoinedFiles> joinedFiles() {
-        return join.flatMap(settings -> state).map(JoinedFiles::new);
+        return join.flatMap(settings -> state.map(settings::filesIn));
     }
 
     /** The same, with the number that this host was given if it has joined. May read files. */

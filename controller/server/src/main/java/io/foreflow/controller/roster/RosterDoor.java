@@ -17,7 +17,7 @@ import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 
-/** One node's connection for questions about the roster. It reads the next only once the last is answered. */
+/** One node's connection for questions about the roster. It may have one unanswered, so that no asker can fill a queue. */
 final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
     private static final int QUESTION_MAX_BYTES = 1024;
 
@@ -26,6 +26,7 @@ final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
 
     private final Executor thread;
     private final BiFunction<RosterQuestion, X509Certificate, RosterAnswer> answers;
+    private boolean isAnswering;
 
     RosterDoor(Executor thread, BiFunction<RosterQuestion, X509Certificate, RosterAnswer> answers) {
         this.thread = thread;
@@ -46,11 +47,14 @@ final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
     protected void channelRead0(ChannelHandlerContext context, RosterQuestion question) {
         Channel channel = context.channel();
         X509Certificate asker = Network.certificateOf(channel).orElseThrow();
-        channel.config().setAutoRead(false);
+        if (isAnswering) {
+            channel.close();
+            return;
+        }
+        isAnswering = true;
         thread.execute(Chores.guarded("Answering for the roster", () -> {
             if (channel.isActive()) {
-                MessageWriter.send(channel, answers.apply(question, asker))
-                        .addListener(sent -> channel.config().setAutoRead(true));
+                MessageWriter.send(channel, answers.apply(question, asker)).addListener(sent -> isAnswering = false);
             }
         }));
     }

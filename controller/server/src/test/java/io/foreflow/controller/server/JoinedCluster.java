@@ -143,7 +143,8 @@ final class JoinedCluster implements AutoCloseable {
 
     /** A machine's claim to a name. Each machine has a folder, and so a key, of its own. */
     RosterQuestion.Builder claim(String machine, String name) throws IOException {
-        NodeKey key = NodeKey.in(new JoinedFiles(root.resolve(machine)).tls().key());
+        NodeKey key =
+                NodeKey.in(new JoinedFiles(root.resolve(machine), name).tls().key());
         return RosterQuestion.newBuilder()
                 .setClaim(Claim.newBuilder()
                         .setName(name)
@@ -202,7 +203,7 @@ final class JoinedCluster implements AutoCloseable {
         private Host(Path state, JoinSettings settings) throws InterruptedException {
             Enrolment enrolment = new Enrolment(settings, state, listens, (name, address) -> Optional.empty());
             topology = enrolment.join();
-            files = new JoinedFiles(state);
+            files = settings.filesIn(state);
             number = files.number();
             network = Network.of(Optional.of(files.tls()));
             client = new AgentClient(

@@ -56,6 +56,16 @@ class JoiningTest {
     }
 
     @Test
+    void aMachineMadeFromAnImageOfAnotherJoinsAsItself() throws Exception {
+        try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
+            cluster.join("a");
+
+            assertThat(cluster.join("a", "token: token.pem, name: copy").leased().number)
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
     void certificatesRenewThemselvesWithNoToken() throws Exception {
         try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
             Host host = cluster.join("a").leased();

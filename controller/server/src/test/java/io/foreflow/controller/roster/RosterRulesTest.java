@@ -1,0 +1,88 @@
+package io.foreflow.controller.roster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.foreflow.common.net.Authority;
+import io.foreflow.common.net.NodeKey;
+import io.foreflow.common.net.Token;
+import io.foreflow.wire.roster.Charter;
+import io.foreflow.wire.roster.Claim;
+import io.foreflow.wire.roster.Member;
+import io.foreflow.wire.roster.Order;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RosterRulesTest {
+    private final RosterLog log = new RosterLog();
+    private Instant now = Instant.now();
+    private X509Certificate token;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void found() throws IOException {
+        token = Token.read(Files.writeString(
+                        directory.resolve("token"),
+                        Authority.in(directory).signer().token(Duration.ofDays(7))))
+                .own();
+        Charter charter = Charter.newBuilder()
+                .setNicBytesPerSecond(1)
+                .setUplinkBytesPerSecond(1)
+                .build();
+        log.apply(rules().change(List.of(), charter).toByteString());
+    }
+
+    @Test
+    void aNumberIsUsedAgainOnlyAfterTwoDaysAndOnlyInItsRack() throws IOException {
+        join("a", "r0", "192.0.2.1");
+        log.apply(rules().obey(Order.newBuilder().setRetire("a").build()).toByteString());
+        join("b", "r0", "192.0.2.2");
+        now = now.plus(RosterRules.NUMBER_KEPT).plusSeconds(1);
+        join("c", "r1", "192.0.2.3");
+        join("d", "r0", "192.0.2.4");
+
+        assertThat(log.current().members()).map(Member::getName).containsExactly("d", "b", "c");
+        assertThat(log.current().members()).map(Member::getRack).containsExactly(0, 0, 1);
+    }
+
+    @Test
+    void whatNoReplicaCouldUseNeverReachesTheLog() {
+        assertThatThrownBy(() -> join("a", "r0", "a.example.com")).hasMessageContaining("not an IP address");
+        assertThatThrownBy(() -> join("a\nb", "r0", "192.0.2.1")).hasMessageContaining("only letters");
+    }
+
+    @Test
+    void aTokenEndsEvenOnAConnectionThatWasOpenedInTime() {
+        now = now.plus(Duration.ofDays(8));
+
+        assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("expired");
+    }
+
+    private void join(String name, String rack, String address) throws IOException {
+        NodeKey key = NodeKey.in(directory.resolve(address));
+        Claim claim = Claim.newBuilder()
+                .setName(name)
+                .setRackName(rack)
+                .setAddress(address)
+                .setPublicKey(ByteString.copyFrom(key.publicKey().getEncoded()))
+                .setSignature(ByteString.copyFrom(key.sign(name.getBytes(UTF_8))))
+                .build();
+        log.apply(rules().enrol(claim, token).toByteString());
+    }
+
+    private RosterRules rules() {
+        return new RosterRules(log.current(), now);
+    }
+}
