@@ -22,6 +22,10 @@ final class Connections implements ControllerLinks {
     /** Receivers on one loop wake together. Netty spins through the last half millisecond before each deadline. */
     private static final long TICK_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    // A tick is about 50 ms. By the first of these a lost leader's successor has spoken, so a failover costs no probes.
+    private static final int SILENT_TICKS_BEFORE_PROBES = 7;
+    private static final int SILENT_TICKS_BEFORE_DETOUR = 10;
+
     private static final SecureRandom SEEDS = new SecureRandom();
 
     private final EventLoop loop;
@@ -30,6 +34,7 @@ final class Connections implements ControllerLinks {
     private final Runnable flush = this::flush;
     private Runnable beforeFlush = () -> {};
     private boolean flushScheduled;
+    private int silentTicks;
     private volatile boolean closed;
 
     Connections(EventLoop loop, ControllerAccess access) {
@@ -147,10 +152,25 @@ final class Connections implements ControllerLinks {
         controllers.forEach(ControllerConnection::flush);
     }
 
+    /** When no controller at all is heard, the relay is likelier to be at fault than they are. */
+    private void watchRelay(Receiver receiver) {
+        boolean heard = !isRelayed(receiver.status().controller());
+        for (ControllerConnection controller : controllers) {
+            heard |= controller.takeHeard();
+        }
+        silentTicks = heard ? 0 : silentTicks + 1;
+        if (silentTicks == SILENT_TICKS_BEFORE_PROBES) {
+            receiver.hastenProbes(System.nanoTime());
+        } else if (silentTicks == SILENT_TICKS_BEFORE_DETOUR) {
+            controllers.forEach(ControllerConnection::tryStandby);
+        }
+    }
+
     private void tick(Receiver receiver) {
         if (!closed) {
             long delayNanos = Protocol.RENEWAL_NANOS;
             try {
+                watchRelay(receiver);
                 delayNanos = receiver.tick(System.nanoTime());
             } finally {
                 delayNanos += Math.floorMod(-(System.nanoTime() + delayNanos), TICK_GRID_NANOS);

@@ -62,6 +62,7 @@ final class ControllerConnection {
     /** From leaving a slow relay until a quick one is found, or going straight proves slow too. */
     private boolean wary;
 
+    private boolean heard;
     private boolean closed;
 
     ControllerConnection(EventLoop loop, ControllerAccess access, int controller, Receiver receiver) {
@@ -109,6 +110,20 @@ final class ControllerConnection {
         }
     }
 
+    /** Whether a message has come since the last call. */
+    boolean takeHeard() {
+        boolean was = heard;
+        heard = false;
+        return was;
+    }
+
+    /** Dials through the next relay, and keeps whichever way speaks first. So a short cut of the network moves nobody. */
+    void tryStandby() {
+        if (isRelayed() && dialling == null && relays.size() > 1) {
+            routes.relay().ifPresent(relay -> dial(OptionalInt.of((relay + 1) % relays.size())));
+        }
+    }
+
     void reconnect() {
         if (current != null) {
             current.hangUp();
@@ -131,6 +146,10 @@ final class ControllerConnection {
             dialLater(nextReturnMillis());
             return;
         }
+        dial(relay);
+    }
+
+    private void dial(OptionalInt relay) {
         Network network = access.network();
         Attempt attempt = new Attempt();
         ChannelFuture connecting = relay.isEmpty()
@@ -148,27 +167,31 @@ final class ControllerConnection {
                                         access.controllers().get(controller),
                                         () -> attempt.install(channel)));
         dialling = attempt;
+        attempt.abandon = () -> connecting.channel().close();
         connecting.channel().closeFuture().addListener(ended -> {
             attempt.timedOut = connecting.cause() instanceof ConnectTimeoutException;
             lost(attempt);
         });
     }
 
-    /** TLS has come through from end to end. This connection takes the place of a direct one, if there was one. */
+    /** TLS has come through from end to end. This connection takes the place of a direct or a silent one, if there was one. */
     private void adopt(Attempt attempt) {
-        Attempt direct = current;
-        if (direct != null && direct.roundTrips.areSlowLately(System.nanoTime())) {
+        Attempt former = current;
+        if (isRelayed()) {
+            routes.lost();
+        }
+        if (former != null && former.roundTrips.areSlowLately(System.nanoTime())) {
             // So the relay was not at fault, and a slow controller gets slower with every agent that goes straight to
             // it.
             returnMillis = 0;
-        } else if (direct != null && wary && System.nanoTime() - attempt.beganNanos > Protocol.LEASE_NANOS) {
+        } else if (former != null && wary && System.nanoTime() - attempt.beganNanos > Protocol.LEASE_NANOS) {
             attempt.hangUp();
             return;
         }
-        if (direct != null) {
+        if (former != null) {
             wary = false;
-            direct.hangUp();
-            lost(direct);
+            former.hangUp();
+            lost(former);
         }
         current = attempt;
         dialling = null;
@@ -195,7 +218,7 @@ final class ControllerConnection {
         } else {
             return;
         }
-        if (dialling != null) {
+        if (dialling != null || isRelayed()) {
             return;
         }
         if (attempt.metOtherVersion) {
@@ -228,7 +251,7 @@ final class ControllerConnection {
         }
         if (!closed && !loop.isShuttingDown()) {
             long millis = ThreadLocalRandom.current().nextLong(aboutMillis / 2, aboutMillis + 1);
-            nextDial = loop.schedule(this::dial, millis, TimeUnit.MILLISECONDS);
+            nextDial = loop.schedule(() -> dial(), millis, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -239,6 +262,7 @@ final class ControllerConnection {
         private @Nullable MessageWriter writer;
         private @Nullable RelayLink link;
 
+        private Runnable abandon = () -> {};
         private boolean trusted;
         private boolean timedOut;
         private boolean metOtherVersion;
@@ -295,6 +319,12 @@ final class ControllerConnection {
             if (!trusted && !trust(context.channel(), message.getStanding())) {
                 hangUp();
                 return;
+            }
+            heard = true;
+            if (link != null && dialling != null) {
+                Attempt detour = dialling;
+                dialling = null;
+                detour.abandon.run();
             }
             receiver.received(controller, message, System.nanoTime());
             if (message.hasStanding()) {

@@ -422,6 +422,10 @@ public abstract sealed class Receiver permits AgentReceiver, SwitchReceiver {
         suspend(cause, nowNanos);
     }
 
+    void hastenProbes(long nowNanos) {
+        replicas.hastenProbes(nowNanos);
+    }
+
     void topologyChanged(TopologySummary summary) {
         replicas.topologyChanged(summary);
     }

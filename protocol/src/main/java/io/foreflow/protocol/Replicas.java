@@ -130,6 +130,13 @@ final class Replicas {
         return best;
     }
 
+    /** Each is probed at the next tick. */
+    void hastenProbes(long nowNanos) {
+        for (Replica replica : replicas) {
+            replica.probeDueNanos = nowNanos;
+        }
+    }
+
     /** Counts probes and not time, so that waking from a pause does not condemn every connection. */
     void tick(long nowNanos) {
         for (int controller = 0; controller < replicas.length; controller++) {

@@ -45,6 +45,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -129,6 +130,49 @@ class RelayTest {
         } finally {
             resume.release();
         }
+    }
+
+    @Test
+    @Tag("timed")
+    void aSilentRelayCostsUnderASecond() throws IOException {
+        EventLoop paused = relayLoops.next();
+        RackRelay first = new RackRelay(paused, Address.loopback(0), List.of(controller));
+        RecordedGuidance heard = new RecordedGuidance();
+        awaitRelayed(agent(0, heard, first.address(), relayTo(controller).address()));
+
+        Semaphore resume = new Semaphore(0);
+        long pausedNanos = System.nanoTime();
+        paused.execute(resume::acquireUninterruptibly);
+        try {
+            patiently().until(() -> !heard.isPlacing());
+            patiently().until(heard::isPlacing);
+            assertThat(Duration.ofNanos(System.nanoTime() - pausedNanos)).isLessThan(Duration.ofSeconds(1));
+        } finally {
+            resume.release();
+        }
+    }
+
+    @Test
+    @Tag("timed")
+    void aSilenceOfBothRelaysCostsNoSessionIfTheFirstEndsIt() throws IOException {
+        List<EventLoop> paused = List.of(relayLoops.next(), relayLoops.next());
+        RecordedGuidance heard = new RecordedGuidance();
+        AgentClient client = agent(
+                0,
+                heard,
+                paused.stream()
+                        .map(loop -> new RackRelay(loop, Address.loopback(0), List.of(controller)).address())
+                        .toArray(Address[]::new));
+        awaitRelayed(client);
+        int sessions = heard.sessions;
+
+        paused.get(0).submit(() -> new Semaphore(0).tryAcquire(700, TimeUnit.MILLISECONDS));
+        paused.get(1)
+                .submit(() -> new Semaphore(0).tryAcquire(900, TimeUnit.MILLISECONDS))
+                .syncUninterruptibly();
+
+        patiently().during(Duration.ofSeconds(1)).until(heard::isPlacing);
+        assertThat(heard.sessions).isEqualTo(sessions);
     }
 
     @Test

@@ -25,6 +25,11 @@ final class LocalCluster {
     private static final int YOUNG_MEGABYTES_PER_HOST = 1;
 
     private static final int YOUNG_MIN_MEGABYTES = 128;
+    private static final int STORM_MAX_MEGABYTES = 4096;
+
+    /** A played agent keeps each live transfer's times, beside what its client keeps. */
+    private static final int BYTES_PER_TRANSFER = 200;
+
     private static final int NIGHT_MEGABYTES_PER_HOST = 2;
     private static final int NIGHT_MIN_MEGABYTES = 1024;
 
@@ -33,7 +38,8 @@ final class LocalCluster {
     private final List<Child> unstruck = new ArrayList<>();
     private final List<Child> loadProcesses = new ArrayList<>();
 
-    LocalCluster(Sandbox sandbox, Topology topology, boolean relays, boolean tls, boolean night) throws IOException {
+    LocalCluster(Sandbox sandbox, Topology topology, boolean relays, boolean tls, boolean night, long live)
+            throws IOException {
         int hosts = topology.hosts().size();
         int cores = Runtime.getRuntime().availableProcessors();
         int loads = (hosts + HOSTS_PER_LOAD - 1) / HOSTS_PER_LOAD;
@@ -45,7 +51,7 @@ final class LocalCluster {
                         .limit(CONTROLLERS)
                         .toList(),
                 Stream.generate(sandbox::address).limit(loads).toList(),
-                Math.max(1, Math.min(16, cores / 2) / loads),
+                Math.max(1, Math.min(32, cores) * (loads > 1 ? 3 : 2) / 4 / loads),
                 relays,
                 tls);
         directory = sandbox.directory("cluster");
@@ -55,26 +61,31 @@ final class LocalCluster {
             controllers.add(sandbox.start("controller" + id, forLatency(jvm, "controller/jvm.options", cores)));
         }
         unstruck.addAll(controllers);
+        long liveMegabytes = (live * BYTES_PER_TRANSFER / loads) >> 20;
         for (int index = 0; index < loads; index++) {
             Jvm jvm = Jvm.foreflow("bench", "load", "--config", directory.resolve(StormClusterFiles.loadFile(index)));
             forLatency(jvm, "lab/storm-load.options", cores)
-                    .options(night ? nightHeap(hosts / loads) : stormHeap(hosts / loads, cores));
+                    .options(
+                            night
+                                    ? nightHeap(hosts / loads, liveMegabytes)
+                                    : stormHeap(hosts / loads, liveMegabytes, cores));
             loadProcesses.add(sandbox.start("load" + index, jvm));
         }
     }
 
-    private static String[] stormHeap(int hosts, int cores) {
+    private static String[] stormHeap(int hosts, long liveMegabytes, int cores) {
         int youngMegabytes = Math.max(YOUNG_MIN_MEGABYTES, hosts * YOUNG_MEGABYTES_PER_HOST);
         return new String[] {
             "-XX:ParallelGCThreads=" + Math.min(8, cores),
             "-Xmn" + youngMegabytes + "m",
-            "-Xms" + youngMegabytes * 3 / 2 + "m"
+            "-Xms" + (youngMegabytes * 3 / 2 + liveMegabytes) + "m",
+            "-Xmx" + (STORM_MAX_MEGABYTES + liveMegabytes) + "m"
         };
     }
 
     /** A night has no gap for a pause, which would stop thousands of agents at once and end their leases. */
-    private static String[] nightHeap(int hosts) {
-        int megabytes = Math.max(NIGHT_MIN_MEGABYTES, hosts * NIGHT_MEGABYTES_PER_HOST);
+    private static String[] nightHeap(int hosts, long liveMegabytes) {
+        long megabytes = liveMegabytes + Math.max(NIGHT_MIN_MEGABYTES, hosts * NIGHT_MEGABYTES_PER_HOST);
         return new String[] {
             "-XX:-UseG1GC", "-XX:+UseZGC", "-XX:-ZUncommit", "-Xms" + megabytes + "m", "-Xmx" + 2 * megabytes + "m"
         };

@@ -100,7 +100,7 @@ public final class StormCommand implements Callable<Integer> {
         if (fetches < 1 || repeat < 1 || (live != null && live < 1)) {
             throw new BadInputException("--fetches, --repeat and --live must be at least 1");
         }
-        if ((long) fetches * Math.min(repeat, stormsKept()) > LIVE_MAX) {
+        if (countLive() > LIVE_MAX) {
             throw new BadInputException(
                     "a controller holds " + LIVE_MAX + " live transfers; lower --fetches or --live");
         }
@@ -126,6 +126,10 @@ public final class StormCommand implements Callable<Integer> {
         return Optional.of(leader -> chosen.strike(process));
     }
 
+    private long countLive() {
+        return (long) fetches * Math.min(repeat, stormsKept());
+    }
+
     private int stormsKept() {
         return live == null ? 2 : (live - 1) / fetches + 1;
     }
@@ -136,8 +140,8 @@ public final class StormCommand implements Callable<Integer> {
             System.out.println(
                     "Starting three controllers and " + topology.hosts().size() + " agents.");
             boolean night = reducersPerSecond != null;
-            LocalCluster cluster =
-                    new LocalCluster(sandbox, topology, hosts.usesRelays(), tls == null ? night : tls, night);
+            LocalCluster cluster = new LocalCluster(
+                    sandbox, topology, hosts.usesRelays(), tls == null ? night : tls, night, countLive());
             Optional<IntConsumer> strike =
                     Optional.ofNullable(fault).map(chosen -> leader -> cluster.strike(leader, chosen));
             return run(cluster.clusterFile(), Optional.of(cluster), strike);
