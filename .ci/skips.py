@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """Fails if the test reports below this folder show a skip that neither a known issue nor the machine explains."""
 import os
+import shutil
 import sys
 from pathlib import Path
 from xml.etree import ElementTree
 
 # What CI cannot install or choose, as the tests' assumptions word it.
 EXCUSES = ["only where Linux has cachestat"] + ["root"] * (os.geteuid() != 0)
+EXCUSES += ["kube-apiserver"] * (shutil.which("micromamba") is None)
 
 
 def is_expected(skip):

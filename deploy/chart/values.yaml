@@ -1,0 +1,47 @@
+# What deploy/Dockerfile builds, with its registry and tag.
+image: ""
+
+# Where Spark's pods run. In each, the chart makes a Service that lists the executors' addresses.
+sparkNamespaces: []
+
+apiServer: https://kubernetes.default.svc
+
+# A new node can join for this long after the last install or upgrade.
+tokenDays: 365
+
+# A Secret with the files that `foreflow init` writes, in place of the chart's own. Give one if the chart is rendered with no
+# access to the cluster, as by `helm template` or Argo CD, which would otherwise make a new authority each time.
+existingSecret: ""
+
+agent:
+  # Both its request and its limit. The agent takes about 200 MB, and reads ahead into the rest.
+  memory: 2Gi
+  # Only a request. A limit would pause the agent for longer than its hooks' leases last.
+  cpu: 250m
+  # That of Spark's own images. Another executor's files are read if their modes allow it.
+  user: 185
+  # The kubelet's directories. The first holds emptyDir volumes, where shuffles go by default.
+  pods: /var/lib/kubelet/pods
+  logs: /var/log/pods
+  # For shuffles on hostPath volumes or local claims: a directory for each disk that holds them.
+  disks: []
+  # Holds the node's key, which must outlast the pod.
+  state: /var/lib/foreflow-agent
+  # More keys for agent.yaml, such as `mode: observe`. See docs/settings.md.
+  settings: {}
+  # More fields for the pod's spec, such as nodeSelector, tolerations or imagePullSecrets.
+  pod: {}
+
+controller:
+  # Fixed once the chart is installed.
+  replicas: 3
+  memory: 2Gi
+  cpu: 500m
+  javaOptions: ""
+  storage: 10Gi
+  # Empty for the cluster's default.
+  storageClass: ""
+  # Learn each job's name and times from its driver's pod. That takes the right to list pods in sparkNamespaces.
+  listJobs: true
+  settings: {}
+  pod: {}

@@ -1,0 +1,195 @@
+package io.foreflow.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.agent.frameworks.kubernetes.PodAddresses;
+import io.foreflow.hook.protocol.Offer;
+import io.foreflow.hook.protocol.Pipes;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Installs the Helm chart against a real API server. The lab's {@code kubernetes} folder has what needs a kubelet. */
+class ChartIT {
+    private static final String PODS = "var/lib/kubelet/pods";
+
+    @TempDir
+    static Path home;
+
+    @AutoClose
+    private static Kubernetes cluster;
+
+    @BeforeAll
+    static void install() throws Exception {
+        cluster = new Kubernetes(home);
+        assumeTrue(Kubernetes.isInstalled(), "needs " + Kubernetes.PROGRAMS);
+        cluster.start();
+        Files.createSymbolicLink(home.resolve("source"), Path.of("..").toAbsolutePath());
+        cluster.run("kubectl create namespace jobs");
+        cluster.run("helm install ff source/deploy/chart --namespace foreflow --create-namespace"
+                + " --set image=foreflow:test,sparkNamespaces={jobs},controller.replicas=1,apiServer=" + cluster.url());
+    }
+
+    @Test
+    void anUpgradeKeepsTheAuthorityAndRenewsTheToken() throws Exception {
+        JsonNode before = cluster.get("secret/ff-certs").path("data");
+        cluster.run("helm upgrade ff source/deploy/chart --reuse-values --set agent.memory=3Gi");
+
+        JsonNode after = cluster.get("secret/ff-certs").path("data");
+        assertThat(after.get("authority.key")).isEqualTo(before.get("authority.key"));
+        assertThat(after.get("token.pem")).isNotEqualTo(before.get("token.pem"));
+        assertThat(podOf("daemonset/ff-agent").at("/containers/0/resources").findValuesAsText("memory"))
+                .containsExactly("3Gi", "3Gi");
+    }
+
+    @Test
+    void onlyAgentsNeedMoreThanARestrictedPodAndThatIsHostPaths() throws Exception {
+        String pod = "{\"apiVersion\": \"v1\", \"kind\": \"Pod\", \"metadata\": {\"name\": \"p\"}, \"spec\": %s}";
+        String executor = Files.readString(home.resolve("source/deploy/executor-pod.yaml"))
+                + "      image: spark\nmetadata: {name: p}\n";
+        JsonNode controller = podOf("statefulset/ff-controller");
+        controller.withArrayProperty("volumes").addObject().put("name", "data");
+
+        assertThat(objections("restricted", pod.formatted(controller))).isEmpty();
+        assertThat(objections("baseline", executor)).isEmpty();
+        assertThat(objections("restricted", executor))
+                .singleElement()
+                .asString()
+                .doesNotContain("foreflow");
+        assertThat(objections("baseline", pod.formatted(podOf("daemonset/ff-agent"))))
+                .singleElement()
+                .asString()
+                .endsWith("\"baseline:latest\": hostPath volumes (volumes \"state\", \"node-0\", \"node-1\")");
+    }
+
+    @Test
+    void agentsCanReadNeitherPodsNorSecrets() throws Exception {
+        assertThat(cluster.run(
+                        "kubectl auth can-i --list --namespace jobs --as system:serviceaccount:foreflow:ff-agent"))
+                .contains("endpointslices")
+                .doesNotContain("pods", "secrets");
+        assertThat(podOf("daemonset/ff-agent").findValue("secret").findValuesAsText("key"))
+                .containsExactly("token.pem");
+    }
+
+    @Test
+    void anAgentFollowsExecutorsAddresses() throws Exception {
+        InetAddress early = InetAddress.getByName("192.0.2.1");
+        InetAddress late = InetAddress.getByName("192.0.2.2");
+        runPod("early", "spark-role=executor", "n1", early.getHostAddress());
+        try (PodAddresses addresses = new PodAddresses();
+                PodAddresses refused = new PodAddresses()) {
+            addresses.follow(cluster.as("ff-agent"));
+            await().untilAsserted(() -> assertThat(addresses.nodeOf(early)).contains("n1"));
+
+            runPod("late", "spark-role=executor", "n2", late.getHostAddress());
+            cluster.run("kubectl delete pod early --namespace jobs --force");
+            await().untilAsserted(() -> assertThat(addresses.nodeOf(late)).contains("n2"));
+            await().untilAsserted(() -> assertThat(addresses.nodeOf(early)).isEmpty());
+            assertThat(addresses.problem()).isEmpty();
+
+            refused.follow(cluster.as("ff-controller"));
+            await().untilAsserted(() -> assertThat(refused.problem().orElse("")).contains("403"));
+        }
+    }
+
+    @Test
+    void withTheChartsFilesAnAgentJoinsAndMeetsAHookAndAControllerKnowsAJobByItsLabels() throws Exception {
+        runPod(
+                "driver",
+                "spark-role=driver,spark-app-selector=spark-1,spark-app-name=etl,dag_id=sales,task_id=load",
+                "n1",
+                "192.0.2.9");
+        Path volume = Files.createDirectories(home.resolve(PODS + "/1/volumes/kubernetes.io~empty-dir/foreflow"));
+        Map<String, Integer> ports = mountSettings();
+        String release = System.getProperty("release");
+        cluster.run("tar xzf source/dist/target/" + release + ".tar.gz");
+        String foreflow = "env FOREFLOW_NAME=n1 FOREFLOW_ADDRESS=127.0.0.1 " + release + "/foreflow ";
+        cluster.start("controller", foreflow + "controller --config controller.yaml");
+        cluster.start("agent", foreflow + "agent --config agent.yaml");
+
+        FutureTask<Pipes> meeting = new FutureTask<>(() -> Offer.connect(volume, "spark-1", refusal -> {}));
+        Thread hook = new Thread(meeting);
+        hook.setDaemon(true);
+        hook.start();
+        await().untilAsserted(() -> assertThat(meeting)
+                .as(cluster.run("cat agent.log controller.log"))
+                .isDone());
+        meeting.get().close();
+        String night = "night --certs certs --controllers 127.0.0.1:" + ports.get("7602");
+        await().untilAsserted(() -> assertThat(cluster.run(foreflow + "hosts --config agent.yaml --certs certs"))
+                .contains("n1"));
+        await().untilAsserted(() -> assertThat(cluster.run(foreflow + night)).contains("etl [sales/load]"));
+    }
+
+    /** Writes the release's files as its pods would get them, but for paths under {@link #home} and free ports of loopback, which it returns. */
+    private static Map<String, Integer> mountSettings() throws Exception {
+        Files.createDirectories(home.resolve("certs"));
+        for (var file : cluster.get("secret/ff-certs").path("data").properties()) {
+            Files.write(
+                    home.resolve("certs/" + file.getKey()),
+                    Base64.getDecoder().decode(file.getValue().asText()));
+        }
+        cluster.run("helm upgrade ff source/deploy/chart --reuse-values"
+                + " --set agent.settings.framework.kubernetes.api.account="
+                + home.relativize(cluster.as("ff-agent").account())
+                + " --set controller.settings.jobs.kubernetes.account="
+                + home.relativize(cluster.as("ff-controller").account()));
+        Map<String, Integer> ports = new HashMap<>();
+        for (var file : cluster.get("configmap/ff-settings").path("data").properties()) {
+            String text = Pattern.compile("[\\w.-]+:(76\\d\\d)\\b")
+                    .matcher(file.getValue().asText().replace(" /", " " + home + "/"))
+                    .replaceAll(address ->
+                            "127.0.0.1:" + ports.computeIfAbsent(address.group(1), port -> cluster.ports.next()));
+            Files.writeString(home.resolve(file.getKey()), text);
+        }
+        return ports;
+    }
+
+    private static JsonNode podOf(String workload) throws Exception {
+        return cluster.get(workload).at("/spec/template/spec");
+    }
+
+    /** Of Kubernetes' own Pod Security admission, at that level. */
+    private static List<String> objections(String level, String pod) throws Exception {
+        String namespace = level + System.nanoTime();
+        cluster.run("kubectl create --filename -", """
+                apiVersion: v1
+                kind: Namespace
+                metadata: {name: %s, labels: {pod-security.kubernetes.io/warn: %s}}
+                """.formatted(namespace, level));
+        return cluster.run("kubectl create --dry-run=server --filename - --namespace " + namespace, pod)
+                .lines()
+                .filter(line -> line.startsWith("Warning"))
+                .toList();
+    }
+
+    /** Plays the kubelet's part too. */
+    private static void runPod(String name, String labels, String node, String address) throws Exception {
+        cluster.run(
+                "kubectl run %s --namespace jobs --image spark --labels %s --overrides {\"spec\":{\"nodeName\":\"%s\"}}"
+                        .formatted(name, labels, node));
+        cluster.run(
+                "kubectl patch pod %s --namespace jobs --subresource status --patch {\"status\":{\"phase\":\"Running\",\"podIP\":\"%s\"}}"
+                        .formatted(name, address));
+    }
+
+    private static ConditionFactory await() {
+        return Awaitility.await().atMost(Duration.ofMinutes(1));
+    }
+}
