@@ -23,10 +23,11 @@ done
 libraries bin/buildah bin/runc | grep -vE '/(ld-linux|libc\.so)' | xargs cp -t lib
 
 # No registry is needed, since the images start from Java, its libraries and BusyBox.
-modules=$(echo java.se jdk.{crypto.ec,jfr,management,net,security.auth,security.jgss,unsupported,zipfs})
+modules=$(echo java.se jdk.{crypto.ec,incubator.vector,jfr,management,net,security.auth,security.jgss,unsupported,zipfs})
 jlink --add-modules "${modules// /,}" --no-header-files --no-man-pages --output base/opt/java
 libraries base/opt/java/bin/java base/opt/java/lib/{server/libjvm,libzip}.so | grep -v "$kit" | xargs cp -L --parents -t base
-cp -r --parents /usr/lib/locale/C.utf8 base
+# Native libraries in jars ask for these.
+cp -rL --parents /lib/*/lib{dl,rt,pthread}.so.? /usr/lib/locale/C.utf8 base
 cp "$(command -v busybox)" base/bin
 for name in $(busybox --list | grep -vx busybox); do ln -s busybox "base/bin/$name"; done
 mkdir -m 1777 base/tmp

@@ -22,9 +22,11 @@ if [ "$name" = "$first" ]; then
         -addext "subjectAltName=IP:$api" -addext basicConstraints=CA:false 2> /dev/null
     echo "$(cat token),admin,admin,system:masters" > tokens.csv
     start etcd --data-dir etcd
+    # Spark's watches would use WatchList, which needs a newer etcd.
     start kube-apiserver --etcd-servers http://127.0.0.1:2379 --advertise-address "$api" --service-cluster-ip-range 10.96.0.0/24 \
         --tls-cert-file api.crt --tls-private-key-file api.key --token-auth-file tokens.csv --authorization-mode RBAC \
         --kubelet-client-certificate api.crt --kubelet-client-key api.key --kubelet-preferred-address-types InternalIP \
+        --feature-gates WatchList=false \
         --service-account-issuer lab --service-account-key-file api.key --service-account-signing-key-file api.key
     timeout 60 sh -c 'until kubectl get --raw /readyz; do sleep 1; done' 2> /dev/null
     start kube-controller-manager --kubeconfig kubeconfig --root-ca-file ca.crt --leader-elect=false
@@ -77,6 +79,8 @@ resolvConf: ""
 failSwapOn: false
 # So that every executor's log is rotated during its job.
 containerLogMaxSize: 64Ki
+# The default for memory. The default for a disk is a share, and the disk may be large and mostly taken.
+evictionHard: {memory.available: 100Mi, nodefs.available: 2Gi}
 # Nothing could pull an image again.
 imageGCHighThresholdPercent: 100
 END
