@@ -41,7 +41,8 @@ controller:
   storage: 10Gi
   # Empty for the cluster's default.
   storageClass: ""
-  # Learn each job's name and times from its driver's pod. That takes the right to list pods in sparkNamespaces.
+  # Learn each job's name and times from its driver's pod. That takes the right to read pods in sparkNamespaces, whose
+  # descriptions hold the secret of spark.authenticate unless that comes from a file.
   listJobs: true
   settings: {}
   pod: {}

@@ -50,7 +50,7 @@ jobs:
   kubernetes: {url: {{ .Values.apiServer | quote }}}
   sources:
     {{- range .Values.sparkNamespaces }}
-    - {{ $.Values.apiServer }}/api/v1/namespaces/{{ . }}/pods?labelSelector=spark-role%3Ddriver&resourceVersion=0
+    - {{ $.Values.apiServer }}/api/v1/namespaces/{{ . }}/pods?labelSelector=spark-role%3Ddriver
     {{- end }}
 {{- end }}
 {{- end }}

@@ -44,7 +44,7 @@ metadata:
   name: {{ $name }}-jobs
   namespace: {{ . | quote }}
 rules:
-  - {apiGroups: [""], resources: [pods], verbs: [list]}
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding

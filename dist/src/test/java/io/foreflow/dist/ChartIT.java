@@ -135,6 +135,14 @@ class ChartIT {
         await().untilAsserted(() -> assertThat(cluster.run(foreflow + "hosts --config agent.yaml --certs certs"))
                 .contains("n1"));
         await().untilAsserted(() -> assertThat(cluster.run(foreflow + night)).contains("etl [sales/load]"));
+
+        cluster.run(
+                "kubectl patch pod driver --namespace jobs --subresource status --patch {\"status\":{\"phase\":\"Succeeded\"}}");
+        cluster.run("kubectl delete pod driver --namespace jobs --force");
+        String runs = "curl -fsk --cert certs/operator0.pem --key certs/operator0.key https://127.0.0.1:%d/api/runs.txt"
+                .formatted(ports.get("7602"));
+        await().untilAsserted(() -> assertThat(cluster.run(runs)).contains("end_millis"));
+        assertThat(cluster.run(runs)).doesNotContain("failed");
     }
 
     /** Writes the release's files as its pods would get them, but for paths under {@link #home} and free ports of loopback, which it returns. */

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** A real control plane on loopback. It has no node, so no pod runs. */
 final class Kubernetes implements AutoCloseable {
     static final List<String> PROGRAMS =
-            List.of("etcd", "kube-apiserver", "kube-controller-manager", "kubectl", "helm");
+            List.of("etcd", "kube-apiserver", "kube-controller-manager", "kubectl", "helm", "curl");
 
     final Ports ports = new Ports();
 

@@ -1,9 +1,14 @@
 package io.foreflow.controller.jobs;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foreflow.common.Json;
 import io.foreflow.wire.JobRun;
+import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,9 +19,51 @@ final class DriverPods {
     static final String LABELS = "labels";
 
     static final String USED_FIELDS =
-            " items metadata namespace creationTimestamp phase containerStatuses terminated finishedAt";
+            " items object metadata resourceVersion namespace creationTimestamp phase containerStatuses terminated finishedAt";
 
-    private DriverPods() {}
+    private final String url;
+    private final SourceReader reader;
+    private final List<String> tagKeys;
+    private Set<String> runningIds = Set.of();
+    private String version = "";
+
+    DriverPods(String url, SourceReader reader, List<String> tagKeys) {
+        this.url = url;
+        this.reader = reader;
+        this.tagKeys = tagKeys;
+    }
+
+    /** Blocks. A scheduler may delete a pod as soon as it ends, and only the changes since the last listing then tell how it did. */
+    List<JobRun> list() throws IOException {
+        // Version 0 is served from the API server's cache.
+        JsonNode listing = read("&resourceVersion=0").get(0);
+        List<JobRun> runs = new ArrayList<>();
+        listing.path("items").forEach(pod -> runs.add(runOf(pod, tagKeys)));
+        Set<String> missing = new HashSet<>(runningIds);
+        missing.removeAll(JobSource.idsOf(runs));
+        if (!missing.isEmpty()) {
+            read("&watch=true&timeoutSeconds=1&resourceVersion=" + version).stream()
+                    .map(change -> change.path("object"))
+                    .filter(pod -> pod.path("status").has("phase"))
+                    .map(pod -> runOf(pod, tagKeys))
+                    .filter(run -> run.getEndMillis() > 0 && missing.remove(run.getId()))
+                    .forEach(runs::add);
+        }
+        runningIds = JobSource.idsOf(
+                runs.stream().filter(run -> run.getEndMillis() == 0).toList());
+        version = listing.at("/metadata/resourceVersion").asText();
+        return runs;
+    }
+
+    private List<JsonNode> read(String query) throws IOException {
+        List<JsonNode> values = new ArrayList<>();
+        try (JsonParser parser = Json.MAPPER.createParser(reader.read(url + query))) {
+            while (parser.nextToken() != null) {
+                values.add(JobSource.readUsedFields(parser));
+            }
+        }
+        return values;
+    }
 
     static JobRun runOf(JsonNode pod, List<String> tagKeys) {
         Map<String, String> labels = new HashMap<>();

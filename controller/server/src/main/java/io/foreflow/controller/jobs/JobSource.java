@@ -57,6 +57,7 @@ final class JobSource {
     final String url;
     private final SourceReader reader;
     private final List<String> tagKeys;
+    private final DriverPods pods;
     private Set<String> runningIds = Set.of();
     private long listingCount;
     private boolean isStandby;
@@ -67,6 +68,7 @@ final class JobSource {
         this.url = url;
         this.reader = reader;
         this.tagKeys = tagKeys;
+        this.pods = new DriverPods(url, reader, tagKeys);
     }
 
     boolean isSaved() {
@@ -104,7 +106,9 @@ final class JobSource {
      * @param soFar takes what has been read before each further request, since all of them together may take longer than a job may go unlisted
      */
     List<JobRun> list(long endedSinceMillis, Consumer<List<JobRun>> soFar) throws IOException {
-        if (!url.endsWith("/ws/v1/cluster/apps")) {
+        if (url.contains("/pods?")) {
+            return pods.list();
+        } else if (!url.endsWith("/ws/v1/cluster/apps")) {
             return read(url);
         }
         List<JobRun> runs = new ArrayList<>(read(url + "?states=NEW,NEW_SAVING,SUBMITTED,ACCEPTED,RUNNING"));
@@ -149,7 +153,7 @@ final class JobSource {
         return read(url + "?finishedTimeBegin=" + Math.max(1, millis));
     }
 
-    private static Set<String> idsOf(List<JobRun> runs) {
+    static Set<String> idsOf(List<JobRun> runs) {
         return runs.stream().map(JobRun::getId).collect(Collectors.toSet());
     }
 
@@ -167,7 +171,7 @@ final class JobSource {
         }
     }
 
-    private static JsonNode readUsedFields(JsonParser parser) throws IOException {
+    static JsonNode readUsedFields(JsonParser parser) throws IOException {
         if (parser.isExpectedStartArrayToken()) {
             ArrayNode array = Json.MAPPER.createArrayNode();
             while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -192,12 +196,7 @@ final class JobSource {
     }
 
     List<JobRun> parse(JsonNode listing) throws IOException {
-        if (listing.has("items")) {
-            return listing.get("items")
-                    .valueStream()
-                    .map(pod -> DriverPods.runOf(pod, tagKeys))
-                    .toList();
-        } else if (!listing.has("apps") && !listing.has("activeapps")) {
+        if (!listing.has("apps") && !listing.has("activeapps")) {
             throw new SourceException(Cause.FORMAT, "it is neither YARN's list of applications nor a Spark master's");
         }
         List<JobRun> runs = new ArrayList<>();

@@ -45,7 +45,7 @@ class JobSourceTest {
     }
 
     @Test
-    void driverPodsAreRunsThatAreNamedByTheirLabels(@TempDir Path directory) throws IOException {
+    void driverPodsAreRunsThatAreNamedByTheirLabels() throws IOException {
         String pod = """
                 {"metadata": {"name": "etl-%s-driver", "namespace": "jobs", "creationTimestamp": "1970-01-01T00:00:10Z",
                               "labels": {"spark-app-selector": "spark-%1$s", "spark-app-name": "etl", "task_id": "%1$s"}},
@@ -57,9 +57,11 @@ class JobSourceTest {
                 pod.formatted("done", "Succeeded", time),
                 pod.formatted("sidecar-ended", "Running", time),
                 pod.formatted("evicted", "Failed", "null"));
-        Path file = Files.writeString(directory.resolve("pods"), "{\"items\": " + pods + "}");
 
-        assertThat(Sources.at(file.toUri().toString()).list(0, soFar -> {}))
+        assertThat(Json.MAPPER
+                        .readTree(pods.toString())
+                        .valueStream()
+                        .map(each -> DriverPods.runOf(each, List.of("task_id"))))
                 .allMatch(run -> run.getUser().equals("jobs") && run.getStartMillis() == 10_000)
                 .extracting(JobRun::getId, JobRun::getName, JobRun::getEndMillis, JobRun::getFailed)
                 .containsExactly(

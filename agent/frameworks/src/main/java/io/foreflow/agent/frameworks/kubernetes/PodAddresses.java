@@ -84,6 +84,9 @@ public final class PodAddresses implements AutoCloseable {
     }
 
     private void apply(JsonNode event) {
+        if (event.path("type").asText().equals("ERROR")) {
+            throw new IllegalStateException(event.at("/object/message").asText());
+        }
         Map<String, String> nodes = new HashMap<>();
         event.at("/object/endpoints")
                 .forEach(pod -> nodes.put(
