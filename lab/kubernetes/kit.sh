@@ -12,9 +12,11 @@ rm -f "$root"/dist/target/foreflow-*.tar.gz
 maven --threads 4 -Dmaven.test.skip package
 mkdir "$kit"
 cd "$kit"
-mkdir -p bin lib archive base/bin base/etc
+mkdir -p bin lib archive spindle base/bin base/etc
 cp -r "$here"/{node.sh,race.py,spark} "$root/deploy" .
 cp "$root"/dist/target/foreflow-*.tar.gz archive
+cp "$root"/lab/spindle/{device.sh,spindle.c,Makefile} spindle
+make --silent -C spindle
 
 for program in etcd kube-{apiserver,controller-manager,scheduler} kubelet kubectl helm coredns \
     containerd containerd-shim-runc-v2 ctr runc buildah bridge host-local loopback; do

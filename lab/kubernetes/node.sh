@@ -87,3 +87,12 @@ END
 start kubelet --config kubelet.yaml --kubeconfig kubeconfig --hostname-override "$name" --node-ip "$own"
 kubectl wait --for=create "node/$name" --timeout=60s
 kubectl wait --for=condition=Ready "node/$name" --timeout=60s
+
+# Both places for shuffles get the timing of a spinning disk.
+for directory in /var/lib/kubelet/pods /var/lib/shuffles; do
+    disk=/var/lib/spindles/${directory##*/}
+    spindle/device.sh up "$disk" 8G
+    chmod --reference "$directory" "$disk/mnt"
+    rmdir "$disk/mnt/lost+found"
+    mount --bind "$disk/mnt" "$directory"
+done

@@ -23,8 +23,8 @@ HOOKED = {
 }
 WORDS = {
     "direct": {},
-    # As much memory as an executor and its agent have together.
-    "roomy": {"spark.executor.memoryOverhead": f"{OVERHEAD_MB + AGENT_MB}m"},
+    # The two executors share out the memory of their node's agent.
+    "roomy": {"spark.executor.memoryOverhead": f"{OVERHEAD_MB + AGENT_MB // 2}m"},
     "image": HOOKED,
     "killed": {},
     "template": {"spark.kubernetes.executor.podTemplateFile": KIT / "executor-pod.yaml"},
