@@ -12,9 +12,10 @@ NIGHTS_KNOWN = 2
 READ_WITHIN_S = 3
 
 
-def earlier_nights(results, kind):
-    """The records of the last nights that a controller saw to their end, newest first, whatever their seeds."""
+def earlier_nights(results, kind, is_deep=False):
+    """The records of the last nights of that shape that a controller saw to their end, newest first, of any seed."""
     records = map(json.loads, results.read_text().splitlines()) if results.exists() else []
+    records = [record for record in records if record["work"].startswith("deep-") == is_deep]
     whole = [r for r in records if r.get("learnt") and all(job["answer"] == "right" for job in r["jobs"])]
     return whole[::-1][:NIGHTS_KNOWN if kind == "learned" else 0]
 
@@ -54,7 +55,7 @@ class Listing:
     def __init__(self, home, run, results):
         self.tonight = home / "applications.json"
         self.earlier = home / "runs.txt"
-        self.nights = earlier_nights(results, run.contender.kind)
+        self.nights = earlier_nights(results, run.contender.kind, run.work.is_deep)
         self.nights_known = len(self.nights)
         self.show({}, [], {})
         replace(self.earlier, "")

@@ -78,7 +78,7 @@ def play(jobs, start, limit_s, on_change):
 class Night:
     def __init__(self, work, data, hdfs, listing, limit_s):
         self.work = work
-        self.jobs = plan(work.seed)
+        self.jobs = plan(work.seed, is_deep=work.is_deep)
         self.data = data
         self.hdfs = hdfs
         self.listing = listing

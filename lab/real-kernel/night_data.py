@@ -33,7 +33,9 @@ class NightData:
         self.is_uploaded = False
 
     def find_answers(self, seed):
-        jobs = json.dumps([job.for_driver() for job in plan(seed)])
+        # A deep night has all of the other's jobs.
+        is_deep = any(run.work.is_deep and run.work.seed == seed for run in self.programs.options.runs)
+        jobs = json.dumps([job.for_driver() for job in plan(seed, is_deep=is_deep)])
         file = self.directory / f"answers-{hashlib.sha256(jobs.encode()).hexdigest()[:16]}.json"
         if not file.exists():
             print(f"Working out the answers of night {seed}", flush=True)

@@ -51,8 +51,11 @@ def without_limit(sql):
     return re.sub(r"(?is)\border by\b(?:(?!\border by\b).)*\blimit 100\s*$", "", sql)
 
 
-def plan(seed, read=read_sql):
-    """The night's jobs, each after those that it waits for."""
+def plan(seed, read=read_sql, is_deep=False):
+    """
+    The night's jobs, each after those that it waits for. A deep night has the same jobs in a chain of three
+    applications, and a backfill beside them.
+    """
     draw = random.Random(seed)
     jobs = []
 
@@ -76,8 +79,9 @@ def plan(seed, read=read_sql):
     add("item_interest", "clicks", ("clicks_clean",))
 
     sales_s = draw.uniform(0, 5)
+    before_sales = tuple(job.name for job in jobs if is_deep)
     for channel, columns in CHANNELS.items():
-        after = ("catalog_net",) if channel == "web" else ()
+        after = ("catalog_net",) if channel == "web" else before_sales
         values = columns | {"channel": channel, "from_day": FIRST_SALES_DAY + draw.randint(500, 800)}
         add(f"{channel}_net", "sales", (), after, sales_s, "net_sales", **values)
     add_reports("sales", reports[:1], ("web_net",), 0)
@@ -99,4 +103,9 @@ def plan(seed, read=read_sql):
         kind = ("tiny_addresses", "tiny_reasons", "tiny_brands")[number % 3]
         at_s = (number + draw.uniform(0.5, 1.5)) * TINY_GAP_S
         add(f"{kind}_{number}", TINY_APPLICATION, at_s=at_s, template=kind, month=draw.randint(1, 12))
+
+    if is_deep:
+        missed = hours()
+        for query in ("scores", "attribution"):
+            add(f"missed_{query}", "backfill", at_s=draw.uniform(0, 10), template=query, **missed)
     return jobs

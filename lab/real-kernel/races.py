@@ -50,10 +50,10 @@ def parse_contender(name):
 
 
 def parse_work(name):
-    if night := re.fullmatch(r"night-(\d+)", name):
-        return replace(NIGHT, seed=int(night[1]))
+    if night := re.fullmatch(r"(deep-)?night-(\d+)", name):
+        return replace(NIGHT, seed=int(night[2]), is_deep=bool(night[1]))
     if name not in WORKS:
-        raise ValueError(f"{name}: the works are night-SEED, {', '.join(WORKS)}")
+        raise ValueError(f"{name}: the works are night-SEED, deep-night-SEED, {', '.join(WORKS)}")
     return WORKS[name]
 
 

@@ -22,6 +22,7 @@ class Work:
     executor: Executor = Executor(4, 2800)
     kill_after_s: float | None = None  # When every agent is killed, from the start of the timed part.
     seed: int | None = None  # Of a warehouse night, whose jobs night_plan.py draws.
+    is_deep: bool = False  # That night's other shape.
 
     @property
     def is_night(self):

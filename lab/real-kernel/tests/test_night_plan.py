@@ -34,6 +34,13 @@ class NightPlanTest(unittest.TestCase):
                 self.assertEqual({word.strip("()") for word in words} & earlier, set(job.reads), job.name)
                 earlier.add(job.name)
 
+    def test_a_deep_night_asks_the_same_and_more_in_a_longer_chain(self):
+        usual, deep = ({job.name: job for job in plan(7, read, is_deep)} for is_deep in (False, True))
+        for name, job in usual.items():
+            self.assertEqual(deep[name].for_driver(), job.for_driver())
+        self.assertEqual({deep[name].application for name in deep.keys() - usual.keys()}, {"backfill"})
+        self.assertIn("sessions", deep["store_net"].waits_for)
+
     def test_a_report_loses_only_its_last_order_and_limit(self):
         query = "SELECT rank() OVER (ORDER BY a) FROM (SELECT a FROM t ORDER BY a LIMIT 100) x\n"
         self.assertEqual(without_limit(query + "ORDER BY 1,\n  2\nLIMIT 100\n"), query)
