@@ -44,6 +44,7 @@ final class DiskTurns implements DiskGate.Valve {
                 cache,
                 readAhead.evictions,
                 gates,
+                guide,
                 settings.largeFetch().bytes(),
                 this::reroute);
         LongReads longReads = new LongReads(

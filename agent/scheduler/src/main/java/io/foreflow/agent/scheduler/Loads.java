@@ -12,6 +12,7 @@ final class Loads {
     private final BlockCache cache;
     private final Evictions evictions;
     private final Gates gates;
+    private final Guide guide;
     private final long seekBytes;
     private final Consumer<Read> wake;
 
@@ -26,12 +27,14 @@ final class Loads {
             BlockCache cache,
             Evictions evictions,
             Gates gates,
+            Guide guide,
             long seekBytes,
             Consumer<Read> wake) {
         this.actions = actions;
         this.cache = cache;
         this.evictions = evictions;
         this.gates = gates;
+        this.guide = guide;
         this.seekBytes = seekBytes;
         this.wake = wake;
     }
@@ -100,7 +103,8 @@ final class Loads {
 
     /** A fetch that is overdue has lent its load a negative rank. */
     private long delayNanos(DiskStream read) {
-        return read.rank < 0 ? 0 : DiskOrder.delayNanos(read.output.shuffle.diskBytes);
+        LocalShuffle shuffle = read.output.shuffle;
+        return read.rank < 0 ? 0 : DiskOrder.delayNanos(shuffle.diskBytes) + guide.delayNanos(shuffle.applicationKey);
     }
 
     private void book(CacheRead load, Load.Outcome outcome, long nowNanos) {

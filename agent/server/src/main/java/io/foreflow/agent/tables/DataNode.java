@@ -47,6 +47,7 @@ public final class DataNode {
         long heapBytes = READ_BYTES + 2L * bytes.length;
         decode(bytes).ifPresent(call -> tables.diskOf(call).ifPresent(disk -> {
             if (heap.take(heapBytes)) {
+                tables.clients.opened(call);
                 reads.put(stream, new Read(stream, call, disk, heapBytes));
             }
         }));
@@ -128,6 +129,11 @@ public final class DataNode {
         protected void drop(Run run) {
             tables.droppedBytes.increment((double) run.sizeBytes());
             disk.pages().drop(filesOf(call), run.start, run.end);
+        }
+
+        @Override
+        protected long extraDelayNanos() {
+            return tables.clients.delayNanos(call);
         }
 
         void loaded(Run run, Load.Outcome outcome) {

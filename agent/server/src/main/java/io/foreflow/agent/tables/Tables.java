@@ -37,6 +37,7 @@ public final class Tables {
 
     final Timers timers;
     final ScanMemory memory;
+    final Clients clients;
     final Counter droppedBytes;
 
     private final BooleanSupplier isActive;
@@ -51,6 +52,7 @@ public final class Tables {
     Tables(
             Timers timers,
             ScanMemory memory,
+            Clients clients,
             BooleanSupplier isActive,
             LongFunction<Optional<BlockDisk>> findDisk,
             SavedTime saved,
@@ -58,6 +60,7 @@ public final class Tables {
         this.saved = saved;
         this.timers = timers;
         this.memory = memory;
+        this.clients = clients;
         this.isActive = isActive;
         this.findDisk = findDisk;
         readBytes = Counter.builder("foreflow_agent_table_read_bytes")
@@ -79,6 +82,8 @@ public final class Tables {
         return new Tables(
                 timers,
                 memory,
+                new Clients(
+                        bytes -> session.adapter().readerOf(bytes, timers.nanoTime()), session.scheduler()::delayNanos),
                 () -> readsAhead && session.isActive() && session.trial().isAll(),
                 cache::tablesOn,
                 session.meter().saved(),

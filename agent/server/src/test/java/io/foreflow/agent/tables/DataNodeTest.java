@@ -12,6 +12,7 @@ import io.foreflow.agent.session.FakeTimers;
 import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.foreflow.common.model.Shuffle;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
@@ -30,12 +31,14 @@ class DataNodeTest implements BlockDisk {
 
     private final Queue<Loading> loads = new ArrayDeque<>();
     private final List<BlockFiles> flushed = new ArrayList<>();
+    private final List<String> loadedFiles = new ArrayList<>();
     private final List<Object> released = new ArrayList<>();
     private final FakeTimers timers = new FakeTimers();
     private final Allowance heap = new Allowance(2000);
     private boolean isActive = true;
     private long shuffleBytes;
     private int lookUps;
+    private Optional<String> reader = Optional.empty();
 
     private final Orders orders = (Orders) Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -44,6 +47,7 @@ class DataNodeTest implements BlockDisk {
     private final DataNode node = new Tables(
                     timers,
                     new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
+                    new Clients(bytes -> reader, application -> application == Shuffle.keyOfApplication("ads") ? 2_000_000_000L : 0),
                     () -> isActive,
                     this::find,
                     new SavedTime(),
@@ -59,6 +63,21 @@ class DataNodeTest implements BlockDisk {
         loads.element().begun.run();
 
         assertThat(released).containsExactly(1);
+    }
+
+    @Test
+    void aClientWhoseApplicationCanWaitIsOvertakenFromThenOn() throws IOException {
+        for (int stream = 1; stream <= 3; stream++) {
+            reader = Optional.of("ads").filter(any -> loads.isEmpty());
+            String client = stream == 3 ? "another" : "client";
+            node.opened(stream, new BlockCall("/blk_" + stream, "", DEVICE, 64 * MB, 0, 30 * MB, client).encode());
+            node.asked(stream, 0);
+        }
+        while (!loads.isEmpty()) {
+            endLoad(Outcome.FROM_DISK);
+        }
+
+        assertThat(loadedFiles.stream().distinct()).containsExactly("/blk_1", "/blk_3", "/blk_2");
     }
 
     @Test
@@ -153,6 +172,7 @@ class DataNodeTest implements BlockDisk {
     public CompletableFuture<Outcome> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
         Loading load = new Loading(begun, new CompletableFuture<>());
         loads.add(load);
+        loadedFiles.add(files.data());
         return load.ended;
     }
 

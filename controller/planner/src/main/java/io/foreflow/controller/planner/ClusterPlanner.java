@@ -27,6 +27,7 @@ import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import java.util.BitSet;
 import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -247,12 +248,12 @@ public final class ClusterPlanner implements Planner {
         if (settings.order()) {
             List<ShuffleState> active = pulsed(shuffles.active(nowNanos));
             Backlog backlog = new Backlog(layout, routing.links(), disks);
-            urgency.weigh(active, backlog);
+            Long2IntMap delays = urgency.weigh(active, backlog);
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);
             Shuffles.stage(active, output::publish);
             RunOrder.update(active, disks);
             backlogSeconds = backlog.longestSeconds();
-            PlanWriter.addOrder(plan, active);
+            PlanWriter.addOrder(plan, active, delays);
         }
         pulse.run();
         StandingPlan next = plan.build();

@@ -46,4 +46,9 @@ public final class YarnAdapter extends DeployedAdapter {
     public long unresolvedBlocks() {
         return spark.unresolvedBlocks() + hadoop.unresolvedBlocks();
     }
+
+    @Override
+    public Optional<String> readerOf(long blockBytes, long nowNanos) {
+        return spark.readerOf(blockBytes, nowNanos);
+    }
 }

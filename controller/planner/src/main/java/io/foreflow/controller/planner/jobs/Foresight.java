@@ -114,12 +114,14 @@ public final class Foresight {
         if (learning == Learning.AT_ONCE) {
             survey();
         }
-        Tonight tonight = survey.latest();
+        Survey.Result result = survey.latest();
+        Tonight tonight = result.tonight();
         matched.follow(rules.get(), active.size());
         return new Outlook(
                 active.stream()
                         .map(shuffle -> prospectOf(shuffle, tonight, nowMillis))
                         .toList(),
+                result.applications(),
                 tonight.resemblesRoutine(),
                 tonight.chainSeconds,
                 tonight.comingBytes);

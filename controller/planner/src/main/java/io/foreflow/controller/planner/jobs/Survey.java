@@ -18,7 +18,7 @@ final class Survey {
      * @param runs those that began tonight, in the order of their starts
      * @param identified the same, as {@link Routine#identify} has them
      */
-    record Result(Tonight tonight, List<JobRun> runs, Map<Identity, JobRun> identified) {}
+    record Result(Tonight tonight, List<JobRun> runs, Map<Identity, JobRun> identified, List<Outlook.Application> applications) {}
 
     private final RunLog log;
     private final Nights nights;
@@ -33,12 +33,12 @@ final class Survey {
         this.nights = nights;
         this.rules = rules;
         Routine none = routineOf(learntRuns, learntRules, 0);
-        latest = new Result(tonightOf(none, Map.of(), new ShuffleTimes(nowMillis), nowMillis), List.of(), Map.of());
+        latest = new Result(tonightOf(none, Map.of(), new ShuffleTimes(nowMillis), nowMillis), List.of(), Map.of(), List.of());
     }
 
     /** It never waits. */
-    Tonight latest() {
-        return latest.tonight;
+    Result latest() {
+        return latest;
     }
 
     synchronized Result renew(ShuffleTimes times, LongSupplier wallMillis) {
@@ -55,7 +55,8 @@ final class Survey {
             identified = routine.jobs.isEmpty() ? Map.of() : routine.identify(runs);
         }
         matched.follow(nowRules, routine.jobs.size());
-        latest = new Result(tonightOf(routine, identified, times, wallMillis.getAsLong()), runs, identified);
+        Tonight tonight = tonightOf(routine, identified, times, wallMillis.getAsLong());
+        latest = new Result(tonight, runs, identified, Chains.of(tonight, times));
         learntRuns = earlier;
         learntRules = nowRules;
         return latest;

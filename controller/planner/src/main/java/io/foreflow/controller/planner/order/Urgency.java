@@ -8,6 +8,8 @@ import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.controller.planner.jobs.Pressure;
 import io.foreflow.controller.planner.jobs.ShuffleProgress;
 import io.foreflow.controller.planner.jobs.Work;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.Comparator;
 import java.util.List;
 
@@ -34,8 +36,8 @@ public final class Urgency {
         foresight.watchAfresh();
     }
 
-    /** Also gives each shuffle its rule and its due time. The backlog is empty, and stays so. */
-    public void weigh(List<ShuffleState> shuffles, Backlog backlog) {
+    /** Also gives each shuffle its rule and its due time, and returns the {@link Delays}. The backlog is empty, and stays so. */
+    public Long2IntMap weigh(List<ShuffleState> shuffles, Backlog backlog) {
         boolean timed = foresight.knowsJobs();
         Backlog atBest = timed ? backlog.atBestRates() : backlog;
         List<ShuffleProgress> progress = shuffles.stream()
@@ -55,7 +57,7 @@ public final class Urgency {
             shuffle.isUrgent = shuffle.isCritical = false;
         }
         if (!timed) {
-            return;
+            return Long2IntMaps.EMPTY_MAP;
         }
         double nightSeconds = nightSeconds(shuffles, outlook, atBest);
         if (outlook.isInformed() && nightSeconds > 0) {
@@ -66,6 +68,7 @@ public final class Urgency {
                 shuffle.isCritical = shuffle.isUrgent && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
             }
         }
+        return Delays.byChains(outlook.isInformed() ? outlook.applications() : List.of(), atBest);
     }
 
     private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, Backlog atBest, boolean timed) {
