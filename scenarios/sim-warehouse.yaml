@@ -6,9 +6,9 @@ cluster:
   hosts_per_rack: 6
   disks_per_host: 1
   agent_memory: 323MB
-  nic: 1Gbit/s
+  nic: 10Gbit/s
   disk: {seek: 8.2ms}
-  linux: {memory: 602MB, agent_size: 121MB, read_ahead: 1MiB, replicas: 2, cores: 3.7}
+  linux: {memory: 608MB, agent_size: 134MB, read_ahead: 2MiB, drop_behind: true, replicas: 2, cores: 4}
 framework: {fetcher: spark-sql, parallel_fetches: 6}
 jobs:
   - {name: clicks_clean, maps: 144, reducers: 200, map_time: 431ms, reduce_time: 523ms, driver_time: 1469ms, shuffle: 2964266kB, scan: 2934234kB, output: 2863057kB, submit: 2448ms, executors: {application: clicks, slots: 3}}

@@ -79,7 +79,9 @@ final class Guide {
     long delayNanos(long application) {
         StandingPlan plan = planInForce();
         long row = plan == null ? StandingPlans.ABSENT : StandingPlans.rowOf(plan, application, -1);
-        return row == StandingPlans.ABSENT ? 0 : 1_000_000 * Math.min(StandingPlans.DELAY_MILLIS_MAX, StandingPlans.rankOf(row));
+        return row == StandingPlans.ABSENT
+                ? 0
+                : 1_000_000 * Math.min(StandingPlans.DELAY_MILLIS_MAX, StandingPlans.rankOf(row));
     }
 
     /** With no plan, lets each shuffle's rank catch up with what is left of it. */

@@ -9,10 +9,10 @@ import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.scheduler.scans.ScanMemory;
 import io.foreflow.agent.server.pagecache.BlockDisk;
 import io.foreflow.agent.session.FakeTimers;
+import io.foreflow.common.model.Shuffle;
 import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.foreflow.common.model.Shuffle;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
@@ -44,15 +44,17 @@ class DataNodeTest implements BlockDisk {
             getClass().getClassLoader(),
             new Class<?>[] {Orders.class},
             (self, method, fields) -> released.add(fields[1]));
-    private final DataNode node = new Tables(
-                    timers,
-                    new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
-                    new Clients(bytes -> reader, application -> application == Shuffle.keyOfApplication("ads") ? 2_000_000_000L : 0),
-                    () -> isActive,
-                    this::find,
-                    new SavedTime(),
-                    new SimpleMeterRegistry())
-            .dataNode(orders, 5, heap);
+    private final Tables tables = new Tables(
+            timers,
+            new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
+            new Clients(
+                    bytes -> reader,
+                    application -> application == Shuffle.keyOfApplication("ads") ? 2_000_000_000L : 0),
+            () -> isActive,
+            this::find,
+            new SavedTime(),
+            new SimpleMeterRegistry());
+    private final DataNode node = tables.dataNode(orders, 5, heap);
 
     @Test
     void aReadGoesOnceItsLoadHasBegun() throws IOException {
@@ -67,11 +69,12 @@ class DataNodeTest implements BlockDisk {
 
     @Test
     void aClientWhoseApplicationCanWaitIsOvertakenFromThenOn() throws IOException {
+        DataNode roomy = tables.dataNode(orders, 5, new Allowance(10_000));
         for (int stream = 1; stream <= 3; stream++) {
             reader = Optional.of("ads").filter(any -> loads.isEmpty());
             String client = stream == 3 ? "another" : "client";
-            node.opened(stream, new BlockCall("/blk_" + stream, "", DEVICE, 64 * MB, 0, 30 * MB, client).encode());
-            node.asked(stream, 0);
+            roomy.opened(stream, new BlockCall("/blk_" + stream, "", DEVICE, 64 * MB, 0, 30 * MB, client).encode());
+            roomy.asked(stream, 0);
         }
         while (!loads.isEmpty()) {
             endLoad(Outcome.FROM_DISK);

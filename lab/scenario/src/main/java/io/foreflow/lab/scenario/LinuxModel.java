@@ -25,6 +25,9 @@ public record LinuxModel(
                 max = 1_000_000_000)
         Size scanAhead,
 
+        @Setting(value = "Whether a DataNode with no agent drops what it has read or written.", byDefault = "false")
+        boolean dropBehind,
+
         @Setting(
                 value = "The share of the cache that may be dirty. Writing back begins at half of it.",
                 byDefault = "0.2",

@@ -146,6 +146,7 @@ public final class Simulation {
         if (network.cluster().linux().isPresent()) {
             counts.put("disk_read_bytes", racks.sumOverCaches(PageCache::readBytes));
             counts.put("disk_written_bytes", racks.sumOverCaches(PageCache::writtenBytes));
+            counts.put("disk_seeking_s", (double) racks.sumOverCaches(PageCache::seekingMillis) / 1e3);
         }
         counts.put("disk_seeks", network.seeks());
         counts.put("read_ahead_evicted_bytes", racks.sumOverCaches(PageCache::evictedBytes));

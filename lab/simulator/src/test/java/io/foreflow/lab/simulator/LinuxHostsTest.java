@@ -9,6 +9,7 @@ import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.policy.Tuning;
+import io.foreflow.wire.RunLogChange;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +27,8 @@ class LinuxHostsTest {
     void aLoneScanGetsTheDisksRate() {
         RunReport report = alone(1, "memory: 500MB", "maps: 1, shuffle: 1kB, map_time: 0s, scan: 1500MB");
 
-        assertThat(report.makespanS()).isCloseTo(10, withinPercentage(1));
+        // Opening the split takes nine seeks.
+        assertThat(report.makespanS()).isCloseTo(10.1, withinPercentage(1));
     }
 
     @Test
@@ -76,13 +78,35 @@ class LinuxHostsTest {
         assertThat(report.makespanS()).isGreaterThan(Math.max(20, report.boundS()));
     }
 
-    /** The real night took 177, 192 and 199 s. */
-    @Test
-    void theWarehouseNightTakesSparkAloneAboutAsLongAsItReallyDid() {
+    /** The real times are those of docs/performance/simulator.md. */
+    @ParameterizedTest
+    @CsvSource({"STOCK, 156", "FOREFLOW, 134"})
+    void theWarehouseNightTakesAboutAsLongAsItReallyDid(Policy policy, double realSeconds) {
         Scenario night = Scenario.read(Path.of("../../scenarios/sim-warehouse.yaml"));
 
-        assertThat(new Simulation(night, Policy.STOCK, Tuning.DEFAULT).run(1).makespanS())
-                .isCloseTo(192, withinPercentage(15));
+        assertThat(new Simulation(night, policy, Tuning.DEFAULT).run(1).makespanS())
+                .isCloseTo(realSeconds, withinPercentage(15));
+    }
+
+    /** The shuffles stay cached, so only the order of the scans can gain anything. */
+    @Test
+    void onASecondNightTheScansOfAChainsHeadGoFirst() {
+        Scenario night = scenario("""
+                cluster: {racks: 1, hosts_per_rack: 2, disks_per_host: 1, linux: {memory: 40GB}}
+                jobs:
+                  - {name: head, maps: 150, reducers: 8, scan: 3GB, shuffle: 3GB, map_time: 50ms, reduce_time: 0s,
+                     executors: {application: head, slots: 3}}
+                  - {name: tail, maps: 1, reducers: 1, shuffle: 1MB, map_time: 30s, reduce_time: 0s, after: [head]}
+                  - {name: side, maps: 400, reducers: 8, scan: 8GB, shuffle: 3GB, map_time: 50ms, reduce_time: 0s,
+                     executors: {application: side, slots: 6}}
+                """);
+        Simulation first = new Simulation(night, Policy.FOREFLOW, Tuning.DEFAULT);
+        first.learnFrom(RunLogChange.getDefaultInstance());
+        double firstSeconds = first.run(1).makespanS();
+        Simulation second = new Simulation(night, Policy.FOREFLOW, Tuning.DEFAULT);
+        second.learnFrom(first.learned());
+
+        assertThat(second.run(1).makespanS()).isLessThan(0.85 * firstSeconds);
     }
 
     @Test

@@ -22,8 +22,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
@@ -131,11 +131,14 @@ class SparkAdapterTest implements Observer {
         loop.submit(adapter::watch).get();
         await().until(() -> outputs.size() == 1);
         long nowNanos = System.nanoTime();
-        String line = "INFO FileScanRDD: Reading File path: hdfs://m:8020/t/a.parquet, range: %s, partition values: [empty row]";
+        String line =
+                "INFO FileScanRDD: Reading File path: hdfs://m:8020/t/a.parquet, range: %s, partition values: [empty row]";
 
         await().until(() -> {
             log(line.formatted("0-134217728"), line.formatted("134217728-157935749"));
-            return loop.submit(() -> adapter.readerOf(23_718_021, nowNanos)).get().equals(Optional.of("app-1"));
+            return loop.submit(() -> adapter.readerOf(23_718_021, nowNanos))
+                    .get()
+                    .equals(Optional.of("app-1"));
         });
 
         assertThat(loop.submit(() -> List.of(

@@ -26,8 +26,10 @@ final class Chains {
                 Map.Entry<Double, Double> next = later.ceilingEntry(part.job.freesSeconds - tonight.routine.lagSeconds);
                 double afterSeconds = Math.max(part.chainSeconds, next == null ? 0 : next.getValue());
                 double leftShare = Math.max(0, 1 - (double) times.movedBytes(id) / (2.0 * (double) usualBytes));
-                double ownSeconds = GOING_FIRST * leftShare * part.job.workAfter(0).seconds();
-                running.add(new Outlook.Application(Shuffle.keyOfApplication(id), usualBytes, ownSeconds, afterSeconds));
+                double ownSeconds =
+                        GOING_FIRST * leftShare * part.job.workAfter(0).seconds();
+                running.add(
+                        new Outlook.Application(Shuffle.keyOfApplication(id), usualBytes, ownSeconds, afterSeconds));
             }
         }
         return running;

@@ -10,7 +10,12 @@ import java.util.List;
  * @param chainSeconds the least time in which the known jobs can all end
  * @param comingBytes of the shuffles that have not begun
  */
-public record Outlook(List<Prospect> byShuffle, List<Application> applications, boolean isInformed, double chainSeconds, long comingBytes) {
+public record Outlook(
+        List<Prospect> byShuffle,
+        List<Application> applications,
+        boolean isInformed,
+        double chainSeconds,
+        long comingBytes) {
     /**
      * What follows from one shuffle.
      *

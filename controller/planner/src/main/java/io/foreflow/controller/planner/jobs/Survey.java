@@ -18,7 +18,11 @@ final class Survey {
      * @param runs those that began tonight, in the order of their starts
      * @param identified the same, as {@link Routine#identify} has them
      */
-    record Result(Tonight tonight, List<JobRun> runs, Map<Identity, JobRun> identified, List<Outlook.Application> applications) {}
+    record Result(
+            Tonight tonight,
+            List<JobRun> runs,
+            Map<Identity, JobRun> identified,
+            List<Outlook.Application> applications) {}
 
     private final RunLog log;
     private final Nights nights;
@@ -33,7 +37,8 @@ final class Survey {
         this.nights = nights;
         this.rules = rules;
         Routine none = routineOf(learntRuns, learntRules, 0);
-        latest = new Result(tonightOf(none, Map.of(), new ShuffleTimes(nowMillis), nowMillis), List.of(), Map.of(), List.of());
+        latest = new Result(
+                tonightOf(none, Map.of(), new ShuffleTimes(nowMillis), nowMillis), List.of(), Map.of(), List.of());
     }
 
     /** It never waits. */

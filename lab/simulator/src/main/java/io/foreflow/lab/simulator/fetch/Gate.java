@@ -1,8 +1,10 @@
 package io.foreflow.lab.simulator.fetch;
 
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.simulator.kernel.OrderedDisks;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Whatever stands before one host's shuffle server. It starts each fetch, sooner or later, with its {@link Rack}. */
 public interface Gate {
@@ -32,6 +34,16 @@ public interface Gate {
 
     /** A new agent has started. It finds these files, and the hook tells it of these fetches, which are all released. */
     default void restarted(List<Output> outputs, List<BlockFetch> open) {}
+
+    /** Present while an agent of Foreflow's runs on a whole host. */
+    default @Nullable OrderedDisks orderedDisks() {
+        return null;
+    }
+
+    /** For how long the application's reads let others overtake them. */
+    default long delayNanos(String application) {
+        return 0;
+    }
 
     /** What it believes to be under way, by name. All are 0 once the night is over. */
     default Map<String, Long> held() {

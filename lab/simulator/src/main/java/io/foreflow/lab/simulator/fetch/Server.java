@@ -98,6 +98,11 @@ public final class Server {
         return new Machine(
                 rack.network().cluster().linux().orElseThrow(),
                 rack.cache(host),
-                rack.network().cores(host));
+                rack.network().cores(host),
+                gate.orderedDisks());
+    }
+
+    public long delayNanos(String application) {
+        return gate.delayNanos(application);
     }
 }

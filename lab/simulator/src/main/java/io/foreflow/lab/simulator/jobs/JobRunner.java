@@ -12,8 +12,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -94,12 +96,22 @@ public final class JobRunner {
         return mapsRerun;
     }
 
-    /** What a resource manager shows. A job that is running has an infinite end. */
+    /** What a resource manager shows: each application, from its first job's start. One that is running has an infinite end. */
     public List<JobSpan> started() {
-        return jobs.stream()
-                .filter(job -> Double.isFinite(startSeconds[job.index()]))
-                .map(job -> new JobSpan(
-                        job.name(), startSeconds[job.index()], endSeconds[job.index()], failed.get(job.index())))
+        Map<String, JobSpan> applications = new LinkedHashMap<>();
+        for (Job job : jobs) {
+            String name = RunningJob.applicationOf(job);
+            applications.merge(
+                    name,
+                    new JobSpan(name, startSeconds[job.index()], endSeconds[job.index()], failed.get(job.index())),
+                    (one, other) -> new JobSpan(
+                            name,
+                            Math.min(one.startS(), other.startS()),
+                            Math.max(one.endS(), other.endS()),
+                            one.failed() || other.failed()));
+        }
+        return applications.values().stream()
+                .filter(span -> Double.isFinite(span.startS()))
                 .toList();
     }
 

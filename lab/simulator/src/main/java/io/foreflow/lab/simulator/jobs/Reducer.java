@@ -148,7 +148,7 @@ final class Reducer extends Task {
         } else {
             night.server((host() + copy) % night.hosts())
                     .machine()
-                    .write(newFile(job.tableBytes(partition), copy), inThisAttempt(() -> writeTable(copy + 1)));
+                    .writeTable(newFile(job.tableBytes(partition), copy), inThisAttempt(() -> writeTable(copy + 1)));
         }
     }
 

@@ -1,9 +1,11 @@
 package io.foreflow.lab.simulator.jobs;
 
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.lab.scenario.Executors;
 import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.simulator.fetch.Output;
+import io.foreflow.lab.simulator.fetch.Server;
 import io.foreflow.lab.simulator.kernel.Machine;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -34,10 +36,15 @@ final class RunningJob {
     RunningJob(JobRunner night, Job job) {
         this.night = night;
         this.job = job;
-        this.shuffle = Shuffle.of(job.name(), 0);
+        this.shuffle = Shuffle.of(applicationOf(job), job.spec().executors().isPresent() ? job.index() : 0);
         this.outputs = Output.allOf(job, shuffle, night.framework.fetcher(), night.hosts());
         this.mapsLeft = job.maps();
         this.reducersLeft = job.reducers();
+    }
+
+    /** A job with no executors is an application of its own. */
+    static String applicationOf(Job job) {
+        return job.spec().executors().map(Executors::application).orElse(job.name());
     }
 
     void start() {
@@ -146,13 +153,19 @@ final class RunningJob {
                 return;
             }
             stop();
-            Machine machine = night.server(job.mapHost(map)).machine();
+            Server server = night.server(job.mapHost(map));
+            Machine machine = server.machine();
             Runnable write = inThisAttempt(() -> machine.write(outputs[map].file, inThisAttempt(this::finish)));
             Runnable compute = inThisAttempt(() -> machine.compute(job.mapNanos(map), write));
             if (job.scanBytes(map) == 0) {
                 compute.run();
             } else {
-                machine.scan(job.mapDisk(map), job.scanBytes(map), shuffle.key() - 1 - map, compute);
+                machine.scan(
+                        job.mapDisk(map),
+                        job.scanBytes(map),
+                        shuffle.key() - 1 - map,
+                        () -> server.delayNanos(applicationOf(job)),
+                        compute);
             }
         }
 

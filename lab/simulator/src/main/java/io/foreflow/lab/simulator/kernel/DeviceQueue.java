@@ -15,6 +15,7 @@ final class DeviceQueue implements Flow.Listener {
     private final Arm arm;
     private final List<DiskRequest> waiting = new ArrayList<>(0);
     private @Nullable DiskRequest served;
+    double seekingSeconds;
 
     DeviceQueue(Clock clock, SimulatedDisk disk, Arm arm) {
         this.clock = clock;
@@ -44,7 +45,9 @@ final class DeviceQueue implements Flow.Listener {
 
     private void serve(@Nullable DiskRequest next) {
         if (next != null) {
-            next.flow = disk.open(next.end - next.start, arm.moveTo(next, served, clock.nowSeconds()), this);
+            double seconds = arm.moveTo(next, served, clock.nowSeconds());
+            seekingSeconds += seconds;
+            next.flow = disk.open(next.end - next.start, seconds, this);
         }
         served = next;
     }

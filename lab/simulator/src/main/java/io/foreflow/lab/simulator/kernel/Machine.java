@@ -3,31 +3,57 @@ package io.foreflow.lab.simulator.kernel;
 import io.foreflow.lab.scenario.LinuxModel;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
 import io.foreflow.lab.simulator.flow.SimulatedDisk;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a task does on a host of a {@link LinuxModel}, besides fetching. Each action runs when its step is over. */
 public final class Machine {
-    /** Before its columns come a Parquet file's footer, and the DataNode's checksums: their header, the footer's and the columns'. */
-    private static final int READS_TO_OPEN = 4;
+    /** Footers, their indexes, narrow columns and the checksums of each. The counts are a real night's, for each map. */
+    private static final int READS_TO_OPEN = 9;
+
+    /** An agent reads a file's whole end at once, and its checksums with it. */
+    private static final int ORDERED_READS_TO_OPEN = 4;
 
     private static final long OPENING_READ_BYTES = 64 << 10;
     private static final long WRITE_BYTES = 2 << 20;
+
+    /** Beside each file go its checksums, and its index or the file system's own blocks. */
+    private static final int SIDE_FILES = 2;
+
+    private static final long SIDE_FILE_BYTES = 4096;
 
     private final LinuxModel linux;
     private final PageCache cache;
     private final SimulatedDisk cores;
 
-    public Machine(LinuxModel linux, PageCache cache, SimulatedDisk cores) {
+    /** Present while an agent sees to the host's tables. */
+    private final @Nullable OrderedDisks ordered;
+
+    public Machine(LinuxModel linux, PageCache cache, SimulatedDisk cores, @Nullable OrderedDisks ordered) {
         this.linux = linux;
         this.cache = cache;
         this.cores = cores;
+        this.ordered = ordered;
     }
 
-    /** Reads a split of a table's file, which goes on beyond it. */
-    public void scan(int disk, long bytes, long key, Runnable done) {
+    /**
+     * Reads a split of a table's file, which goes on beyond it.
+     *
+     * @param delayNanos for how long the task's application lets others overtake it
+     */
+    public void scan(int disk, long bytes, long key, LongSupplier delayNanos, Runnable done) {
         // A DataNode asks again when its reader is half way through.
         long windowBytes = linux.scanAhead().bytes() / 2;
         CachedFile file = new CachedFile(disk, bytes + windowBytes, key);
-        open(file, READS_TO_OPEN, () -> read(file, 0, bytes, windowBytes, done));
+        OrderedDisks disks = ordered;
+        if (disks != null) {
+            open(file, ORDERED_READS_TO_OPEN, () -> disks.scan(file, bytes, delayNanos, done));
+        } else {
+            open(
+                    file,
+                    READS_TO_OPEN,
+                    () -> read(file, 0, bytes, windowBytes, () -> leave(file, linux.dropBehind(), done)));
+        }
     }
 
     public void compute(long nanos, Runnable done) {
@@ -36,7 +62,16 @@ public final class Machine {
 
     /** It is over when the last page is dirty. */
     public void write(CachedFile file, Runnable done) {
-        write(file, 0, done);
+        write(file, 0, () -> {
+            for (int side = 1; side <= SIDE_FILES; side++) {
+                cache.write(
+                        beside(file, SIDE_FILE_BYTES, -side), 0, SIDE_FILE_BYTES, side == SIDE_FILES ? done : () -> {});
+            }
+        });
+    }
+
+    public void writeTable(CachedFile file, Runnable done) {
+        write(file, () -> leave(file, ordered != null ? ordered.dropsWrittenTable(file) : linux.dropBehind(), done));
     }
 
     /** Writes a file, reads it back and deletes it. */
@@ -47,6 +82,7 @@ public final class Machine {
         }
         write(
                 file,
+                0,
                 () -> read(
                         file,
                         0,
@@ -58,8 +94,19 @@ public final class Machine {
                         }));
     }
 
+    private void leave(CachedFile table, boolean isDropped, Runnable done) {
+        if (isDropped) {
+            cache.drop(table, 0, table.sizeBytes);
+        }
+        done.run();
+    }
+
+    private static CachedFile beside(CachedFile file, long sizeBytes, int number) {
+        return new CachedFile(file.disk, sizeBytes, Double.doubleToLongBits(file.position) + number);
+    }
+
     private void open(CachedFile file, int reads, Runnable done) {
-        CachedFile part = new CachedFile(file.disk, OPENING_READ_BYTES, Double.doubleToLongBits(file.position) + reads);
+        CachedFile part = beside(file, OPENING_READ_BYTES, reads);
         read(part, 0, part.sizeBytes, OPENING_READ_BYTES, reads == 1 ? done : () -> open(file, reads - 1, done));
     }
 

@@ -91,6 +91,26 @@ public final class PageCache {
         }
     }
 
+    /** Makes the whole extents of a range that has just been written active, as a load does. */
+    public void keep(CachedFile file, long start, long end) {
+        for (Extent extent : file.extents.subList(file.placeAfter(start), file.extents.size())) {
+            if (extent.start < end && !extent.loaded && extent.request == null) {
+                extent.loaded = true;
+                loadedBytes += extent.sizeBytes();
+                if (!extent.dirty) {
+                    extent.unlink();
+                    residentBytes -= extent.sizeBytes();
+                    settle(extent);
+                }
+            }
+        }
+    }
+
+    /** What the whole host has to spare. Dirty pages will soon be clean, so half of them count. */
+    public long hostSpareBytes() {
+        return capacityBytes - writeback.dirtyBytes() / 2;
+    }
+
     private double latelyLostBytes() {
         return lostBytes * Math.exp((lostSeconds - clock.nowSeconds()) / LOSS_MEMORY_SECONDS);
     }
@@ -98,13 +118,17 @@ public final class PageCache {
     /** Queues what is absent of a range, and answers later, when all of it is there. */
     public void load(CachedFile file, long start, long end, Consumer<Outcome> ended) {
         long bytes = startLoad(file, start, end);
-        Outcome outcome =
-                bytes < 0 ? Outcome.FAILED : 2 * bytes >= end - start ? Outcome.FROM_DISK : Outcome.WAS_CACHED;
+        Outcome outcome = outcomeOf(bytes, end - start);
         if (bytes <= 0) {
             clock.after(CALL_NANOS, () -> ended.accept(outcome));
         } else {
             awaitAll(file, start, end, () -> ended.accept(outcome));
         }
+    }
+
+    /** @param diskBytes negative if some of the load found no room */
+    static Outcome outcomeOf(long diskBytes, long sizeBytes) {
+        return diskBytes < 0 ? Outcome.FAILED : 2 * diskBytes >= sizeBytes ? Outcome.FROM_DISK : Outcome.WAS_CACHED;
     }
 
     /** Queues what is absent of a range for an agent. Returns how much that was, or -1 if some found no room. */
@@ -127,6 +151,12 @@ public final class PageCache {
             makeRoom(gap.sizeBytes());
             read(gap);
         }
+    }
+
+    /** The same, and runs the action later, when all of the range is there. */
+    void readAll(CachedFile file, long start, long end, Runnable arrived) {
+        startReading(file, start, end);
+        awaitAll(file, start, end, () -> clock.after(0, arrived));
     }
 
     /** The range is about to be sent, from its first byte on. */
@@ -236,6 +266,14 @@ public final class PageCache {
 
     public long writtenBytes() {
         return writtenBytes;
+    }
+
+    /** For which all of the host's disks together were positioning. */
+    public long seekingMillis() {
+        return Math.round(1e3
+                * Arrays.stream(queues)
+                        .mapToDouble(queue -> queue.seekingSeconds)
+                        .sum());
     }
 
     /** Of what agents have loaded. */

@@ -7,6 +7,7 @@ import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.scheduler.Load;
 import io.foreflow.agent.scheduler.ReadOn;
 import io.foreflow.agent.scheduler.SchedulerCounts;
+import io.foreflow.agent.scheduler.scans.ScanMemory;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
@@ -19,12 +20,14 @@ import io.foreflow.lab.simulator.fetch.Gate;
 import io.foreflow.lab.simulator.fetch.Output;
 import io.foreflow.lab.simulator.fetch.Rack;
 import io.foreflow.lab.simulator.flow.Flow;
+import io.foreflow.lab.simulator.kernel.OrderedDisks;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Assignments;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Plays one host's agent around the production {@link HostScheduler}, and tells it only what an agent would see. */
 final class AgentGate implements Gate {
@@ -44,6 +47,7 @@ final class AgentGate implements Gate {
     private final Timer wakeUp;
     private final Consumer<Flow> progressReport = this::reportProgress;
     private HostScheduler scheduler;
+    private @Nullable OrderedDisks disks;
     private SchedulerCounts earlierCounts = SchedulerCounts.ZERO;
     private long progressNanos;
 
@@ -74,6 +78,25 @@ final class AgentGate implements Gate {
                 HELD_BACK_NANOS,
                 fetches -> fetches.forEach(
                         fetch -> gates.get(fetch.output().host()).resolveDoubt(fetch)));
+    }
+
+    /** From now on it sees to tables too. Without them a disk's order passes every load on whole, and so need not be played. */
+    void orderDisks() {
+        Hands hands = new Hands();
+        ScanMemory memory = new ScanMemory(hands::memoryBytes, () -> scheduler.disks().stream()
+                .mapToLong(DiskStatus::remainingBytes)
+                .sum());
+        disks = new OrderedDisks(rack.cache(host), rack.network().cluster().disksPerHost(), hands::deviceBytes, memory);
+    }
+
+    @Override
+    public @Nullable OrderedDisks orderedDisks() {
+        return isAlive ? disks : null;
+    }
+
+    @Override
+    public long delayNanos(String application) {
+        return scheduler.delayNanos(Shuffle.keyOfApplication(application));
     }
 
     /** For passing one event on. The scheduler is advanced afterwards. */
@@ -264,13 +287,13 @@ final class AgentGate implements Gate {
         @Override
         public void load(Load load) {
             Block range = load.range();
-            load((Output) range.output(), range.offset(), range.sizeBytes(), outcome -> scheduler()
+            load((Output) range.output(), range.offset(), range.sizeBytes(), load.delayNanos(), outcome -> scheduler()
                     .loadEnded(load, outcome, clock.nowNanos()));
         }
 
         @Override
         public void readOn(ReadOn run) {
-            load((Output) run.output(), run.offset(), run.lengthBytes(), outcome -> scheduler()
+            load((Output) run.output(), run.offset(), run.lengthBytes(), run.delayNanos(), outcome -> scheduler()
                     .readOnEnded(run, outcome, clock.nowNanos()));
         }
 
@@ -280,6 +303,19 @@ final class AgentGate implements Gate {
                 rack.cache(host)
                         .refresh(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
             }
+        }
+
+        @Override
+        public void keep(Block range) {
+            if (isAlive) {
+                rack.cache(host)
+                        .keep(((Output) range.output()).file, range.offset(), range.offset() + range.sizeBytes());
+            }
+        }
+
+        @Override
+        public long hostMemoryBytes() {
+            return rack.cache(host).hostSpareBytes();
         }
 
         @Override
@@ -300,16 +336,21 @@ final class AgentGate implements Gate {
             return Math.min(memoryBytes, rack.cache(host).spareBytes());
         }
 
-        private void load(Output output, long offset, long bytes, Consumer<Load.Outcome> ended) {
+        private void load(Output output, long offset, long bytes, long delayNanos, Consumer<Load.Outcome> ended) {
             if (!isAlive) {
                 return;
             }
             HostScheduler asker = scheduler;
-            rack.cache(host).load(output.file, offset, offset + bytes, outcome -> {
+            Consumer<Load.Outcome> answer = outcome -> {
                 if (asker == scheduler) {
                     ended.accept(outcome);
                 }
-            });
+            };
+            if (disks != null) {
+                disks.load(output.file, offset, offset + bytes, delayNanos, answer);
+            } else {
+                rack.cache(host).load(output.file, offset, offset + bytes, answer);
+            }
         }
     }
 }

@@ -74,7 +74,12 @@ public final class Deployment {
                         tuning.controllerLatency().toNanos(),
                         faults);
                 controller = plane;
-                yield agents(tuning.scheduler().apply(memory), plane::connect);
+                SchedulerSettings settings = tuning.scheduler().apply(memory);
+                agents(settings, plane::connect);
+                if (cluster.linux().isPresent() && settings.readAhead()) {
+                    agents.forEach(AgentGate::orderDisks);
+                }
+                yield agents;
             }
         };
     }

@@ -1,0 +1,146 @@
+package io.foreflow.lab.simulator.kernel;
+
+import io.foreflow.agent.scheduler.Load.Outcome;
+import io.foreflow.agent.scheduler.disk.DiskOrder;
+import io.foreflow.agent.scheduler.disk.Transfer;
+import io.foreflow.agent.scheduler.scans.DiskScans;
+import io.foreflow.agent.scheduler.scans.Run;
+import io.foreflow.agent.scheduler.scans.Scan;
+import io.foreflow.agent.scheduler.scans.ScanMemory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/** Plays an agent's threads and a DataNode's hook around the production {@link DiskOrder} and {@link DiskScans}. */
+public final class OrderedDisks {
+    /** A DataNode's hook can stop a reader this often. */
+    private static final long STEP_BYTES = 2 << 20;
+
+    private final PageCache cache;
+    private final ScanMemory memory;
+    private final List<DiskOrder> orders = new ArrayList<>();
+    private final List<DiskScans> scans = new ArrayList<>();
+
+    /** @param deviceBytes how much each disk has ever moved */
+    public OrderedDisks(PageCache cache, int disks, IntToLongFunction deviceBytes, ScanMemory memory) {
+        this.cache = cache;
+        this.memory = memory;
+        IntStream.range(0, disks).forEach(disk -> {
+            orders.add(new DiskOrder(() -> deviceBytes.applyAsLong(disk)));
+            scans.add(new DiskScans(memory, STEP_BYTES, orders.get(disk)));
+        });
+    }
+
+    /** As {@link PageCache#load}, but in the disk's order. */
+    public void load(CachedFile file, long start, long end, long delayNanos, Consumer<Outcome> ended) {
+        orders.get(file.disk).add(new Slices(file, start, end, ended), delayNanos, cache.clock.nowNanos());
+    }
+
+    void scan(CachedFile file, long bytes, LongSupplier delayNanos, Runnable done) {
+        new Reader(file, bytes, delayNanos, done).reach(0);
+    }
+
+    boolean dropsWrittenTable(CachedFile file) {
+        return memory.mustMakeRoom(file.sizeBytes);
+    }
+
+    private final class Slices extends Transfer {
+        private final CachedFile file;
+        private final long start;
+        private final long end;
+        private final Consumer<Outcome> ended;
+        private long begunTo;
+        private long endedBytes;
+        private long diskBytes;
+        private boolean hasFailed;
+
+        Slices(CachedFile file, long start, long end, Consumer<Outcome> ended) {
+            this.file = file;
+            this.start = start;
+            this.end = end;
+            this.ended = ended;
+            begunTo = start;
+        }
+
+        @Override
+        protected long beginSlice(long wantedBytes) {
+            long bytes = Math.min(wantedBytes, end - begunTo);
+            cache.load(file, begunTo, begunTo + bytes, outcome -> {
+                endedBytes += bytes;
+                diskBytes += outcome == Outcome.FROM_DISK ? bytes : 0;
+                hasFailed |= outcome == Outcome.FAILED;
+                orders.get(file.disk).sliceEnded(bytes, outcome, cache.clock.nowNanos());
+                if (endedBytes == end - start) {
+                    ended.accept(PageCache.outcomeOf(hasFailed ? -1 : diskBytes, endedBytes));
+                }
+            });
+            begunTo += bytes;
+            return bytes;
+        }
+
+        @Override
+        protected boolean hasMore() {
+            return begunTo < end;
+        }
+    }
+
+    /** It takes each step as soon as that has been released and has arrived. */
+    private final class Reader extends Scan {
+        private final CachedFile table;
+        private final long bytes;
+        private final LongSupplier delayNanos;
+        private final Runnable done;
+        private long at;
+        private long releasedTo;
+        private boolean isHeld;
+
+        Reader(CachedFile table, long bytes, LongSupplier delayNanos, Runnable done) {
+            super(String.valueOf(table.position), table.sizeBytes, 0, bytes);
+            this.table = table;
+            this.bytes = bytes;
+            this.delayNanos = delayNanos;
+            this.done = done;
+        }
+
+        void reach(long offset) {
+            at = offset;
+            if (at == bytes) {
+                scans.get(table.disk).ended(this);
+                done.run();
+            } else {
+                isHeld = true;
+                scans.get(table.disk).reached(this, at, cache.clock.nowNanos());
+                goOn();
+            }
+        }
+
+        private void goOn() {
+            if (isHeld && at < releasedTo) {
+                isHeld = false;
+                long next = Math.min(bytes, at + STEP_BYTES);
+                cache.readAll(table, at, next, () -> reach(next));
+            }
+        }
+
+        @Override
+        protected void load(Run run) {
+            cache.readAll(table, run.start, run.end, () -> scans.get(table.disk)
+                    .loadEnded(run, Outcome.FROM_DISK, cache.clock.nowNanos()));
+            releasedTo = run.end;
+            goOn();
+        }
+
+        @Override
+        protected void drop(Run run) {
+            cache.drop(table, run.start, run.end);
+        }
+
+        @Override
+        protected long extraDelayNanos() {
+            return delayNanos.getAsLong();
+        }
+    }
+}
