@@ -75,7 +75,7 @@ final class HoldAudit implements FetchWatcher {
         return hadoopExpiries;
     }
 
-    /** How many of those were at a disk that could not have served them in time. */
+    /** How many of those were behind the network, or at a disk that could not have served them in time. */
     int unavoidableExpiries() {
         return unavoidableExpiries;
     }
@@ -128,12 +128,13 @@ final class HoldAudit implements FetchWatcher {
     public void released(BlockFetch fetch, long nowNanos) {
         Hold hold = holds.remove(fetch);
         double seconds = (double) (nowNanos - hold.arrivedNanos) / 1e9;
+        boolean isShortAtDisk = seconds - hold.blockedSeconds < MINUTE;
         if (nowNanos - hold.arrivedNanos >= HoldLimit.nanosFor(fetch)
                 && fetch.output().isKeptAliveByTrickle()) {
             hadoopExpiries++;
-            unavoidableExpiries += workOf(diskOf(fetch)).overExpiryNanos >= hold.arrivedNanos ? 1 : 0;
+            unavoidableExpiries += isShortAtDisk || workOf(diskOf(fetch)).overExpiryNanos >= hold.arrivedNanos ? 1 : 0;
         }
-        if (seconds - hold.blockedSeconds < MINUTE) {
+        if (isShortAtDisk) {
             return;
         }
         List<Work> needed = costsOf(fetch).keySet().stream().map(this::workOf).toList();

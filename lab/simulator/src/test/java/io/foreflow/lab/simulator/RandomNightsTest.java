@@ -54,6 +54,12 @@ class RandomNightsTest {
         check(641_177_411_905L, 1, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
     }
 
+    /** A reply of 4.6 GB has one path, of 21 MB/s. */
+    @Test
+    void soDoesOneWhoseLinkTakesMinutesOverOneReply() {
+        check(920_000_019_704L, 1, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
+    }
+
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
     @ParameterizedTest
     @ValueSource(longs = {710_000_010_128L, 2273, 3458, 4539})
