@@ -36,6 +36,8 @@ final class Hook implements HookListener {
     private static final int STREAM_BYTES = 200;
     private static final int CHUNK_BYTES = 400;
 
+    private static final long RETRY_NANOS = 500_000_000;
+
     private static final long ANSWER_BYTES_MAX = 1L << 40;
 
     private record Client(Calls calls, ServedConnection connection, HookedSocket socket, LongSet streams) {}
@@ -210,7 +212,7 @@ final class Hook implements HookListener {
             decided.add(stream.served);
         } else {
             stream.users++;
-            opening.resolve(blocks -> recovery.afterwards(blocks, () -> resolved(stream, blocks)));
+            opening.resolve(blocks -> recovery.afterwards(blocks, () -> resolved(stream, opening, blocks)));
         }
     }
 
@@ -312,12 +314,17 @@ final class Hook implements HookListener {
         hooks.closed(this);
     }
 
-    private void resolved(Stream stream, List<Block> blocks) {
+    private void resolved(Stream stream, Calls.Opening opening, List<Block> blocks) {
         if (closed) {
             return;
         }
         session.readClock();
-        stream.unuse();
+        if (blocks.isEmpty() && stream.users > 1) {
+            // Lookups time out on a disk that thrashes, as after a restart, and only reading ahead ends that.
+            hooks.timers.after(RETRY_NANOS, () -> opening.recall(found -> resolved(stream, opening, found)));
+        } else {
+            stream.unuse();
+        }
         if (!blocks.isEmpty()) {
             stream.served.label(blocks);
         }

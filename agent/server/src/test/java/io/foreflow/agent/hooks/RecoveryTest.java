@@ -79,6 +79,20 @@ class RecoveryTest {
     }
 
     @Test
+    void anOpenStreamIsTakenUpOnceItsDiskAnswers() {
+        host.calls.timesOut = true;
+        server.agent.connected(1, "toy", HookedHost.SERVER, HookedHost.CLIENT);
+        server.agent.opened(1, 1, 4, 4, 1, call("app", 0, 4));
+        server.replayed();
+        host.timers.passMillis(3000);
+        assertThat(server.isFree(1)).isTrue();
+
+        host.calls.timesOut = false;
+        host.timers.passMillis(1000);
+        assertThat(host.fetches).hasSize(3);
+    }
+
+    @Test
     void ofMoreThanFitsInMemoryTheNewestIsKept() {
         server.agent.sentEarlier("toy", 1000, 1, call("oldest", 0, 1));
         for (int i = 0; i < HookedHost.HEAP_BYTES / 50; i++) {

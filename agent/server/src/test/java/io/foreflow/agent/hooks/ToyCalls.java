@@ -35,6 +35,9 @@ final class ToyCalls implements Adapter, Calls {
     final List<Runnable> lookups = new ArrayList<>();
     int looks;
 
+    /** While it is set, lookups find nothing. */
+    boolean timesOut;
+
     private final Observer observer;
     private final Map<String, MapOutput> outputs = new HashMap<>();
 
@@ -102,7 +105,7 @@ final class ToyCalls implements Adapter, Calls {
             @Override
             public void recall(Consumer<List<Block>> then) {
                 looks++;
-                Runnable lookup = () -> then.accept(IntStream.range(0, found ? blocks() : 0)
+                Runnable lookup = () -> then.accept(IntStream.range(0, found && !timesOut ? blocks() : 0)
                         .mapToObj(map -> new Block(write(words[0], map), partition, partition + 1))
                         .toList());
                 if (slow) {
