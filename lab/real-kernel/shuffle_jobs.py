@@ -20,10 +20,17 @@ class ShuffleJobs:
         self.drivers = []
         self.results = []
 
+    def driver(self, spark, name, job):
+        return spark.driver(name, self.work.executor, "realkernel.BenchmarkDriver", [job, self.limit_s])
+
     def warm_up(self, spark, running):
+        for number in range(self.work.rehearsals):
+            with self.driver(spark, f"rehearsal{number}", self.work.jobs[0]) as driver:
+                print("\n", file=driver.stdin, flush=True)
+                while not hear(driver).startswith("{"):
+                    pass
         for number, job in enumerate(self.work.jobs):
-            driver = spark.driver(f"job{number}", self.work.executor, "realkernel.BenchmarkDriver", [job, self.limit_s])
-            self.drivers.append(running.enter_context(driver))
+            self.drivers.append(running.enter_context(self.driver(spark, f"job{number}", job)))
         for driver in self.drivers:
             hear(driver)
 

@@ -21,6 +21,7 @@ class Work:
     memory_mb: int | None = 650  # For the page cache and the contender together. None leaves them all of it.
     executor: Executor = Executor(4, 2800)
     kill_after_s: float | None = None  # When every agent is killed, from the start of the timed part.
+    rehearsals: int = 0  # How often another application first runs the job, to warm up the servers and agents.
     seed: int | None = None  # Of a warehouse night, whose jobs night_plan.py draws.
     is_deep: bool = False  # That night's other shape.
 
@@ -109,5 +110,6 @@ WORKS = {
     "tiny-shuffles": Work(["tiny-shuffles:6:3:1000", "repartition:360:240:8000"], TUNED_RDD, stagger_s=10),
     "short-queries": Work(["session:24:200:100"], NO_IDLE_SLOTS, memory_mb=None),
     "cached": Work(SMALL_BLOCKS.jobs, TUNED_RDD | NO_IDLE_SLOTS, memory_mb=None),
+    "cached-warm": Work(SMALL_BLOCKS.jobs, TUNED_RDD | NO_IDLE_SLOTS, memory_mb=None, rehearsals=2),
     "cached-sql": Work(SQL.jobs, SQL.settings, memory_mb=None),
 }
