@@ -14,6 +14,7 @@ import io.foreflow.controller.switches.ReporterCommand;
 import io.foreflow.controller.switches.RulesCommand;
 import io.foreflow.eventlogs.EstimateCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,8 +78,12 @@ public final class Main {
 
     private Main() {}
 
-    public static void main(String[] args) {
-        int status = commandLine(args).execute(args);
+    public static void main(String[] args) throws InterruptedException {
+        // picocli takes a sixth of an agent's start, and disks thrash until that is over.
+        boolean isPlainAgent =
+                args.length == 3 && args[0].equals("agent") && args[1].equals("--config") && !args[2].startsWith("-");
+        int status =
+                isPlainAgent ? runAgent(Path.of(args[2])) : commandLine(args).execute(args);
         // A PrintStream throws nothing, and what was printed may be a file that is about to replace a good one.
         if (status == 0 && System.out.checkError()) {
             if (isOutputABlockingPipe()) {
@@ -89,6 +94,19 @@ public final class Main {
             }
         }
         System.exit(status);
+    }
+
+    private static int runAgent(Path settings) throws InterruptedException {
+        try {
+            return AgentCommand.run(settings);
+        } catch (BadInputException refusal) {
+            return refuse(refusal, new PrintWriter(System.err, true));
+        }
+    }
+
+    private static int refuse(BadInputException refusal, PrintWriter err) {
+        err.println("foreflow: " + refusal.getMessage());
+        return refusal.exitStatus();
     }
 
     /** A write to one fails only if its reader has gone. One that does not block also fails when it is full. */
@@ -135,8 +153,7 @@ public final class Main {
                     if (!(exception instanceof BadInputException refusal)) {
                         throw exception;
                     }
-                    command.getErr().println("foreflow: " + exception.getMessage());
-                    return refusal.exitStatus();
+                    return refuse(refusal, command.getErr());
                 });
     }
 

@@ -3,8 +3,16 @@ package io.foreflow.agent.server;
 import io.foreflow.agent.process.Watchdog;
 import io.foreflow.common.Spool;
 import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.linux.Libc;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManager;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,6 +24,12 @@ public final class AgentCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        return run(file);
+    }
+
+    /** Returns the exit status, once the agent has stopped. */
+    public static int run(Path file) throws InterruptedException {
+        var unused = ForkJoinPool.commonPool().submit(AgentCommand::loadAhead);
         Spool.installForLog();
         ProgramFiles.keepCached();
         AgentConfig config =
@@ -28,5 +42,14 @@ public final class AgentCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(agent::stop));
         agent.stopped().join();
         return 0;
+    }
+
+    /** Sets up on another core what the start would soon wait for. Whatever fails here fails again where it is needed. */
+    private static SSLEngine loadAhead() throws GeneralSecurityException {
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(new KeyManager[0], new TrustManager[0], null);
+        KeyPairGenerator.getInstance("EC").generateKeyPair();
+        Libc.load();
+        return tls.createSSLEngine();
     }
 }

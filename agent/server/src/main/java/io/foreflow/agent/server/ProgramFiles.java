@@ -37,11 +37,17 @@ final class ProgramFiles {
                         TimeUnit.SECONDS);
     }
 
-    /** The jars, and whatever this process has mapped from Java's home: the machine's code and the JDK's classes. */
+    /**
+     * The jars, and what this process has mapped of Java. An archive of the agent's classes stands in for the JDK's own, which
+     * are 120 MB.
+     */
     static List<Path> list() throws IOException {
         Path javaHome = Path.of(System.getProperty("java.home")).toRealPath();
-        Stream<Path> mapped = Files.readAllLines(Path.of("/proc/self/maps")).stream()
-                .filter(line -> line.contains(javaHome + "/"))
+        List<String> maps = Files.readAllLines(Path.of("/proc/self/maps"));
+        boolean hasArchive = maps.stream().anyMatch(line -> line.endsWith(".jsa") && !line.contains(javaHome + "/"));
+        Stream<Path> mapped = maps.stream()
+                .filter(line -> line.contains(javaHome + "/") || line.endsWith(".jsa"))
+                .filter(line -> !(hasArchive && line.endsWith("/lib/modules")))
                 .map(line -> Path.of(line.substring(line.indexOf('/'))));
         Stream<Path> jars = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .map(Path::of);
