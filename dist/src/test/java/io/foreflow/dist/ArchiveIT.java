@@ -138,6 +138,29 @@ class ArchiveIT {
         assertThat(run(2, "forecast")).contains("--controllers");
     }
 
+    /** Java 17 shares no jar whose path has a space, so this is a second installation. */
+    @Test
+    void aLaterAgentStartsFromTheClassesThatTheFirstHasListed() throws Exception {
+        Path copy = etc.resolve("installed");
+        assertThat(new ProcessBuilder("cp", "-a", home.toString(), copy.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        Files.copy(home.resolve("examples/topology.yaml"), etc.resolve("topology.yaml"));
+        Files.writeString(
+                etc.resolve("agent.yaml"), "{host: 0, topology: topology.yaml, hook: hook, framework: {disks: [.]}}");
+        ProcessBuilder agent = foreflow("agent", "--config", "agent.yaml");
+        agent.command().set(0, copy.resolve("foreflow").toString());
+        started.add(agent.start());
+
+        agent.command().set(3, "missing.yaml");
+        agent.environment().put("FOREFLOW_JAVA_OPTS", "-Xlog:class+load:stderr");
+        await().atMost(Duration.ofMinutes(3))
+                .pollInterval(Duration.ofSeconds(2))
+                .until(() -> new String(agent.start().getInputStream().readAllBytes(), UTF_8)
+                        .contains("AgentCommand source: shared objects file"));
+    }
+
     @Test
     void badInputExitsWithTwo() throws Exception {
         Files.writeString(etc.resolve("agent.yaml"), "host: 0\nscheduler: {memory: 10Gb}\ntopology: t\n");

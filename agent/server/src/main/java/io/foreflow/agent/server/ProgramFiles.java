@@ -46,7 +46,7 @@ final class ProgramFiles {
         List<String> maps = Files.readAllLines(Path.of("/proc/self/maps"));
         boolean hasArchive = maps.stream().anyMatch(line -> line.endsWith(".jsa") && !line.contains(javaHome + "/"));
         Stream<Path> mapped = maps.stream()
-                .filter(line -> line.contains(javaHome + "/") || line.endsWith(".jsa"))
+                .filter(line -> line.contains(javaHome + "/"))
                 .filter(line -> !(hasArchive && line.endsWith("/lib/modules")))
                 .map(line -> Path.of(line.substring(line.indexOf('/'))));
         Stream<Path> jars = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
