@@ -1,45 +1,38 @@
 package io.foreflow.agent.frameworks.files;
-
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
-/** A number of things that applications share as they do a {@link Quota}: each leaves room for the next. Safe from any thread. */
+/**
+ * A number of things that applications share. One may hold three times what is still free, so it takes at most three
+ * quarters, and there is room left for the next. Safe from any thread.
+ */
 final class Shares {
-    private final Object2LongOpenHashMap<String> held = new Object2LongOpenHashMap<>();
-    private final Consumer<String> onShortage;
-    private long free;
+private static final int HELD_PER_FREE = 3;
 
-    Shares(long count, Consumer<String> onShortage) {
-        this.free = count;
-        this.onShortage = onShortage;
-    }
+private final Object2LongOpenHashMap<String> held = new Object2LongOpenHashMap<>();
+private final Consumer<String> onShortage;
+private long free;
 
-    /** The application has had to do without. */
-    void ranShort(String application) {
-        onShortage.accept(application);
-    }
+Shares(long count, Consumer<String> onShortage) { this.free = count; this.onShortage = onShortage; }
 
-    synchronized long heldBy(String application) {
-        return held.getLong(application);
-    }
+/** The application has had to do without. */
+void ranShort(String application) { onShortage.accept(application); }
 
-    synchronized boolean tryTake(String application) {
-        if (Quota.left(held.getLong(application), free) <= 0) {
-            return false;
-        }
-        held.addTo(application, 1);
-        free--;
-        return true;
-    }
+synchronized long heldBy(String application) { return held.getLong(application); }
 
-    synchronized void give(String application, int count) {
-        free += count;
-        if (held.addTo(application, -count) == count) {
-            held.removeLong(application);
-        }
-    }
+/** How many more it may take. */
+synchronized long leftFor(String application) { return (HELD_PER_FREE * free - heldBy(application)) / (HELD_PER_FREE + 1); }
 
-    synchronized long free() {
-        return free;
-    }
+synchronized boolean tryTake(String application) {
+boolean fits = leftFor(application) > 0;
+give(application, fits ? -1 : 0);
+return fits;
+}
+
+synchronized void give(String application, int count) {
+free += count;
+if (held.addTo(application, -count) == count) { held.removeLong(application); }
+}
+
+synchronized long free() { return free; }
 }

@@ -35,7 +35,7 @@ final class Applications {
     }
 
     /** Keeps the application until {@link #release} has been called as often. */
-    Maps retain(String name) {
+    Reducers retain(String name) {
         Application application = withStores.computeIfAbsent(
                 name, key -> Optional.ofNullable(withoutStores.remove(key)).orElseGet(() -> new Application(key)));
         application.stores++;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * before its requests, but names only a stage and an index. So stages are matched to shuffles by what follows their
  * start, and indexes to partitions by {@link TaskRanges}. Pure, and owned by the loop.
  */
-final class Reducers implements Maps {
+final class Reducers  {
     /** A stage asks for its shuffles as soon as its first task is running. */
     private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -128,8 +128,7 @@ final class Reducers implements Maps {
         callsRead = true;
     }
 
-    @Override
-    public void written(int shuffle, MapOutput output) {
+    void written(int shuffle, MapOutput output) {
         if (output.partitions() <= ShuffleProfile.PARTITIONS_MAX) {
             unprofiled.remove(shuffle);
             profiles.add(this, shuffle, output);
@@ -138,8 +137,8 @@ final class Reducers implements Maps {
         }
     }
 
-    @Override
-    public void removed(int shuffle) {
+    /** One of the outputs that were {@link #written} has gone. */
+void removed(int shuffle) {
         profiles.remove(this, shuffle);
     }
 
@@ -151,18 +150,18 @@ final class Reducers implements Maps {
                 .forEach(stage -> stage.ranges = Optional.empty());
     }
 
-    @Override
-    public boolean isAdaptive() {
+    /** Whether adaptive execution may be coalescing and splitting its partitions. */
+boolean isAdaptive() {
         return coalesces;
     }
 
-    @Override
-    public boolean usesAgent() {
+    /** Whether the agent hears of its calls to the shuffle service. Safe from any thread. */
+boolean usesAgent() {
         return callsRead;
     }
 
-    @Override
-    public int placeOf(long task) {
+    /** A task's place in its stage, or {@link MapOutput#NO_PLACE}. An output bears its task's id. */
+int placeOf(long task) {
         return placeByTask.getOrDefault(task, MapOutput.NO_PLACE);
     }
 

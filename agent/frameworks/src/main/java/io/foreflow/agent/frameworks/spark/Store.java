@@ -24,7 +24,7 @@ final class Store {
     record Found(Path path, ShuffleFile name, Part part) {}
 
     final ExecutorId executor;
-    final Maps maps;
+    final Reducers maps;
     final OutputTable<OutputId> outputs;
 
     /** Those that are on the host's disks. */
