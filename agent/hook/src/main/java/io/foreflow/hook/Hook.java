@@ -2,14 +2,10 @@ package io.foreflow.hook;
 
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Link;
-import io.foreflow.hook.hadoop.Hadoop;
-import io.foreflow.hook.hdfs.DataNodePatcher;
+import io.foreflow.hook.hdfs.DataNodeSites;
 import io.foreflow.hook.protocol.Door;
-import io.foreflow.hook.spark.Spark;
 import java.io.File;
 import java.lang.instrument.Instrumentation;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where the JVM comes in, by {@code -javaagent:foreflow-hook.jar=DIR} or by attaching. No exception leaves this class. */
@@ -48,15 +44,15 @@ public final class Hook {
     }
 
     private static void start(String directory, Instrumentation jvm) throws Exception {
-        List<Server> servers = Arrays.asList(new Spark(), Hadoop.ON_NETTY_3, Hadoop.ON_NETTY_4);
+
         File jar = new File(
                 Hook.class.getProtectionDomain().getCodeSource().getLocation().toURI());
         long budgetBytes = Math.min(BUDGET_BYTES_MAX, Runtime.getRuntime().maxMemory() / HEAP_SHARE);
         Book book = new Book(budgetBytes, System::nanoTime, Hook::log);
-        sites = new Sites(servers, OwnClasses.loadAll(jar), book, jvm);
+        sites = new Sites(OwnClasses.loadAll(jar), book, jvm);
         Link.start(book, directory, Hook::log);
-        new Patcher(servers, book).install(jvm);
-        DataNodePatcher.install(book, jvm);
+        DataNodeSites.keepIn(book);
+        new Patcher(book).install(jvm);
         System.setProperty(Door.LOADED_PROPERTY, directory);
     }
 

@@ -1,13 +1,11 @@
 package io.foreflow.hook;
 
 import io.foreflow.hook.gate.Book;
+import io.foreflow.hook.hdfs.DataNodePatch;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.security.ProtectionDomain;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -16,20 +14,20 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Makes the one change to a server's code: a call of {@link Hook#connected} where it has set a connection up. */
+/** Changes servers' code. A shuffle server gets only a call of {@link Hook#connected}, where it has set a connection up. */
 final class Patcher implements ClassFileTransformer {
-    private final Map<String, Server> byClass = new HashMap<>();
+
     private final Book book;
 
-    Patcher(List<Server> servers, Book book) {
-        servers.forEach(server -> byClass.put(server.className().replace('.', '/'), server));
+    Patcher(Book book) {
+
         this.book = book;
     }
 
     void install(Instrumentation jvm) throws UnmodifiableClassException {
         jvm.addTransformer(this, true);
         for (Class<?> loaded : jvm.getAllLoadedClasses()) {
-            if (byClass.containsKey(loaded.getName().replace('.', '/'))) {
+            if (Server.BY_CLASS.containsKey(Type.getInternalName(loaded))) {
                 jvm.retransformClasses(loaded);
             }
         }
@@ -38,7 +36,7 @@ final class Patcher implements ClassFileTransformer {
     @Override
     public byte @Nullable [] transform(
             ClassLoader loader, String name, Class<?> earlier, ProtectionDomain domain, byte[] bytes) {
-        Server server = byClass.get(name);
+        Server server = Server.BY_CLASS.get(name);
         if (server == null) {
             return null;
         }
@@ -47,18 +45,25 @@ final class Patcher implements ClassFileTransformer {
             if (Class.forName(Hook.class.getName(), false, loader) != Hook.class) {
                 throw new IllegalStateException("its class loader has another copy of the hook");
             }
-            byte[] patched = patch(bytes, name, server.methodName());
-            book.serving(server.framework(), version);
-            return patched;
+            ClassReader reader = new ClassReader(bytes);
+            ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
+            int ofDataNode = DataNodePatch.CLASSES.indexOf(name);
+            if (ofDataNode < 0) {
+                addCall(reader, writer, name, server.methodName);
+            } else {
+                reader.accept(new DataNodePatch(name, writer), 0);
+            }
+            if (ofDataNode <= 0) {
+                book.serving(server.framework, version);
+            }
+            return writer.toByteArray();
         } catch (Throwable e) {
-            book.standAside(server.framework(), e.toString());
+            book.standAside(server.framework, e.toString());
             return null;
         }
     }
 
-    private static byte[] patch(byte[] bytes, String owner, String method) {
-        ClassReader reader = new ClassReader(bytes);
-        ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
+    private static void addCall(ClassReader reader, ClassWriter writer, String owner, String method) {
         boolean[] found = {false};
         ClassVisitor visitor = new ClassVisitor(Opcodes.ASM9, writer) {
             @Override
@@ -76,7 +81,6 @@ final class Patcher implements ClassFileTransformer {
         if (!found[0]) {
             throw new IllegalStateException(owner + " has no method " + method);
         }
-        return writer.toByteArray();
     }
 
     private static final class CallAtReturn extends MethodVisitor {

@@ -1,45 +1,79 @@
 package io.foreflow.hook;
 
+import io.foreflow.hook.hdfs.DataNodePatch;
+import io.foreflow.hook.protocol.BlockCall;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Properties;
 
 /**
- * A kind of shuffle server, and where its connections can be reached. Nothing here may load the server's classes. The code
- * that needs them lies in packages named {@code linked}, which {@link LinkedLoader} binds to that server's copies.
+ * The kinds of server that the hook knows. Nothing here may load their classes. The code that needs those lies in packages
+ * named {@code linked}, which {@link LinkedLoader} binds to each server's copies.
  */
-public interface Server {
+public final class Server {
+    public static final String SPARK = "spark";
+    public static final String HADOOP = "hadoop";
+
+    private static final String MAPREDUCE = "org.apache.hadoop/hadoop-mapreduce-client-shuffle";
+
+    /** By the internal name of each class that is patched. */
+    static final Map<String, Server> BY_CLASS = new HashMap<>();
+
+    static {
+        BY_CLASS.put(
+                "org/apache/spark/network/TransportContext",
+                new Server(SPARK, "org.apache.spark/spark-network-common", "3.5, 4", "initializePipeline", "Spark"));
+        BY_CLASS.put(
+                "org/apache/hadoop/mapred/ShuffleHandler$Shuffle",
+                new Server(HADOOP, MAPREDUCE, "2.10, 3.0, 3.1, 3.2, 3.3", "channelOpen", "Netty3"));
+        BY_CLASS.put(
+                "org/apache/hadoop/mapred/ShuffleChannelInitializer",
+                new Server(HADOOP, MAPREDUCE, "3.4, 3.5", "initChannel", "Netty4"));
+        for (String name : DataNodePatch.CLASSES) {
+            BY_CLASS.put(name, new Server(BlockCall.FRAMEWORK, "org.apache.hadoop/hadoop-hdfs", "3", "", ""));
+        }
+    }
+
     /** The protocol's name for it. */
-    String framework();
+    final String framework;
 
-    /** The binary name of the class that sets each connection up. */
-    String className();
+    /** In a shuffle server, every instance method of this name takes a channel or its context first, and has set it up when it returns. */
+    final String methodName;
 
-    /** Every instance method of this name takes the connection's channel or a context of it first, and has set it up when it returns. */
-    String methodName();
+    /** A linked class that is made from the book. It is a {@code BiConsumer} of the object whose method has run and of the channel. */
+    final String installerName;
 
-    /**
-     * A linked class with a public constructor that takes the book. It is a {@code BiConsumer} of the object whose method
-     * has run and of the channel.
-     */
-    String installerName();
+    private final String artifact;
+    private final String lines;
 
-    /** Finds the server's version, and throws if that is not one that the hook knows. */
-    String knownVersion(ClassLoader loader) throws IOException;
+    /** The artifact is Maven's, without Scala's suffix. The lines are how the known versions begin. */
+    private Server(String framework, String artifact, String lines, String methodName, String installer) {
+        this.framework = framework;
+        this.artifact = artifact;
+        this.lines = lines;
+        this.methodName = methodName;
+        this.installerName = "io.foreflow.hook." + framework + ".linked." + installer + "Installer";
+    }
 
-    /**
-     * The version of whichever of these is there, each given as {@code GROUP/ARTIFACT}. Unlike a manifest, Maven's file survives
-     * in a shaded jar.
-     */
-    static String versionOf(ClassLoader loader, String... artifacts) throws IOException {
+    /** Throws if it is not one that the hook knows. Unlike a manifest, Maven's file survives in a shaded jar. */
+    String knownVersion(ClassLoader loader) throws IOException {
         Properties build = new Properties();
-        for (String artifact : artifacts) {
-            try (InputStream in = loader.getResourceAsStream("META-INF/maven/" + artifact + "/pom.properties")) {
+        for (String scala : new String[] {"", "_2.12", "_2.13"}) {
+            try (InputStream in =
+                    loader.getResourceAsStream("META-INF/maven/" + artifact + scala + "/pom.properties")) {
                 if (in != null) {
                     build.load(in);
                 }
             }
         }
-        return build.getProperty("version", "of no stated version");
+        String version = build.getProperty("version", "of no stated version");
+        if (Arrays.stream(lines.split(", ", -1)).noneMatch(line -> version.startsWith(line + "."))) {
+            String title = Character.toUpperCase(framework.charAt(0)) + framework.substring(1);
+            throw new IOException("this is " + title + " " + version + ", and the hook knows " + lines);
+        }
+        return version;
     }
 }

@@ -5,21 +5,22 @@ import java.lang.instrument.Instrumentation;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 
 /** Each patched class, with the hook's code that was linked for it at its first connection. */
 final class Sites extends ClassValue<Sites.Site> {
-    private final List<Server> servers;
+
     private final Map<String, byte[]> linked;
     private final Book book;
     private final Instrumentation jvm;
 
-    Sites(List<Server> servers, Map<String, byte[]> linked, Book book, Instrumentation jvm) {
-        this.servers = servers;
+    Sites(Map<String, byte[]> linked, Book book, Instrumentation jvm) {
+
         this.linked = linked;
         this.book = book;
         this.jvm = jvm;
@@ -27,10 +28,7 @@ final class Sites extends ClassValue<Sites.Site> {
 
     @Override
     protected Site computeValue(Class<?> patched) {
-        Server server = servers.stream()
-                .filter(each -> each.className().equals(patched.getName()))
-                .findAny()
-                .orElseThrow(IllegalArgumentException::new);
+        Server server = Objects.requireNonNull(Server.BY_CLASS.get(Type.getInternalName(patched)));
         return new Site(server, patched.getClassLoader());
     }
 
@@ -48,7 +46,7 @@ final class Sites extends ClassValue<Sites.Site> {
             try {
                 installer(channel).accept(owner, channel);
             } catch (Throwable e) {
-                book.complain(server.framework(), "a connection met " + e);
+                book.complain(server.framework, "a connection met " + e);
             }
         }
 
@@ -59,7 +57,7 @@ final class Sites extends ClassValue<Sites.Site> {
                 } catch (Throwable e) {
                     installer = (owner, unused) -> {};
                     book.standAside(
-                            server.framework(),
+                            server.framework,
                             String.valueOf(e instanceof InvocationTargetException ? e.getCause() : e));
                 }
             }
@@ -69,7 +67,7 @@ final class Sites extends ClassValue<Sites.Site> {
         @SuppressWarnings("unchecked")
         private BiConsumer<Object, Object> link(ClassLoader into) throws ReflectiveOperationException {
             openSocketsTo(into);
-            return (BiConsumer<Object, Object>) into.loadClass(server.installerName())
+            return (BiConsumer<Object, Object>) into.loadClass(server.installerName)
                     .getConstructor(Book.class)
                     .newInstance(book);
         }

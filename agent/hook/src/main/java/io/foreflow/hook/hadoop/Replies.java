@@ -1,5 +1,6 @@
 package io.foreflow.hook.hadoop;
 
+import io.foreflow.hook.Server;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Connection;
 import io.foreflow.hook.gate.Gate;
@@ -56,7 +57,7 @@ public final class Replies {
     private boolean leftAlone;
 
     public Replies(Book book, Connection connection) {
-        gate = new Gate(book, Hadoop.FRAMEWORK, connection, this::allow, this::trickle);
+        gate = new Gate(book, Server.HADOOP, connection, this::allow, this::trickle);
     }
 
     public Gate gate() {

@@ -18,7 +18,7 @@ public final class DataNodeSites {
 
     private DataNodeSites() {}
 
-    static void keepIn(Book jvmsBook) {
+    public static void keepIn(Book jvmsBook) {
         book = jvmsBook;
     }
 

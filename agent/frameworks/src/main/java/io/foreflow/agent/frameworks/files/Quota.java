@@ -1,8 +1,5 @@
 package io.foreflow.agent.frameworks.files;
 
-import java.util.HashMap;
-import java.util.Map;
-
 /** The {@link Shares} of the memory for map outputs. The loop charges it, and threads that read indexes ask it first. */
 public final class Quota {
     /** About 150 MB in the whole agent. */
@@ -11,18 +8,14 @@ public final class Quota {
     /** 64 MB. */
     private static final long OFFSETS_MAX = 8_000_000;
 
-
-
     /** An output may keep this part of the offsets that its application has left, so precision falls little by little. */
     private static final int OUTPUT_SHARE_DIVISOR = 256;
 
     private static final int KEPT_MIN = 16;
 
-
-
     private final LimitsReached limits = new LimitsReached(System::nanoTime);
     private final Shares outputs;
-private final Shares offsets;
+    private final Shares offsets;
 
     public Quota() {
         this(OUTPUTS_MAX, OFFSETS_MAX);
@@ -30,7 +23,7 @@ private final Shares offsets;
 
     public Quota(long outputsMax, long offsetsMax) {
         outputs = new Shares(outputsMax, application -> limits.add(application, Limit.MAP_OUTPUTS));
-offsets = new Shares(offsetsMax, application -> {});
+        offsets = new Shares(offsetsMax, application -> {});
     }
 
     public LimitsReached limits() {
@@ -39,9 +32,11 @@ offsets = new Shares(offsetsMax, application -> {});
 
     /** Whether the application may have another output. */
     boolean hasRoom(String application) {
-boolean fits = outputs.leftFor(application) > 0;
-if (!fits) { outputs.ranShort(application); }
-return fits;
+        boolean fits = outputs.leftFor(application) > 0;
+        if (!fits) {
+            outputs.ranShort(application);
+        }
+        return fits;
     }
 
     public Offsets.Room roomFor(String application) {
@@ -50,15 +45,13 @@ return fits;
 
     /** How many offsets the application's next output may keep. */
     int offsetsFor(String application) {
-long share = offsets.leftFor(application) / OUTPUT_SHARE_DIVISOR;
+        long share = offsets.leftFor(application) / OUTPUT_SHARE_DIVISOR;
         return (int) Math.max(KEPT_MIN, Math.min(Offsets.PARTITIONS_MAX, share));
     }
 
     /** Negative counts give room back. */
     void charge(String application, int moreOutputs, int moreOffsets) {
-outputs.give(application, -moreOutputs);
-offsets.give(application, -moreOffsets);
+        outputs.give(application, -moreOutputs);
+        offsets.give(application, -moreOffsets);
     }
-
-
 }

@@ -1,38 +1,52 @@
 package io.foreflow.agent.frameworks.files;
-import java.util.function.Consumer;
+
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.function.Consumer;
 
 /**
  * A number of things that applications share. One may hold three times what is still free, so it takes at most three
  * quarters, and there is room left for the next. Safe from any thread.
  */
 final class Shares {
-private static final int HELD_PER_FREE = 3;
+    private static final int HELD_PER_FREE = 3;
 
-private final Object2LongOpenHashMap<String> held = new Object2LongOpenHashMap<>();
-private final Consumer<String> onShortage;
-private long free;
+    private final Object2LongOpenHashMap<String> held = new Object2LongOpenHashMap<>();
+    private final Consumer<String> onShortage;
+    private long free;
 
-Shares(long count, Consumer<String> onShortage) { this.free = count; this.onShortage = onShortage; }
+    Shares(long count, Consumer<String> onShortage) {
+        this.free = count;
+        this.onShortage = onShortage;
+    }
 
-/** The application has had to do without. */
-void ranShort(String application) { onShortage.accept(application); }
+    /** The application has had to do without. */
+    void ranShort(String application) {
+        onShortage.accept(application);
+    }
 
-synchronized long heldBy(String application) { return held.getLong(application); }
+    synchronized long heldBy(String application) {
+        return held.getLong(application);
+    }
 
-/** How many more it may take. */
-synchronized long leftFor(String application) { return (HELD_PER_FREE * free - heldBy(application)) / (HELD_PER_FREE + 1); }
+    /** How many more it may take. */
+    synchronized long leftFor(String application) {
+        return (HELD_PER_FREE * free - heldBy(application)) / (HELD_PER_FREE + 1);
+    }
 
-synchronized boolean tryTake(String application) {
-boolean fits = leftFor(application) > 0;
-give(application, fits ? -1 : 0);
-return fits;
-}
+    synchronized boolean tryTake(String application) {
+        boolean fits = leftFor(application) > 0;
+        give(application, fits ? -1 : 0);
+        return fits;
+    }
 
-synchronized void give(String application, int count) {
-free += count;
-if (held.addTo(application, -count) == count) { held.removeLong(application); }
-}
+    synchronized void give(String application, int count) {
+        free += count;
+        if (held.addTo(application, -count) == count) {
+            held.removeLong(application);
+        }
+    }
 
-synchronized long free() { return free; }
+    synchronized long free() {
+        return free;
+    }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * before its requests, but names only a stage and an index. So stages are matched to shuffles by what follows their
  * start, and indexes to partitions by {@link TaskRanges}. Pure, and owned by the loop.
  */
-final class Reducers  {
+final class Reducers {
     /** A stage asks for its shuffles as soon as its first task is running. */
     private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -138,7 +138,7 @@ final class Reducers  {
     }
 
     /** One of the outputs that were {@link #written} has gone. */
-void removed(int shuffle) {
+    void removed(int shuffle) {
         profiles.remove(this, shuffle);
     }
 
@@ -151,17 +151,17 @@ void removed(int shuffle) {
     }
 
     /** Whether adaptive execution may be coalescing and splitting its partitions. */
-boolean isAdaptive() {
+    boolean isAdaptive() {
         return coalesces;
     }
 
     /** Whether the agent hears of its calls to the shuffle service. Safe from any thread. */
-boolean usesAgent() {
+    boolean usesAgent() {
         return callsRead;
     }
 
     /** A task's place in its stage, or {@link MapOutput#NO_PLACE}. An output bears its task's id. */
-int placeOf(long task) {
+    int placeOf(long task) {
         return placeByTask.getOrDefault(task, MapOutput.NO_PLACE);
     }
 

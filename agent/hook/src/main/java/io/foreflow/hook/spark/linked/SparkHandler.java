@@ -1,12 +1,12 @@
 package io.foreflow.hook.spark.linked;
 
+import io.foreflow.hook.Server;
 import io.foreflow.hook.gate.Book;
 import io.foreflow.hook.gate.Gate;
 import io.foreflow.hook.netty.linked.NettyConnection;
 import io.foreflow.hook.netty.linked.Progress;
 import io.foreflow.hook.netty.linked.Unmarking;
 import io.foreflow.hook.protocol.Events;
-import io.foreflow.hook.spark.Spark;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -46,7 +46,7 @@ final class SparkHandler extends ChannelDuplexHandler {
         this.progress = progress;
         gate = new Gate(
                 book,
-                Spark.FRAMEWORK,
+                Server.SPARK,
                 new NettyConnection(channel),
                 request -> pass(channel, request),
                 () -> channel.writeAndFlush(signOfLife()));
