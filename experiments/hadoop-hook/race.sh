@@ -55,7 +55,7 @@ for seed in $SEEDS; do
         case $way in
         hook:* | killed:*)
             server=("-javaagent:$NEW/agent/foreflow-hook.jar=$WORK/hook")
-            agent "hook: hook" "$NEW/foreflow" agent
+            agent "hook: hook" "${AGENT:-$NEW/foreflow}" agent
             ;;
         proxy:*)
             reducers=("-Xbootclasspath/a:$(find "$OLD/agent" -name foreflow-reducer.jar)" -Djava.protocol.handler.pkgs=io.foreflow.agent.reducer -Dforeflow.proxy=127.0.0.1:13573)
@@ -75,7 +75,7 @@ for seed in $SEEDS; do
         fetching=$!
         if [[ $way == killed:* ]]; then
             sleep 5 && kill -9 $agent && wait $agent 2> /dev/null || true
-            agent "hook: hook" "$NEW/foreflow" agent
+            agent "hook: hook" "${AGENT:-$NEW/foreflow}" agent
         fi
         wait $fetching || echo FAILED > seconds
         echo "seed $seed $way: $(cat seconds) s, $((($(counter read_bytes) - bytes) / 1000000)) MB, $(($(counter read_seeks) - seeks)) seeks," \
