@@ -151,6 +151,7 @@ class ArchiveIT {
                 etc.resolve("agent.yaml"), "{host: 0, topology: topology.yaml, hook: hook, framework: {disks: [.]}}");
         ProcessBuilder agent = foreflow("agent", "--config", "agent.yaml");
         agent.command().set(0, copy.resolve("foreflow").toString());
+        agent.environment().put("JAVA_HOME", System.getProperty("java.home"));
         started.add(agent.start());
 
         agent.command().set(3, "missing.yaml");
@@ -159,6 +160,14 @@ class ArchiveIT {
                 .pollInterval(Duration.ofSeconds(2))
                 .until(() -> new String(agent.start().getInputStream().readAllBytes(), UTF_8)
                         .contains("AgentCommand source: shared objects file"));
+
+        // Any other program would have to be read from a disk, which may be thrashing.
+        agent.environment().putAll(Map.of("PATH", "/nowhere", "FOREFLOW_JAVA_OPTS", ""));
+        assertThat(agent.start().inputReader().lines())
+                .noneMatch(line -> line.contains("not found"))
+                .last()
+                .asString()
+                .contains("missing.yaml");
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +22,24 @@ import org.slf4j.LoggerFactory;
  */
 final class ProgramFiles {
     private static final long PERIOD_SECONDS = 5;
+    private static final String JAVA = System.getProperty("java.home");
+
+    /** What a start reads besides, and does not keep mapped. */
+    private static final List<String> READ_AT_START = List.of(
+            "/bin/sh",
+            "/etc/ld.so.cache",
+            "/etc/localtime",
+            "/etc/timezone",
+            "/etc/nsswitch.conf",
+            "/etc/passwd",
+            "/etc/hosts",
+            "/usr/share/locale/locale.alias",
+            JAVA + "/lib/jvm.cfg",
+            JAVA + "/lib/tzdb.dat",
+            JAVA + "/conf/security/java.security",
+            "foreflow",
+            "agent/jvm.options");
+
     private static final Logger LOG = LoggerFactory.getLogger(ProgramFiles.class);
 
     private ProgramFiles() {}
@@ -37,23 +54,18 @@ final class ProgramFiles {
                         TimeUnit.SECONDS);
     }
 
-    /**
-     * The jars, and what this process has mapped of Java. An archive of the agent's classes stands in for the JDK's own, which
-     * are 120 MB.
-     */
     static List<Path> list() throws IOException {
-        Path javaHome = Path.of(System.getProperty("java.home")).toRealPath();
-        List<String> maps = Files.readAllLines(Path.of("/proc/self/maps"));
-        boolean hasArchive = maps.stream().anyMatch(line -> line.endsWith(".jsa") && !line.contains(javaHome + "/"));
-        Stream<Path> mapped = maps.stream()
-                .filter(line -> line.contains(javaHome + "/"))
-                .filter(line -> !(hasArchive && line.endsWith("/lib/modules")))
-                .map(line -> Path.of(line.substring(line.indexOf('/'))));
-        Stream<Path> jars = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-                .map(Path::of);
-        return Stream.concat(mapped, jars)
+        List<String> mapped = Files.readAllLines(Path.of("/proc/self/maps")).stream()
+                .filter(line -> line.contains("/"))
+                .map(line -> line.substring(line.indexOf('/')))
+                .toList();
+
+        List<String> jars = List.of(System.getProperty("java.class.path").split(File.pathSeparator, -1));
+        return Stream.of(mapped, jars, READ_AT_START)
+                .flatMap(List::stream)
                 .distinct()
-                .filter(Files::isRegularFile)
+                .map(Path.of(System.getProperty("foreflow.home", ""))::resolve)
+                .filter(file -> Files.isRegularFile(file) && Files.isReadable(file))
                 .toList();
     }
 
