@@ -14,7 +14,6 @@ import io.foreflow.controller.switches.ReporterCommand;
 import io.foreflow.controller.switches.RulesCommand;
 import io.foreflow.eventlogs.EstimateCommand;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -100,12 +100,12 @@ public final class Main {
         try {
             return AgentCommand.run(settings);
         } catch (BadInputException refusal) {
-            return refuse(refusal, new PrintWriter(System.err, true));
+            return refuse(refusal, System.err::println);
         }
     }
 
-    private static int refuse(BadInputException refusal, PrintWriter err) {
-        err.println("foreflow: " + refusal.getMessage());
+    private static int refuse(BadInputException refusal, Consumer<String> err) {
+        err.accept("foreflow: " + refusal.getMessage());
         return refusal.exitStatus();
     }
 
@@ -153,7 +153,7 @@ public final class Main {
                     if (!(exception instanceof BadInputException refusal)) {
                         throw exception;
                     }
-                    return refuse(refusal, command.getErr());
+                    return refuse(refusal, command.getErr()::println);
                 });
     }
 
