@@ -47,6 +47,17 @@ class DelaysTest {
     }
 
     @Test
+    void itsSmallShuffleGivesWayAtTheGatesToo() {
+        learnAChainFromJob1();
+        cluster.demand(0, 1, 50_000 * MB);
+        cluster.demand(0, 2, 100 * MB);
+        cluster.run(2);
+
+        assertThat(StandingPlans.rankOf(StandingPlans.rowOf(cluster.plan, 1, 0)))
+                .isLessThan(StandingPlans.rankOf(StandingPlans.rowOf(cluster.plan, 2, 0)));
+    }
+
+    @Test
     void withNoChainNothingGivesWay() {
         recurs("job1", 100, LARGE);
         recurs("job2", 2000, LARGE);

@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner.order;
 
+import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.controller.planner.demand.ReducerState;
 import io.foreflow.controller.planner.demand.ShuffleState;
 import io.foreflow.controller.planner.jobs.Foresight;
@@ -23,6 +24,9 @@ public final class Urgency {
     private static final double WEIGHT_SCALE = 0.1;
     /** Shuffles far from the critical path all weigh about this, so that among them the smallest goes first. */
     private static final double WEIGHT_MIN = 0.01;
+
+    /** What its application's whole delay leaves of a weight. */
+    private static final double DELAYED_WEIGHT = 1e-4;
 
     /** A chain of this part of the night is urgent. */
     private static final double URGENT_CHAIN = 0.9;
@@ -68,7 +72,17 @@ public final class Urgency {
                 shuffle.isCritical = shuffle.isUrgent && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
             }
         }
-        return Delays.byChains(outlook.isInformed() ? outlook.applications() : List.of(), atBest);
+        Long2IntMap delays = Delays.byChains(outlook.isInformed() ? outlook.applications() : List.of(), atBest);
+        if (!delays.isEmpty()) {
+            shuffles.forEach(shuffle -> giveWay(shuffle, delays.get(shuffle.jobKey)));
+        }
+        return delays;
+    }
+
+    /** A gate that put a delayed shuffle first would keep the others waiting behind its delayed loads. */
+    private static void giveWay(ShuffleState shuffle, int delayMillis) {
+        shuffle.weight *= Math.pow(DELAYED_WEIGHT, (double) delayMillis / StandingPlans.DELAY_MILLIS_MAX);
+        shuffle.isCritical = delayMillis == 0;
     }
 
     private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, Backlog atBest, boolean timed) {
