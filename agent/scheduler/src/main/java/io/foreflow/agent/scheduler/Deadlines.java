@@ -24,9 +24,6 @@ final class Deadlines {
     /** A fetch goes before all others, with time left for the streams in its way to finish. */
     static final long OVERDUE_NANOS = 46 * SECOND_NANOS;
 
-    /** The same, where the wait is reckoned with the fetches that are behind others on their connections. */
-    static final long OVERDUE_WITH_STREAMS_NANOS = 50 * SECOND_NANOS;
-
     /** A fetch that would be held for this long has no time left to give to others. */
     static final long NO_SLACK_NANOS = 53 * SECOND_NANOS;
 

@@ -121,7 +121,17 @@ final class DiskQueue {
         boolean goesEarly = best != null
                 && (double) (nowNanos - oldest.arrivedNanos) + 2 * nanos() > Deadlines.OVERDUE_NANOS
                 && isTurnOfTier(oldest.tier(), best);
-        return oldest.overdue || goesEarly ? oldest : best;
+        return oldest.overdue || goesEarly || (best != null && shutsOutAStream(best, nowNanos)) ? oldest : best;
+    }
+
+    /** A stream leaves the gate for a moment after each block, and a huge block that began just then could not be stopped. */
+    private boolean shutsOutAStream(Read best, long nowNanos) {
+        double nanos = nanosFor(best.sizeBytes, 1);
+        return nanos > Deadlines.QUIET_NANOS
+                && misses.oldest().stream()
+                        .anyMatch(older -> older.serial < best.serial
+                                && older.stage == Read.Stage.BLOCKED
+                                && (double) (nowNanos - older.arrivedNanos) + nanos > Deadlines.OVERDUE_NANOS);
     }
 
     private void endBrakes(long nowNanos) {
@@ -133,14 +143,13 @@ final class DiskQueue {
     }
 
     private boolean makesOverdue(Read best, Read oldest, long nowNanos) {
-        return keepsWaiting(waiting, Deadlines.OVERDUE_NANOS, best, oldest, nowNanos)
-                || (oldest.tier() == best.tier()
-                        && keepsWaiting(misses, Deadlines.OVERDUE_WITH_STREAMS_NANOS, best, oldest, nowNanos));
+        return keepsWaiting(waiting, best, oldest, nowNanos)
+                || (oldest.tier() == best.tier() && keepsWaiting(misses, best, oldest, nowNanos));
     }
 
-    private boolean keepsWaiting(Backlog backlog, long waitNanos, Read best, Read oldest, long nowNanos) {
+    private boolean keepsWaiting(Backlog backlog, Read best, Read oldest, long nowNanos) {
         // Open streams share the disk with the waiters, for as long as either last.
-        double limitNanos = (double) waitNanos - Math.min(nanosFor(flowingBytes, 0), backlog.nanos());
+        double limitNanos = (double) Deadlines.OVERDUE_NANOS - Math.min(nanosFor(flowingBytes, 0), backlog.nanos());
         return best == oldest
                 ? backlog.keepsWaiting(oldest, nowNanos, limitNanos, nowNanos)
                 : backlog.keepsWaiting(oldest, best.arrivedNanos, limitNanos - nanosFor(best.sizeBytes, 1), nowNanos);

@@ -54,6 +54,11 @@ class RandomNightsTest {
         check(641_177_411_905L, 1, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
     }
 
+    @Test
+    void soDoesOneInWhichAHugeBlockComesBetweenTwoOfAnOldStream() {
+        check(920_000_011_153L, 1, Policy.FOREFLOW);
+    }
+
     /** A reply of 4.6 GB has one path, of 21 MB/s. */
     @Test
     void soDoesOneWhoseLinkTakesMinutesOverOneReply() {
