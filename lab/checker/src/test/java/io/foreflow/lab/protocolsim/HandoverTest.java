@@ -112,6 +112,54 @@ class HandoverTest {
         world.time.demand("one leads", 60 * SECOND, () -> world.promises.latestTerm() > term);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3", "5"})
+    void anAbsentReceiverDoesNotHoldUpAFailover(int replicas) {
+        for (int seed = 1; seed <= 20; seed++) {
+            ControllerMachine leader = start(replicas, seed);
+            long term = leader.replica.status().term();
+            world.spines.get(0).kill(true);
+            leader.kill(true);
+
+            world.time.demand("one leads", SECOND, () -> world.leader().isPresent());
+
+            world.time.demand("agents are guided", 120 * MS, () -> world.agents.stream()
+                    .allMatch(agent -> agent.receiver.isLeased(world.time.now())
+                            && agent.receiver.status().term() > term));
+            world.end();
+        }
+    }
+
+    /** Of the successor's majority, only the former leader has lately confirmed a lease. */
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aFormerLeaderCountsTowardsTheHandoverThoughItRestarts(boolean restarts) {
+        for (int seed = 1; seed <= 20; seed++) {
+            ControllerMachine leader = start(3, seed);
+            ControllerMachine successor = world.controllers.get((leader.id.index() + 1) % 3);
+            successor.dialler.missesPings = true;
+            world.jobs.submit();
+            world.time.runFor(300 * MS);
+
+            world.weather.cast(
+                    Weather.Spell.cut((from, to) -> from instanceof ControllerMachine && to instanceof AgentMachine),
+                    SECOND);
+            leader.replica.resign(leader.replica.status().term(), successor.id.index());
+            world.time.runFor(10 * MS);
+            if (restarts) {
+                leader.kill(true);
+                leader.start();
+            }
+
+            world.time.demand("one takes office", 2 * SECOND, () -> world.leader()
+                    .filter(next ->
+                            next != leader && next.controller.leadership().active())
+                    .isPresent());
+            assertThat(world.agents).noneMatch(agent -> agent.receiver.isLeased(world.time.now()));
+            world.end();
+        }
+    }
+
     @Test
     void anotherTakesOverIfTheSuccessorIsDead() {
         ControllerMachine leader = start(3);

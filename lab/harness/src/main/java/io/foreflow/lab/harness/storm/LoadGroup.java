@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * for many agents is done one agent to a turn of the loop, lest the benchmark's own bookkeeping hold up a renewal.
  */
 final class LoadGroup {
-    private static final int STEPS_BETWEEN_READS = 64;
+    private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final Topology topology;
@@ -52,7 +52,6 @@ final class LoadGroup {
 
     private final Map<ByteString, ExcerptCipher> ciphers = new HashMap<>();
     private @Nullable NightPlayer night;
-    private long stepsTaken;
 
     LoadGroup(EventLoop loop, Topology topology, List<Address> controllers, Function<NodeId, Network> networks) {
         this.loop = loop;
@@ -99,7 +98,7 @@ final class LoadGroup {
     }
 
     void begin(long startNanos) {
-        loop.execute(() -> takeNextStep(startNanos));
+        loop.execute(() -> takeSteps(startNanos));
     }
 
     /** Whether every agent has had a lease. In the largest clusters there may be no moment when all hold one. */
@@ -155,22 +154,17 @@ final class LoadGroup {
         return Objects.requireNonNull(night, "no night is open");
     }
 
-    /** One step to a task, so that the first agent's report is on the wire before the last agent has begun. */
-    private void takeNextStep(long startNanos) {
-        if (steps.isEmpty()) {
-            return;
-        }
-        long dueNanos = startNanos + steps.element().offsetNanos();
-        long waitNanos = dueNanos - System.nanoTime();
-        if (waitNanos > 0) {
-            loop.schedule(() -> takeNextStep(startNanos), waitNanos, TimeUnit.NANOSECONDS);
-        } else {
-            steps.remove().action().accept(dueNanos);
-            if (++stepsTaken % STEPS_BETWEEN_READS == 0) {
-                afterSockets(() -> takeNextStep(startNanos));
-            } else {
-                loop.execute(() -> takeNextStep(startNanos));
+    /** A short turn at a time, so that the first agent's report is on the wire before the last agent has begun. */
+    private void takeSteps(long startNanos) {
+        long beganNanos = System.nanoTime();
+        while (!steps.isEmpty()) {
+            long dueNanos = startNanos + steps.element().offsetNanos();
+            long nowNanos = System.nanoTime();
+            if (dueNanos - nowNanos > 0 || nowNanos - beganNanos > TURN_NANOS) {
+                loop.schedule(() -> takeSteps(startNanos), Math.max(1, dueNanos - nowNanos), TimeUnit.NANOSECONDS);
+                return;
             }
+            steps.remove().action().accept(dueNanos);
         }
     }
 
