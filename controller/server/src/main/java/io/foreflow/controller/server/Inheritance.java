@@ -20,11 +20,10 @@ import org.jspecify.annotations.Nullable;
  * guidance resumes before any agent has repeated its demand, and they can do that in turn. See journal/warm-failover.md.
  */
 final class Inheritance {
-    /** Taking in the agents' demand then costs about a core. */
-    private static final long TURN_NANOS_PER_HOST = TimeUnit.MICROSECONDS.toNanos(400);
-
-    /** With the time for joining, this is the longest that any plan stands. */
-    private static final long TURNS_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(1700);
+    // A host's turn grows with the shuffles that it may hold, so that the planner keeps up.
+    private static final long TURN_MIN_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final long TURN_NANOS_PER_SHUFFLE = TimeUnit.MICROSECONDS.toNanos(1);
+    private static final long TURNS_MAX_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long JOINING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -111,7 +110,7 @@ final class Inheritance {
     }
 
     private long turnNanos(int host) {
-        return host * Math.min(TURN_NANOS_PER_HOST, TURNS_MAX_NANOS / hosts);
+        return host * Math.min(TURN_MIN_NANOS + plan.getKeyCount() * TURN_NANOS_PER_SHUFFLE, TURNS_MAX_NANOS / hosts);
     }
 
     private boolean hasPlan() {
