@@ -219,9 +219,10 @@ public final class ClusterPlanner implements Planner {
             roundNanos = sweepNanos = nowNanos;
         }
         routing.links().advance(nowNanos);
-        if (published == null || nowNanos - roundNanos >= roundIntervalNanos) {
+        if (published == null
+                || (nowNanos - roundNanos >= roundIntervalNanos && output.mayBeginRound(roundIntervalNanos))) {
             roundNanos = nowNanos;
-            output.beginsRound(roundIntervalNanos);
+
             routing.reconsider(nowNanos, pulse);
             replan(nowNanos, output);
         }

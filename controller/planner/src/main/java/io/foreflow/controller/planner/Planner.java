@@ -19,8 +19,10 @@ import io.foreflow.wire.Transfers;
 public interface Planner {
     /** Where decisions go that nobody has just asked for. */
     interface Output {
-        /** It sets about a new plan, as it does this often. */
-        default void beginsRound(long intervalNanos) {}
+        /** A new plan is due, as one is this often. If the answer is no, it asks again at the next call. */
+        default boolean mayBeginRound(long intervalNanos) {
+            return true;
+        }
 
         /** Adds an item to the feed that all agents hear. One that joins needs only the last item with a plan. */
         void publish(Advice advice);

@@ -75,6 +75,11 @@ final class Inheritance {
         return hasPlan() ? Math.max(0, turnNanos(Math.min(host, hosts)) - (nowNanos - electedNanos)) : 0;
     }
 
+    /** Whether the planner may still be taking in what agents have said. It has up to twice the time that their turns take. */
+    boolean mayPutOffWork(long nowNanos) {
+        return hasPlan() && nowNanos - electedNanos < 2 * (turnNanos(hosts) + JOINING_NANOS);
+    }
+
     /** Whether an agent only repeats a reducer that an earlier leader's feed has carried. */
     boolean isOldNews(Reducer reducer, long nowNanos) {
         return nowNanos - electedNanos < TURNS_MAX_NANOS

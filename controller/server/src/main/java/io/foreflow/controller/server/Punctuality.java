@@ -18,7 +18,7 @@ final class Punctuality {
     /** It has done all that was due before this. */
     private volatile long doneUntilNanos;
 
-    private long lastRoundNanos;
+    private long lastRoundNanos = Long.MAX_VALUE;
     private long roundBeganNanos;
     private boolean inRound;
 
@@ -49,7 +49,7 @@ final class Punctuality {
 
     /**
      * Rounds begin an interval apart, so this one's plan is due when it has taken as long as the last did. A planner that
-     * needs over half of the interval is late every time.
+     * needs over half of the interval is late every time. The first round has that half.
      */
     void beginRound(long intervalNanos, long nowNanos) {
         inRound = true;

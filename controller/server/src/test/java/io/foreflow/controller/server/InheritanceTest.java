@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
 import io.foreflow.controller.planner.ClusterPlanner;
+import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.planner.PlannerSettings;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.Observation;
@@ -13,8 +14,12 @@ import io.foreflow.wire.StandingPlan;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failover among 2,400 hosts, of which only the last runs. */
 class InheritanceTest {
@@ -22,6 +27,7 @@ class InheritanceTest {
 
     private final Rig rig = new Rig(Fixtures::planner, 100);
     private Rig.Agent agent;
+    private int observationMillis;
 
     @BeforeEach
     void planOneShuffle() {
@@ -38,7 +44,7 @@ class InheritanceTest {
         failOver();
         agent.receiver.observed(demandOf(7));
         agent.receiver.observed(demandOf(8));
-        rig.pass(700);
+        rig.pass(480);
         assertThat(agent.demandsSent).isEqualTo(1);
 
         for (int millis = 0; millis < 400 && agent.plan.equals(last); millis++) {
@@ -46,6 +52,23 @@ class InheritanceTest {
         }
 
         assertThat(agent.plan.getKeyList()).containsExactly(7L, 8L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0", "1000, 1"})
+    void aNewPlannerHasTimeForWhatAgentsRepeatButNotWithoutLimit(int observations, int lapses) {
+        failOver();
+        int lapsesBefore = agent.lapses;
+        rig.planning = false;
+        IntStream.range(0, observations).forEach(first -> agent.receiver.observed(Fixtures.reducers(first, 1)));
+        rig.pass(2);
+        observationMillis = 5;
+
+        for (int slice = 0; slice < observations; slice++) {
+            rig.controller.runPlanner();
+        }
+
+        assertThat(agent.lapses - lapsesBefore).isEqualTo(lapses);
     }
 
     @Test
@@ -85,9 +108,17 @@ class InheritanceTest {
 
     private Topology useSpines(int spines) {
         Topology large = Topology.uniform(60, 40, spines, Fixtures.TOPOLOGY.nic(), Fixtures.TOPOLOGY.uplink(), 4000);
-        rig.controller.changeTopology(large, () -> new ClusterPlanner(PlannerSettings.DEFAULT, large));
+        rig.controller.changeTopology(large, () -> slowed(new ClusterPlanner(PlannerSettings.DEFAULT, large)));
         rig.pass(1);
         return large;
+    }
+
+    private Planner slowed(Planner real) {
+        return (Planner) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Planner.class}, (proxy, method, arguments) -> {
+                    rig.pass(method.getName().equals("observed") ? observationMillis : 0);
+                    return method.invoke(real, arguments);
+                });
     }
 
     private void failOver() {

@@ -19,6 +19,11 @@ class PunctualityTest {
     }
 
     @Test
+    void theFirstRoundHasHalfOfItsInterval() {
+        assertThat(lateMillisAfterRound(1000)).isZero();
+    }
+
+    @Test
     void aPlannerThatIsAlwaysSlowIsAlwaysLate() {
         lateMillisAfterRound(1190);
 

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * for many agents is done one agent to a turn of the loop, lest the benchmark's own bookkeeping hold up a renewal.
  */
 final class LoadGroup {
+    private static final long OPENING_GAP_MILLIS = 5;
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;
@@ -126,11 +128,14 @@ final class LoadGroup {
                         loop);
     }
 
-    /** The hosts tell of their map outputs. No reducer starts yet. */
+    /** The hosts tell of their map outputs, one after another, since no night has them all appear at once. No reducer starts yet. */
     CompletableFuture<Void> openNight(NightSpec spec) {
         NightPlayer player =
                 new NightPlayer(loop, new Night(spec, topology.hosts().size()));
-        return forEachAgent(agent -> agent.join(player)).thenRunAsync(() -> night = player, loop);
+        return forEachAgent(
+                        agent -> agent.join(player),
+                        task -> loop.schedule(task, OPENING_GAP_MILLIS, TimeUnit.MILLISECONDS))
+                .thenRunAsync(() -> night = player, loop);
     }
 
     CompletableFuture<Boolean> isNight(Predicate<NightPlayer> question) {
@@ -187,9 +192,13 @@ final class LoadGroup {
     }
 
     private CompletableFuture<Void> forEachAgent(Consumer<LoadAgent> action) {
+        return forEachAgent(action, this::afterSockets);
+    }
+
+    private CompletableFuture<Void> forEachAgent(Consumer<LoadAgent> action, Executor turns) {
         CompletableFuture<Void> chain = CompletableFuture.completedFuture(null);
         for (LoadAgent agent : agents) {
-            chain = chain.thenRunAsync(() -> action.accept(agent), this::afterSockets);
+            chain = chain.thenRunAsync(() -> action.accept(agent), turns);
         }
         return chain;
     }
