@@ -39,7 +39,7 @@ public final class Hooks {
 
     private static final int IDLE_GATHER_MILLIS = 20;
 
-    /** About 750 a second. */
+    /** About 500 a second. */
     static final int BUSY_ANSWERS = 25;
 
     final Session session;
