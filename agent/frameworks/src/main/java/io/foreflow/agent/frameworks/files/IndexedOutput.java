@@ -15,12 +15,14 @@ public abstract class IndexedOutput implements MapOutput {
     private final int disk;
     private final Offsets offsets;
     private final long partitionMaxBytes;
+    private final boolean old;
 
-    protected IndexedOutput(Shuffle shuffle, long attempt, int disk, Offsets offsets) {
+    protected IndexedOutput(Shuffle shuffle, long attempt, int disk, Part.Index index) {
         this.shuffle = shuffle;
         this.attempt = attempt;
         this.disk = disk;
-        this.offsets = offsets;
+        this.offsets = index.offsets();
+        this.old = index.old();
         this.partitionMaxBytes = offsets.partitionMaxBytes();
     }
 
@@ -59,6 +61,11 @@ public abstract class IndexedOutput implements MapOutput {
     @Override
     public final long partitionMaxBytes() {
         return partitionMaxBytes;
+    }
+
+    @Override
+    public final boolean isOlderThanWatch() {
+        return old;
     }
 
     @Override

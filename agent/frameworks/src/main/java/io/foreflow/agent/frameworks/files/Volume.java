@@ -14,6 +14,7 @@ public final class Volume {
     private final int number;
     private final Supplier<TreeWatcher> newWatcher;
     private final Handoff toLoop;
+    private final long startedMillis = System.currentTimeMillis();
     private final TaskFiles taskFiles = new TaskFiles();
     final Lookups lookups;
     private @Nullable TreeWatcher watcher;
@@ -35,6 +36,11 @@ public final class Volume {
     /** Its place among the disks, or among the log directories. */
     public int number() {
         return number;
+    }
+
+    /** Whether the file was written before this agent started. Not for the loop. */
+    public boolean isOld(Path file) {
+        return file.toFile().lastModified() < startedMillis;
     }
 
     public TaskFiles taskFiles() {

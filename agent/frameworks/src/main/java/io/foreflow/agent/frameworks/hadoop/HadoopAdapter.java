@@ -133,7 +133,7 @@ public final class HadoopAdapter extends DeployedAdapter {
                 : SpillIndex.read(
                                 file.path(),
                                 deployment.quota().roomFor(file.map().application()))
-                        .map(offsets -> new Part.Index(offsets, old, place));
+                        .map(offsets -> new Part.Index(offsets, old || disk.isOld(file.path()), place));
         return part.map(found -> new Found(file, found));
     }
 

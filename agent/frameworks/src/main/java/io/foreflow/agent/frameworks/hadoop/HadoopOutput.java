@@ -12,15 +12,15 @@ final class HadoopOutput extends IndexedOutput {
     private final Traits traits;
     private final Path directory;
     private final Part.@Nullable Data indexPlace;
-    private final boolean old;
+
     private final BooleanSupplier hooked;
 
     HadoopOutput(OutputName map, Part.Index index, Part.Data data, BooleanSupplier hooked) {
-        super(map.shuffle(index.offsets().partitions()), map.attempt(), data.disk(), index.offsets());
+        super(map.shuffle(index.offsets().partitions()), map.attempt(), data.disk(), index);
         traits = map.traits();
         directory = data.directory();
         indexPlace = index.place();
-        old = index.old();
+
         this.hooked = hooked;
     }
 
@@ -47,11 +47,6 @@ final class HadoopOutput extends IndexedOutput {
     @Override
     public boolean isKeptAliveByTrickle() {
         return true;
-    }
-
-    @Override
-    public boolean isOlderThanWatch() {
-        return old;
     }
 
     @Override

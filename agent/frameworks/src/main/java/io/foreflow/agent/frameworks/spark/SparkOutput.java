@@ -16,7 +16,7 @@ final class SparkOutput extends IndexedOutput {
     private final int place;
 
     SparkOutput(Shuffle shuffle, OutputId id, Store store, Part.Index index, Part.Data data) {
-        super(shuffle, id.map(), data.disk(), index.offsets());
+        super(shuffle, id.map(), data.disk(), index);
         this.id = id;
         this.store = store;
         this.directory = data.directory();

@@ -71,7 +71,7 @@ final class Store {
         Optional<? extends Part> part = name.kind() == Part.Kind.DATA
                 ? Optional.of(place)
                 : IndexFile.read(path, quota.roomFor(executor.application()))
-                        .map(offsets -> new Part.Index(offsets, false, place));
+                        .map(offsets -> new Part.Index(offsets, disk.isOld(path), place));
         return part.map(found -> new Found(path, name, found));
     }
 

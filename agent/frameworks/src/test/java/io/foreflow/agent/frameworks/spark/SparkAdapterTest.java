@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -227,6 +228,24 @@ class SparkAdapterTest implements Observer {
         stall.release();
         await().until(() -> outputs.size() == 1000 && !outputs.containsKey(0L));
         assertThat(loop.submit(() -> adapter.sight()).get().rescans()).isPositive();
+    }
+
+    /** Or a new agent would drop most of each, as of any that was just written, and with that what the last had read ahead. */
+    @Test
+    void knowsAnOutputFromBeforeItsStartHoweverItIsFound() throws Exception {
+        logStart();
+        Files.setLastModifiedTime(write(directories, 1, 10), FileTime.fromMillis(1000));
+        Files.setLastModifiedTime(write(directories, 2, 10), FileTime.fromMillis(1000));
+        fetch(1);
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 2);
+        write(directories, 3, 10);
+        await().until(() -> outputs.size() == 3);
+
+        assertThat(outputs.values())
+                .filteredOn(MapOutput::isOlderThanWatch)
+                .extracting(MapOutput::attempt)
+                .containsExactlyInAnyOrder(1L, 2L);
     }
 
     @Test
