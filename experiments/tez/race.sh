@@ -46,7 +46,7 @@ configure() {
         yarn.scheduler.capacity.{root.queues=default,root.default.capacity=100,maximum-am-resource-percent=0.5} \
         yarn.nodemanager.{aux-services=mapreduce_shuffle,local-dirs="$WORK/\${host}/disk/mnt",log-dirs="$WORK/\${host}/logs"} \
         yarn.nodemanager.{resource.memory-mb=$((2048 * SLOTS + 1024)),container-monitor.enabled=false,admin-env.JAVA_TOOL_OPTIONS="$options"} \
-        tez.{ignore.lib.uris=true,cluster.additional.classpath.prefix="$WORK/hive/*",am.resource.memory.mb=1024,grouping.{min,max}-size=1} \
+        tez.{ignore.lib.uris=true,cluster.additional.classpath.prefix="$WORK/hive/*",am.resource.memory.mb=1024,grouping.{min,max}-size=1,runtime.io.sort.factor=100} \
         tez.{{am,task}.launch.cmd-opts=-Xmx800m,am.container.reuse.{locality.delay-allocation-millis=0,non-local-fallback.enabled=true}} \
         hive.{execution.engine=tez,tez.container.size=2048,tez.java.opts=-Xmx800m,auto.convert.join=false,user.install.directory="$WORK/tmp"} \
         hive.exec.{{,local.}scratchdir="$WORK/tmp/hive",reducers.max="$REDUCERS",reducers.bytes.per.reducer=1000000} \

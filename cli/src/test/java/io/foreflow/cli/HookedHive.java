@@ -102,11 +102,11 @@ final class HookedHive implements AutoCloseable {
         }
     }
 
-    String tasksLogs() throws IOException {
+    String logs() throws IOException {
         StringBuilder text = new StringBuilder();
         for (int host = 0; host < HOSTS; host++) {
             try (Stream<Path> logs = Files.find(
-                    layout.logs(host), 3, (log, kind) -> log.toString().contains("syslog_attempt_"))) {
+                    layout.logs(host), 3, (log, kind) -> log.toString().contains("syslog_"))) {
                 for (Path log : logs.toList()) {
                     text.append(Files.readString(log));
                 }

@@ -47,13 +47,13 @@ class TezIT {
 
         assertRight(client, 1);
         long fetchedBytes = Pattern.compile(" to (?:MEMORY|DISK), csize=(\\d+)")
-                .matcher(hive.tasksLogs())
+                .matcher(hive.logs())
                 .results()
                 .mapToLong(block -> Long.parseLong(block.group(1)))
                 .sum();
         assertThat(fetchedBytes).isPositive();
         assertThat(total("/served_bytes")).isGreaterThan(fetchedBytes * 9 / 10);
-        assertThat(hive.tasksLogs()).contains("} to DISK_DIRECT, csize=", "TaskRunnerResult for attempt_");
+        assertThat(hive.logs()).contains("} to DISK_DIRECT, csize=", "TaskRunnerResult for attempt_");
     }
 
     /** Its queries take turns at whole partitions, ranges of them, pipelined spills and a broadcast. */
@@ -85,6 +85,10 @@ class TezIT {
         }
 
         assertRight(client, 40);
+        String logs = hive.logs();
+        assertThat(List.of("Reducing auto parallelism", "_\\d{5}_0, \\d, 0} to ", "UnorderedKVInput"))
+                .as("signs of ranges, spills and a broadcast")
+                .allMatch(sign -> Pattern.compile(sign).matcher(logs).find());
         assertThat(caught).as("held requests that a pause caught").isPositive();
     }
 
@@ -101,7 +105,7 @@ class TezIT {
                 .isEqualTo(Collections.nCopies(queries, answer).stream()
                         .flatMap(List::stream)
                         .toList());
-        assertThat(hive.tasksLogs().lines())
+        assertThat(hive.logs().lines())
                 .noneMatch(Pattern.compile("NUM_FAILED_SHUFFLE_INPUTS=[1-9]|FETCH_FAILURE|Failed to shuffle")
                         .asPredicate());
     }

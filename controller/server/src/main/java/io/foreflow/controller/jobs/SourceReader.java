@@ -50,7 +50,8 @@ final class SourceReader {
             first.disconnect();
             connection = open(url);
             connection.setRequestProperty(
-                    "Authorization", NEGOTIATE + " " + kerberos.get().tokenFor(url.getHost()));
+                    "Authorization",
+                    NEGOTIATE + " " + kerberos.get().tokenFor(url.toURL().getHost()));
         }
         if (connection instanceof HttpURLConnection http && http.getResponseCode() != HTTP_OK) {
             Optional<URI> target = targetOf(http).map(url::resolve).filter(next -> url.getScheme()
