@@ -3,7 +3,7 @@
 set -eu
 here=$(dirname "$(realpath "$0")")
 : "${NEW:=$(realpath "$here/../..")}" "${FOREFLOW:=$NEW/foreflow}" "${SEEDS:=1 2 3}" "${HOSTS:=3}" "${SLOTS:=3}" "${MEMORY:=500MB}"
-: "${MAPS:=150}" "${REDUCERS:=100}" "${MEGABYTES:=3000}" "${CACHE_MB:=}" "${LRU_MB:=}" "${DISK:=}" "${SETTINGS:=}" "${QUERY:=$here/query.sql}"
+: "${MAPS:=150}" "${REDUCERS:=100}" "${MEGABYTES:=3000}" "${CACHE_MB:=}" "${LRU_MB:=1000000}" "${DISK:=}" "${SETTINGS:=}" "${QUERY:=$here/query.sql}"
 hosts=$(seq 0 $((HOSTS - 1)))
 if [ -z "${WORK:-}" ]; then
     export WORK=$(mktemp -d)
@@ -79,7 +79,6 @@ strike() {
 }
 
 [ -z "$CACHE_MB" ] || ("$here/ballast.py" $((CACHE_MB * HOSTS)) &)
-[ -z "$LRU_MB" ] || gcc -O2 -w -o lru "$here/../scans/lru.c"
 ln -s /run/tables .
 for seed in $SEEDS; do
     rm -rf /run/tables
@@ -96,11 +95,7 @@ for seed in $SEEDS; do
             [ "${parts[0]}" = direct ] || { hook=$("$FOREFLOW" hook --dir "$WORK/h$h/hook") && agent "$h"; }
             on "$h" java $options $hook -Dhost="h$h" -Xmx400m -cp "conf:hadoop/*" \
                 org.apache.hadoop.yarn.server.nodemanager.NodeManager > "h$h/node.log" 2>&1 &
-            if [ -n "$LRU_MB" ]; then
-                ./lru "h$h/disk/mnt" $((LRU_MB - (${#agents[@]} ? 120 : 0))) /dev/null 0 &
-            elif [ -z "$CACHE_MB" ]; then
-                "$here/cool.py" "h$h/disk/mnt" &
-            fi
+            if [ -z "$CACHE_MB" ]; then "$here/cool.py" "h$h/disk/mnt" $((LRU_MB - (${#agents[@]} ? 120 : 0))) & fi
         done
         for h in $hosts; do await grep 'Registered with ResourceManager' "h$h/node.log"; done
         [ -z "$CACHE_MB" ] || await test -e settled
