@@ -22,6 +22,11 @@ public interface MapOutput {
         return false;
     }
 
+    /** Whether its writer's tasks read the file themselves and the host's other tasks fetch it, as in a pod. */
+    default boolean isPrivateToItsWriter() {
+        return false;
+    }
+
     /** Whether many tasks may each read all of it, so that its pages are still needed once it has been sent. */
     default boolean mayBeBroadcast() {
         return false;

@@ -199,7 +199,7 @@ public final class PredictiveScheduler implements HostScheduler {
         // One block shows the reducer to the policies, which take over if not all is cached after all.
         Block first = blocks.get(0);
         LocalOutput output = track(first.output(), nowNanos);
-        predictor.askedBy(destination);
+        predictor.askedBy(destination, output);
         readAhead.requested(output, first, nowNanos);
         probe.check(output, nowNanos);
         return true;
@@ -240,7 +240,10 @@ public final class PredictiveScheduler implements HostScheduler {
         fetch.read = read;
         fetches.requested(read);
 
-        if (fetch.destination() == host) {
+        if (fetch.destination() == host && file.isPrivateToItsWriter()) {
+            readAhead.reducerSeen(
+                    output.shuffle, read.firstPartition, fetch.block().endPartition(), true, nowNanos);
+        } else if (fetch.destination() == host) {
             inventory.fetchedHere(output);
             readAhead.localReducers.fetches(output.shuffle, fetch.block());
         }

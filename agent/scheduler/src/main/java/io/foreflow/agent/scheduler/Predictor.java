@@ -150,7 +150,7 @@ final class Predictor {
             arrivedBytes += read.sizeBytes;
             sawLarge(nowNanos);
         }
-        askedBy(destination);
+        askedBy(destination, read.output);
         if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
             announcements.dropUnbound(read.output, block.firstPartition(), block.endPartition(), Cause.MISPREDICTED);
             return false;
@@ -232,8 +232,8 @@ final class Predictor {
         return hadLarge && nowNanos - largeNanos < LARGE_MEMORY_NANOS;
     }
 
-    void askedBy(int destination) {
-        servesOwnHost |= destination == host;
+    void askedBy(int destination, LocalOutput output) {
+        servesOwnHost |= destination == host && !output.file.isPrivateToItsWriter();
     }
 
     /** Whether a fetch of this block could be a transfer, or a piece of one, or contradict a prediction. */

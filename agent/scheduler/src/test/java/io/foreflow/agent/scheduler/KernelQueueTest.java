@@ -4,7 +4,9 @@ import static io.foreflow.agent.scheduler.TestHost.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.common.model.Block;
+import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
+import io.foreflow.common.model.Shuffle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -209,6 +211,28 @@ class KernelQueueTest {
         host.scheduler.reducerEnded(outputs.get(0).shuffle(), 0, 1, host.nowNanos);
         host.idle(1);
         assertThat(host.dropped).hasSize(10).allMatch(range -> range.endPartition() == 1);
+    }
+
+    @Test
+    void aPodsTaskThatFetchesFromItsNeighbourStillReadsItsOwnFilesItself() {
+        host.memoryBytes = 20 * MB;
+        List<MapOutput> outputs = IntStream.range(0, 2)
+                .mapToObj(map -> host.write(new ListedOutput(Shuffle.of("job", 0), map, 0, 2, partition -> 100_000) {
+                    @Override
+                    public boolean isPrivateToItsWriter() {
+                        return true;
+                    }
+                }))
+                .toList();
+        for (int task = 0; task < 2; task++) {
+            host.request(new Fetch(new Block(outputs.get(1 - task), task, task + 1), 0));
+        }
+        host.finishLoads();
+        host.released.forEach(host::send);
+        assertThat(host.scheduler.cachedBytes()).isEqualTo(200_000);
+
+        host.idle(12);
+        assertThat(host.scheduler.cachedBytes()).isZero();
     }
 
     @Test

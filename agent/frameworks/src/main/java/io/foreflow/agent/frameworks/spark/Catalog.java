@@ -80,7 +80,7 @@ final class Catalog {
     }
 
     private final Deployment deployment;
-    private final Layout layout;
+    final Layout layout;
     private final Function<ExecutorId, Store> newStore;
     private final Map<ExecutorId, Store> stores = new LinkedHashMap<>(16, 0.75f, true);
     private final Map<Path, ExecutorId> executorsByDirectory = new Recent<>(DIRECTORIES_MAX);

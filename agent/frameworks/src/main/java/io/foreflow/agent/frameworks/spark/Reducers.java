@@ -62,6 +62,7 @@ final class Reducers {
     private boolean coalesces;
 
     private volatile boolean callsRead;
+    private boolean runsInPods;
 
     Reducers(Profiles profiles, Sink sink) {
         this.profiles = profiles;
@@ -99,7 +100,13 @@ final class Reducers {
 
     /** A task elsewhere has asked this host for its range, or perhaps for only a piece if it is not known to be {@code whole}. */
     void served(int shuffle, Range range, boolean whole, long nowNanos) {
+        served("", shuffle, range, whole, nowNanos);
+    }
+
+    /** The same for one pod's executor, if that is not empty. The task may then be in another pod of this host. */
+    void served(String pod, int shuffle, Range range, boolean whole, long nowNanos) {
         callsRead = true;
+        runsInPods = !pod.isEmpty();
         coalesces |= range.end() - range.first() > 1;
         ShuffleProfile profile = profiles.get(this, shuffle);
         if (profile != null && reading(shuffle) == null) {
@@ -118,7 +125,7 @@ final class Reducers {
         }
         Stage reader = lastReaders.get(shuffle);
         if (reader != null && range.end() <= Offsets.PARTITIONS_MAX) {
-            reader.askedByAnotherHost(range.first(), range.end());
+            reader.askedOf(pod, range.first(), range.end());
         }
         learn(shuffle, range, whole, nowNanos);
     }
@@ -158,6 +165,10 @@ final class Reducers {
     /** Whether the agent hears of its calls to the shuffle service. Safe from any thread. */
     boolean usesAgent() {
         return callsRead;
+    }
+
+    boolean runsInPods() {
+        return runsInPods;
     }
 
     /** A task's place in its stage, or {@link MapOutput#NO_PLACE}. An output bears its task's id. */

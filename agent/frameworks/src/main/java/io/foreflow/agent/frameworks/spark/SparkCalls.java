@@ -57,7 +57,12 @@ final class SparkCalls implements Calls {
     private void served(Call.Open open) {
         applications
                 .reducersOf(open.writer().application())
-                .served(open.shuffle(), open.range(), open.spansMaps(), System.nanoTime());
+                .served(
+                        catalog.layout.isOfPods() ? open.writer().executor() : "",
+                        open.shuffle(),
+                        open.range(),
+                        open.spansMaps(),
+                        System.nanoTime());
     }
 
     long unresolvedBlocks() {

@@ -35,6 +35,11 @@ final class SparkOutput extends IndexedOutput {
     }
 
     @Override
+    public boolean isPrivateToItsWriter() {
+        return store.maps.runsInPods();
+    }
+
+    @Override
     public int place() {
         return place;
     }

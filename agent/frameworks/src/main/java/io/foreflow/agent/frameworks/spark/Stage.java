@@ -25,6 +25,7 @@ final class Stage {
     private static final int WITNESSES = 3;
 
     private static final int SHIFT_MAX = 64;
+    private static final int PODS_MAX = 64;
 
     static final class Task {
         final int index;
@@ -48,7 +49,9 @@ final class Stage {
     /** As they were last worked out. */
     Optional<TaskRanges> ranges = Optional.empty();
 
-    private final BitSet askedByOthers = new BitSet();
+    /** By pod, or else all under one name. A task here asks every pod but its own, and one elsewhere asks them all. */
+    private final Map<String, BitSet> asked = new Recent<>(PODS_MAX);
+
     private final Deque<Integer> lastEnded = new ArrayDeque<>();
 
     /** A task's index less its range's place. */
@@ -80,8 +83,8 @@ final class Stage {
         return task.index - shift;
     }
 
-    void askedByAnotherHost(int first, int end) {
-        askedByOthers.set(first, end);
+    void askedOf(String pod, int first, int end) {
+        asked.computeIfAbsent(pod, name -> new BitSet()).set(first, end);
     }
 
     /** {@code ranges} gives the range at a place, if it can be told. */
@@ -114,10 +117,12 @@ final class Stage {
     }
 
     private boolean isAnothers(Range range) {
-        return askedByOthers.get((range.first() + range.end()) / 2);
+        return !asked.isEmpty()
+                && asked.values().stream().allMatch(partitions -> partitions.get((range.first() + range.end()) / 2));
     }
 
     private boolean isGap(Range range) {
-        return !isAnothers(range) && range.first() < askedByOthers.length();
+        return !isAnothers(range)
+                && asked.values().stream().anyMatch(partitions -> range.first() < partitions.length());
     }
 }

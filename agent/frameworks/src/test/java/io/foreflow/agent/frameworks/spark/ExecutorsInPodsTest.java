@@ -140,15 +140,38 @@ class ExecutorsInPodsTest implements Observer {
         assertThat(reducers).containsExactly(0, 1, 2);
     }
 
+    @Test
+    void tasksThatFetchFromAnotherPodOfTheirNodeGoOnBeingPredicted() throws Exception {
+        hook("a", "spark-1");
+        hook("b", "spark-1");
+        write("disk/blockmgr-a");
+        write("pods/b" + EMPTY_DIR + "spark-local-dir-1/blockmgr-b");
+        Path log = logStart("a");
+        loop.submit(adapter::watch).get();
+        await().until(() -> outputs.size() == 1);
+        log(log, task(0), "Don't have map outputs for shuffle 0, fetching them", task(1));
+        await().until(() -> reducers.size() == 2);
+
+        assertThat(fetch(new ExecutorId("spark-1", "2"), 0)).hasSize(1);
+        assertThat(fetch(new ExecutorId("spark-1", "1"), 1)).hasSize(1);
+        log(log, task(0).replace("Running", "Finished"), task(2));
+
+        await().until(() -> reducers.contains(2));
+    }
+
     private static String task(int index) {
         return "Running task %d.0 in stage 1.0 (TID %d)".formatted(index, 10 + index);
     }
 
     private List<Path> fetch(String application) throws Exception {
+        return fetch(new ExecutorId(application, "1"), 0);
+    }
+
+    private List<Path> fetch(ExecutorId writer, int partition) throws Exception {
         CompletableFuture<List<Block>> blocks = new CompletableFuture<>();
         loop.execute(() -> adapter.callsOf("spark")
                 .orElseThrow()
-                .opening(Wire.fetch(new ExecutorId(application, "1"), 0, 5, false, 0), OptionalInt.empty())
+                .opening(Wire.fetch(writer, 0, 5, false, partition), OptionalInt.empty())
                 .orElseThrow()
                 .resolve(blocks::complete));
         return blocks.get().stream()
@@ -179,7 +202,7 @@ class ExecutorsInPodsTest implements Observer {
         place(
                 directory,
                 "shuffle_0_5_0.index",
-                ByteBuffer.allocate(16).putLong(8, 10).array());
+                ByteBuffer.allocate(24).putLong(8, 5).putLong(16, 10).array());
         return place(directory, "shuffle_0_5_0.data", new byte[10]);
     }
 
