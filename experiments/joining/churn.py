@@ -73,7 +73,7 @@ def run():
     join(range(FIRST_HOSTS))
     time.sleep(5)
     small = megabytes()
-    gone, waits = [], []
+    gone, waits, began = [], [], time.time()
     for first in range(FIRST_HOSTS, FIRST_HOSTS + new_hosts, 3):
         wave = range(first, min(first + 3, FIRST_HOSTS + new_hosts))
         waits.append(join(wave))
@@ -83,8 +83,13 @@ def run():
     until(lambda: sum(count(address, "is retired") for address in CONTROLLERS) >= len(gone))
     others = [name for name in nodes if name not in gone + CONTROLLERS]
     roster = foreflow("hosts", "--config", site / "agent/agent.yaml", "--certs", site)
+    lapses = sum(count(name, "has lapsed") for name in others)
+    seconds = time.time() - began
+    # A busy machine ends leases by itself, so the same is counted while no host comes or goes.
+    time.sleep(seconds / 2)
+    later = sum(count(name, "has lapsed") for name in others) - lapses
     print(f"serving {roster.count('serving')}, retired {roster.count('retired')},",
-          f"lapses {sum(count(name, 'has lapsed') for name in others)},",
+          f"lapses {lapses} in {seconds:.0f} s and {later} in half as long at rest,",
           f"second sessions {sum(count(name, 'Guided by') - 1 for name in others)},",
           f"start to lease {sorted(waits)[len(waits) // 2]:.1f} s (at most {max(waits):.1f}),",
           f"controllers' MB {small} and then {megabytes()}")

@@ -50,7 +50,7 @@ final class LeaderLoop {
     private final Queue<Owed> owed = new ArrayDeque<>();
     private final Queue<PeerEvent.Joined> joiners = new ArrayDeque<>();
     private final List<PeerEvent> forPlanner = new ArrayList<>();
-    private Roster roster;
+    private Receivers receivers;
     private boolean active;
 
     LeaderLoop(
@@ -61,7 +61,7 @@ final class LeaderLoop {
             Meters meters,
             Watchdog watchdog,
             Controller.Parts parts) {
-        this.roster = Roster.of(parts.topology());
+        this.receivers = Receivers.of(parts.topology());
         this.term = term;
         this.ledger = ledger;
         this.proposals = proposals;
@@ -74,7 +74,7 @@ final class LeaderLoop {
         this.sessionTable = new SessionTable();
         this.electedNanos = parts.clockNanos().getAsLong();
         // A host may have left the topology and not the ledger.
-        this.silence = new SilenceWatch(Math.max(roster.hosts(), ledger.hostsEnd()), electedNanos);
+        this.silence = new SilenceWatch(Math.max(receivers.hosts(), ledger.hostsEnd()), electedNanos);
         this.rollCall = new RollCall(parts.topology().serving(), ledger, proposals);
     }
 
@@ -91,7 +91,7 @@ final class LeaderLoop {
         rollCall.advance(nowNanos);
         proposals.proposeIfIdle(nowNanos);
         outbox.flush();
-        boolean allFenced = sessionTable.countFenced() == roster.size();
+        boolean allFenced = sessionTable.countFenced() == receivers.size();
         if (!active && (allFenced || Math.max(quietNanos, nowNanos - electedNanos) >= HANDOVER_NANOS)) {
             active = true;
             history.record("took_office", "term", term.number, "all_fenced", allFenced);
@@ -109,8 +109,8 @@ final class LeaderLoop {
 
     /** Call before any shard hears of the change. */
     void topologyChanged(Controller.Parts next, long nowNanos) {
-        roster = Roster.of(next.topology());
-        silence.growTo(roster.hosts());
+        receivers = Receivers.of(next.topology());
+        silence.growTo(receivers.hosts());
         planning.topologyChanged(next, nowNanos);
     }
 
@@ -233,7 +233,7 @@ final class LeaderLoop {
     }
 
     private void giveUpOn(int host, long nowNanos) {
-        if (host < roster.hosts()) {
+        if (host < receivers.hosts()) {
             planning.gaveUpOn(host, nowNanos);
         }
         Book book = ledger.bookOf(host);

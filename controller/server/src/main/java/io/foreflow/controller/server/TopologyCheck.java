@@ -15,17 +15,17 @@ final class TopologyCheck {
     record Objection(String text, boolean refused) {}
 
     private final Topology topology;
-    private final Roster roster;
+    private final Receivers receivers;
     private final TopologySummary own;
 
     TopologyCheck(Topology topology) {
         this.topology = topology;
-        this.roster = Roster.of(topology);
+        this.receivers = Receivers.of(topology);
         this.own = ControllerAccess.summarise(topology);
     }
 
     Optional<Objection> judge(NodeId node, TopologySummary its) {
-        if (!roster.contains(node)) {
+        if (!receivers.contains(node)) {
             return Optional.of(new Objection(node + " is no agent or switch of the controller's topology", true));
         }
         if (its.getHosts() == 0) {

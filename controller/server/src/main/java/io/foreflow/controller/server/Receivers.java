@@ -4,9 +4,9 @@ import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 
 /** The receivers of a topology. */
-record Roster(int hosts, int racks, int spines) {
-    static Roster of(Topology topology) {
-        return new Roster(topology.hosts().size(), topology.countRacks(), topology.spines());
+record Receivers(int hosts, int racks, int spines) {
+    static Receivers of(Topology topology) {
+        return new Receivers(topology.hosts().size(), topology.countRacks(), topology.spines());
     }
 
     int size() {
