@@ -37,7 +37,9 @@ def start(kind, name, address):
     settings = site / kind / f"{name}.yaml"
     settings.write_text(text)
     with open(work / f"{name}.log", "a") as log:
+        # Linux shares the processor by session, so a controller in this one would wait behind every agent.
         nodes[name] = subprocess.Popen([FOREFLOW, kind, "--config", settings], stdout=log, stderr=log,
+                                       start_new_session=kind == "controller",
                                        env=dict(os.environ, FOREFLOW_NAME=name, FOREFLOW_ADDRESS=address))
 
 

@@ -27,5 +27,10 @@ The price is that an agent which restarts while both its `state` and `/var/tmp` 
 **What no record can do.** A node whose record is lost, as in a container without a volume, or whose disks become writable again only as it restarts, goes by its
 `authority.pem`. If that has gone back too, all that the node stores has, and it is a node that was never told.
 
+**What the log does.** The leader now writes its record into [the roster](../joining.md), and every node adds that to its own. The objections above went with it: the list comes over TLS from a
+controller, so it needs no signature, and until it has come the node's ports admit no other host. Operators are admitted once no leader has answered, since that is when they are needed.
+So what is left is a node with no controllers at all, and a shut-out *operator* at a node whose files have all gone back while no leader answers.
+`JoiningTest.aNodeOfATopologyFileWhoseFilesHaveAllGoneBackStillRefusesWhoeverWasShutOut` fails if either half is removed.
+
 **Test.** `CurrentCertificatesTest.aNodeThatCannotWriteItsRecordKeepsOneInTheSharedFolderUntilItCan`, and the one after it. They replace a test that was expected to fail,
 which had started its nodes without a name, and so with no record at all. `TlsTest.aNodeThatStartsUnableToWriteAnyRecordAdmitsNobodyUntilItCan` has the rest.
