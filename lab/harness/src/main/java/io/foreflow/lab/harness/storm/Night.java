@@ -1,6 +1,7 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.common.model.Shuffle;
+import io.foreflow.wire.Advice;
 import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -63,6 +64,8 @@ final class Night {
     private final List<Start> starts = new ArrayList<>();
     private final List<IntArrayList> numbersByPartition = new ArrayList<>();
     private long drawnNanos;
+    private Advice numbered = Advice.getDefaultInstance();
+    private int[] numbers = new int[0];
 
     Night(NightSpec spec, int hosts) {
         this.spec = spec;
@@ -129,6 +132,17 @@ final class Night {
                 .setEndPartition(start.partition() + 1)
                 .setHost(start.host())
                 .build();
+    }
+
+    /** {@link #numberOf} each of its reducers. A thread's hosts hear the same item one after another, so it is looked up once. */
+    int[] numbersOf(Advice advice, long nowNanos) {
+        if (!advice.equals(numbered)) {
+            numbers = advice.getReducersList().stream()
+                    .mapToInt(reducer -> numberOf(reducer, nowNanos))
+                    .toArray();
+        }
+        numbered = advice;
+        return numbers;
     }
 
     /** The number of a reducer that is due by about now, or {@link #NONE} for any other, such as a storm's. */

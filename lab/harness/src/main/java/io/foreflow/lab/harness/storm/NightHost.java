@@ -101,8 +101,9 @@ final class NightHost {
 
         IntArrayList large = new IntArrayList();
         Destinations.Builder destinations = Destinations.newBuilder();
-        for (int i = 0; i < advice.getReducersCount(); i++) {
-            int reducer = night.numberOf(advice.getReducers(i), score.nightNanos(nowNanos));
+        int[] reducers = night.numbersOf(advice, score.nightNanos(nowNanos));
+        for (int i = 0; i < reducers.length; i++) {
+            int reducer = reducers[i];
             if (reducer == Night.NONE || heard.get(reducer) || !held.get(shuffleOf(reducer))) {
                 continue;
             }
