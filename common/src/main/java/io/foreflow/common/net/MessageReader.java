@@ -38,8 +38,10 @@ public final class MessageReader extends ByteToMessageDecoder {
             throw new TooLongFrameException("a frame of " + length + " bytes; the limit is " + frameMaxBytes);
         }
         if (in.readableBytes() >= Integer.BYTES + length) {
-            ByteBuf frame = in.skipBytes(Integer.BYTES).readSlice((int) length);
-            out.add(parser.parseFrom(frame.nioBuffer()));
+            // Most messages are a few bytes, and views of the buffer would make several times as much garbage.
+byte[] frame = new byte[(int) length];
+in.skipBytes(Integer.BYTES).readBytes(frame);
+out.add(parser.parseFrom(frame));
         }
     }
 }

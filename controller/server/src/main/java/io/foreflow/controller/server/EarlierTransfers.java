@@ -49,7 +49,7 @@ final class EarlierTransfers {
 
     /** The planner takes a host's transfers in order, so new ones queue behind those that wait. Returns whether any do. */
     boolean absorb(PeerEvent.Reported report) {
-        TransferTable live = waiting.get(report.session());
+        TransferTable live = waiting.isEmpty() ? null : waiting.get(report.session());
         if (live != null) {
             report.batches().forEach(live::add);
             live.bind(report.report().getDestinations());

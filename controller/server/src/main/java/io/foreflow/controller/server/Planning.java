@@ -1,5 +1,7 @@
 package io.foreflow.controller.server;
 
+import java.util.Optional;
+
 import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.wire.Advice;
@@ -188,11 +190,12 @@ final class Planning implements Planner.Output {
             term.admission.planned(admitted.bytes());
         } else if (event instanceof PeerEvent.Resumed resumed) {
             meters.sessionsResumed.increment();
-            sessions.put(session.node, session);
+            Optional.ofNullable(sessions.put(session.node, session)).ifPresent(old -> old.planned = false);
+session.planned = true;
             earlier.add(session, resumed.live());
         }
         try {
-            if (sessions.get(session.node) == session) {
+            if (session.planned) {
                 tell(event, nowNanos);
             }
         } catch (RuntimeException e) {
@@ -238,6 +241,7 @@ final class Planning implements Planner.Output {
     /** Ends the session, if nothing else has. */
     private void remove(Session session) {
         sessions.remove(session.node);
+session.planned = false;
         earlier.remove(session);
         outbox.close(session);
     }

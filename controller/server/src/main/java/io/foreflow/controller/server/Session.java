@@ -18,7 +18,10 @@ final class Session {
     @Nullable
     Join join;
 
-    long received;
+    /** The planning thread's: whether the planner takes its node's word from this session. */
+boolean planned;
+
+long received;
     boolean joined;
     boolean resumed;
 

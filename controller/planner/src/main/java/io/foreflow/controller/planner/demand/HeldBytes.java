@@ -34,10 +34,8 @@ public final class HeldBytes {
         for (int disk = 0; disk < demand.getBytesByDiskCount(); disk++) {
             parts += demand.getBytesByDisk(disk) > 0 ? 1 : 0;
         }
-        if (parts == 0 && !holderByHost.containsKey(host)) {
-            return 0;
-        }
-        int holder = holderByHost.computeIfAbsent(host, this::addHolder);
+        int holder = holderByHost.getOrDefault(host, -1);
+if (holder < 0 && parts == 0) { return 0; } else if (holder < 0) { holder = addHolder(host); }
         blank(holder);
         if (parts > endParts[holder] - firstParts[holder]) {
             makeRoom(holder, parts);
@@ -65,6 +63,7 @@ public final class HeldBytes {
         firstParts = IntArrays.grow(firstParts, holderCount + 1);
         endParts = IntArrays.grow(endParts, holderCount + 1);
         hosts[holderCount] = host;
+holderByHost.put(host, holderCount);
         return holderCount++;
     }
 
