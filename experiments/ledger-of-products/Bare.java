@@ -148,6 +148,8 @@ public class Bare {
         final LongArrayList night = new LongArrayList();
         final LongArrayList storm = new LongArrayList();
         final int[] written = new int[4];
+        final LongArrayList stormShuffles = new LongArrayList();
+        ByteBuffer bytes = ByteBuffer.allocate(0);
         boolean isGreeted;
         boolean isResumed;
         long session = 1;
@@ -193,11 +195,12 @@ public class Bare {
             flush();
         }
 
-        void received(ByteBuffer bytes) throws Exception {
+        void received(ByteBuffer more) throws Exception {
+            bytes = ByteBuffer.allocate(bytes.remaining() + more.remaining()).put(bytes).put(more).flip();
             while (bytes.hasRemaining()) {
                 ByteBuffer clear = ByteBuffer.allocate(17_000);
                 if (engine.unwrap(bytes, clear).getStatus() != SSLEngineResult.Status.OK) {
-                    throw new IllegalStateException("a split record, or a closed stream");
+                    return;
                 }
                 shakeHands();
                 for (clear.flip(); clear.hasRemaining(); ) {
@@ -296,8 +299,6 @@ public class Bare {
                 send(ToController.newBuilder().setObservation(pageReport));
             }
         }
-
-        final LongArrayList stormShuffles = new LongArrayList();
 
         void start(long shuffle, int partition) {
             observe(Observation.newBuilder()

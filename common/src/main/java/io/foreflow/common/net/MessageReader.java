@@ -39,9 +39,9 @@ public final class MessageReader extends ByteToMessageDecoder {
         }
         if (in.readableBytes() >= Integer.BYTES + length) {
             // Most messages are a few bytes, and views of the buffer would make several times as much garbage.
-byte[] frame = new byte[(int) length];
-in.skipBytes(Integer.BYTES).readBytes(frame);
-out.add(parser.parseFrom(frame));
+            byte[] frame = new byte[(int) length];
+            in.skipBytes(Integer.BYTES).readBytes(frame);
+            out.add(parser.parseFrom(frame));
         }
     }
 }
