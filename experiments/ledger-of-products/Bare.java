@@ -30,7 +30,8 @@ import javax.net.ssl.SSLEngineResult;
  * profiling the leader on a machine that cannot play real agents. Arguments: leader or load, and a directory that they share.
  */
 public class Bare {
-    static final int RACKS = 250;
+    static final int RACKS = Integer.getInteger("racks", 250);
+    static final int STORM_SHUFFLES = RACKS * 3 / 5;
     static final int THREADS = 5;
     static final long TICK_NANOS = 5_000_000;
     static final AtomicInteger greeted = new AtomicInteger();
@@ -258,15 +259,15 @@ public class Bare {
                 reducersStarted++;
                 start(NIGHT.get(reducer % 100).key(), reducer / 100);
             }
-            if (stormsBegun <= wave + 1 && number % 5 == 0 && number / 5 < 150 * 13) {
-                start(stormsBegun++ * 150L + number / 5 / 13, number / 5 % 13);
+            if (stormsBegun <= wave + 1 && number % 5 == 0 && number / 5 < STORM_SHUFFLES * 13) {
+                start(stormsBegun++ * (long) STORM_SHUFFLES + number / 5 / 13, number / 5 % 13);
             }
             // Hosts begin one after another, since this leader has had no warm-up.
-            if (seconds < number / 500.0) {
+            if (seconds < number / (2.0 * RACKS)) {
                 return;
             }
             if (rack.random.nextInt(2600) < 100) {
-                long shuffle = wave * 150L + rack.random.nextInt(150);
+                long shuffle = wave * (long) STORM_SHUFFLES + rack.random.nextInt(STORM_SHUFFLES);
                 demand(shuffle, "storm/" + shuffle, 1L << 28);
                 write(shuffle, 0, 13, storm);
                 stormShuffles.add(shuffle);

@@ -1,7 +1,5 @@
 package io.foreflow.controller.server;
 
-import java.util.Optional;
-
 import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.wire.Advice;
@@ -13,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -191,7 +190,7 @@ final class Planning implements Planner.Output {
         } else if (event instanceof PeerEvent.Resumed resumed) {
             meters.sessionsResumed.increment();
             Optional.ofNullable(sessions.put(session.node, session)).ifPresent(old -> old.planned = false);
-session.planned = true;
+            session.planned = true;
             earlier.add(session, resumed.live());
         }
         try {
@@ -241,7 +240,7 @@ session.planned = true;
     /** Ends the session, if nothing else has. */
     private void remove(Session session) {
         sessions.remove(session.node);
-session.planned = false;
+        session.planned = false;
         earlier.remove(session);
         outbox.close(session);
     }

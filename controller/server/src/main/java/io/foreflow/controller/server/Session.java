@@ -19,9 +19,9 @@ final class Session {
     Join join;
 
     /** The planning thread's: whether the planner takes its node's word from this session. */
-boolean planned;
+    boolean planned;
 
-long received;
+    long received;
     boolean joined;
     boolean resumed;
 

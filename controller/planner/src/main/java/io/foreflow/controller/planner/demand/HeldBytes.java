@@ -35,7 +35,11 @@ public final class HeldBytes {
             parts += demand.getBytesByDisk(disk) > 0 ? 1 : 0;
         }
         int holder = holderByHost.getOrDefault(host, -1);
-if (holder < 0 && parts == 0) { return 0; } else if (holder < 0) { holder = addHolder(host); }
+        if (holder < 0 && parts == 0) {
+            return 0;
+        } else if (holder < 0) {
+            holder = addHolder(host);
+        }
         blank(holder);
         if (parts > endParts[holder] - firstParts[holder]) {
             makeRoom(holder, parts);
@@ -63,7 +67,7 @@ if (holder < 0 && parts == 0) { return 0; } else if (holder < 0) { holder = addH
         firstParts = IntArrays.grow(firstParts, holderCount + 1);
         endParts = IntArrays.grow(endParts, holderCount + 1);
         hosts[holderCount] = host;
-holderByHost.put(host, holderCount);
+        holderByHost.put(host, holderCount);
         return holderCount++;
     }
 
