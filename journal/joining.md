@@ -46,7 +46,7 @@ With three agents it takes 603 to 644 MB, and with 103 it takes 663 to 760 (four
 
 All are from a machine of 32 cores that other work kept at a load of 30 to 140.
 
-`ChurnTest` plays 110 hosts in one process, with the real code for joining and sessions, and synthetic transfers and reducers. A hundred join and 33 vanish. In both runs no other host had a lapse or a second session.
+`ChurnTest` plays 110 hosts in one process, with the real code for joining and sessions, and synthetic transfers and reducers. A hundred join and 33 vanish. In three runs, no other host had a lapse or a second session.
 
 [The same with real agents](../experiments/joining/README.md), and no jobs:
 
@@ -66,5 +66,5 @@ Joins one after another, with three replicas and fsync, took 30 s for 2,400 host
 
 - The planner threw on a cluster of no hosts, and was replaced 70 times a second until one joined. Fourteen tests passed over that. The first run of the install page showed it, in a log.
 - Hosts that get their first relays, as at the 200th host, still move to them, which costs each a session. Keeping them straight would undo an earlier mend.
-- **The code grew by about 2,300 lines**, where the aim was to remove more certificate code than was added. The guess was that the log would replace nodes' own records. But a node with no controllers has no log,
+- **The code grew by about 2,470 lines**, where the aim was to remove more certificate code than was added. The guess was that the log would replace nodes' own records. But a node with no controllers has no log,
   and release 0.2.0 promises it those records, so all of that code is still needed.
