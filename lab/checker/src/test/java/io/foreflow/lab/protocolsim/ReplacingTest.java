@@ -94,14 +94,30 @@ class ReplacingTest {
         assertThat(violations).isEmpty();
     }
 
-    @Test
-    void aProcessThatIsReplacedBeforeTheClusterHasANameStopsToo() {
+    private void cutOffBeforeTheClusterHasAName() {
         world = new World(1, 3);
         world.nodes().forEach(Node::start);
         replaced = world.controllers.get(2);
         world.time.demand("all take part", SECOND, () -> world.controllers.stream()
                 .allMatch(each -> each.disk.recover().ballot().isPresent()));
         world.weather.cast(Spell.betweenControllers(List.of(replaced)), 3 * SECOND);
+    }
+
+    @Test
+    void aReplicaThatNeverLearntTheNameBelievesTheOnlyOneThatStillHasIt() {
+        cutOffBeforeTheClusterHasAName();
+        world.time.runFor(2900 * MS);
+
+        world.controllers.forEach(each -> each.kill(true));
+        empty(world.controllers.get(0));
+        world.controllers.forEach(Node::start);
+
+        world.time.demand("every node holds a lease", 5 * SECOND, () -> world.allLeasedAfter(0));
+    }
+
+    @Test
+    void aProcessThatIsReplacedBeforeTheClusterHasANameStopsToo() {
+        cutOffBeforeTheClusterHasAName();
         Life first = replaced.life;
         new Replacements(world).byCommand(new ControllerMachine(world, 2), MS);
         world.time.runFor(2900 * MS);

@@ -40,10 +40,10 @@ final class ClusterName {
         return proposal;
     }
 
-    /** Notes a peer's cluster, and returns whether it may be this one. */
-    boolean admits(int peer, PeerMessage message) {
+    /** Notes a peer's cluster, and returns whether it may be this one. {@code isKin} says that their generations show it to be. */
+    boolean admits(int peer, PeerMessage message, boolean isKin) {
         peersNames.set(peer, message.getCluster());
-        if (differ(name, message.getCluster()) || isUnproven(message)) {
+        if (differ(name, message.getCluster()) || (!isKin && isUnproven(message))) {
             refused.add(peer);
             return false;
         }

@@ -50,6 +50,13 @@ final class Generations {
         return own != UNCLAIMED && message.getGenerations(self) == own;
     }
 
+    /** Whether the sender knows of a claim that this replica's directory has too. No other cluster's replica does. */
+    boolean showKinWith(PeerMessage message) {
+        return stored.stream()
+                .anyMatch(claim ->
+                        claim != UNCLAIMED && message.getGenerationsList().contains(claim));
+    }
+
     /** Whether the sender may still listen to a process that this replica knows to be superseded. */
     boolean areNewsTo(PeerMessage message) {
         return IntStream.range(0, message.getGenerationsCount())

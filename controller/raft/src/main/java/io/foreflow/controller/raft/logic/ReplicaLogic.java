@@ -140,7 +140,7 @@ public final class ReplicaLogic implements ReplicatedLog {
      * @return whether the sender is superseded. Nobody dials it any more, so the caller must tell its {@link #dismissed}
      */
     public boolean receive(int from, PeerMessage message) {
-        if (!membership.name().admits(from, message)) {
+        if (!membership.name().admits(from, message, generations.showKinWith(message))) {
             return false;
         }
         if (generations.isSuperseded(from, message.getGeneration())) {

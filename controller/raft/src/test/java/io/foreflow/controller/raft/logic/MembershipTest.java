@@ -82,16 +82,16 @@ class MembershipTest {
     void aNamelessLogBelievesAMajorityButNotOneStartingPeer() {
         ClusterName name = start(0, 3, Ballot.newBuilder()).name();
 
-        assertThat(name.admits(1, from(8, 0).build())).isFalse();
+        assertThat(name.admits(1, from(8, 0).build(), false)).isFalse();
         assertThat(name.strangers()).containsExactly(1);
-        assertThat(name.admits(2, from(8, 0).build())).isTrue();
+        assertThat(name.admits(2, from(8, 0).build(), false)).isTrue();
     }
 
     @Test
     void anEmptyDirectoryJoinsNeitherOfTwoClusters() {
         ClusterName empty = start(0, 3).name();
-        empty.admits(1, from(8, 0).build());
-        empty.admits(2, from(9, 0).build());
+        empty.admits(1, from(8, 0).build(), false);
+        empty.admits(2, from(9, 0).build(), false);
         assertThat(empty.strangers()).containsExactly(1, 2);
     }
 
