@@ -5,8 +5,6 @@ package io.foreflow.agent.scheduler;
  * these matter only if it errs or is swamped.
  */
 public final class HoldLimit {
-    /** For a request whose blocks are not known. */
-    public static final long NANOS = Deadlines.LAST_NANOS;
 
     /** How long a connection that waits may hear nothing, since a server cannot see its job's timeout. */
     public static final long QUIET_NANOS = Deadlines.QUIET_NANOS;

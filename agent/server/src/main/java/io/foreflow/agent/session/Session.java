@@ -231,6 +231,7 @@ public final class Session {
     private void settle() {
         long delayNanos = scheduler.advance(readClock());
         if (guard.problem().isPresent()) {
+            // The request stands, so that none is made again.
             return;
         }
         if (delayNanos == 0) {

@@ -191,7 +191,7 @@ class HooksTest {
     void aSchedulerThatForgetsARequestHoldsItOnlyUntilTheLimit() {
         host.answers.put("advance", Long.MAX_VALUE);
         server.fetch(1, "app", 1);
-        host.timers.passMillis(HoldLimit.NANOS / 1_000_000 - 100);
+        host.timers.passMillis(HoldLimit.nanosFor(host.fetches.get(0)) / 1_000_000 - 100);
         assertThat(server.released(1)).isZero();
 
         host.timers.passMillis(200);
