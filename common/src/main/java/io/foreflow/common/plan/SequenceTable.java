@@ -25,6 +25,10 @@ public final class SequenceTable {
         this.width = width;
     }
 
+    public static long pageOf(long sequence) {
+        return sequence >>> PAGE_BITS;
+    }
+
     /** Adds a row that is not live. Its other words start at 0. */
     public void add(long sequence, long firstWord) {
         long[] page = page(sequence);
@@ -93,7 +97,7 @@ public final class SequenceTable {
     }
 
     private long @Nullable [] page(long sequence) {
-        long number = sequence >>> PAGE_BITS;
+        long number = pageOf(sequence);
         if (number != recentNumber) {
             recentNumber = number;
             recent = pages.get(number);

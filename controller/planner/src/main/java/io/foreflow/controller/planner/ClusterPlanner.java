@@ -15,6 +15,7 @@ import io.foreflow.controller.planner.order.RunOrder;
 import io.foreflow.controller.planner.order.Urgency;
 import io.foreflow.controller.planner.paths.FlatTopology;
 import io.foreflow.controller.planner.paths.Routing;
+import io.foreflow.controller.planner.paths.Sampling;
 import io.foreflow.controller.planner.paths.TransferLoad;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
@@ -30,6 +31,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the cluster's demand and its links' state, and makes a new plan from them up to five times a second. */
@@ -47,6 +49,7 @@ public final class ClusterPlanner implements Planner {
     private final Shuffles shuffles;
     private final Routing routing;
     private final TransferLoad ledger;
+    private final Sampling sampling = new Sampling();
     private final DiskReadings disks;
     private final Urgency urgency;
     private final Precedence precedence = new Precedence();
@@ -168,14 +171,24 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void announced(int host, Transfers transfers, long nowNanos) {
+        sampling.advance(nowNanos);
+        add(host, transfers, sequence -> sampling.weightOf(host, sequence), nowNanos);
+    }
+
+    @Override
+    public void announcedEarlier(int host, Transfers transfers, long nowNanos) {
+        add(host, transfers, sequence -> 1, nowNanos);
+    }
+
+    private void add(int host, Transfers transfers, LongToIntFunction weights, long nowNanos) {
         ShuffleState[] named = new ShuffleState[transfers.getShufflesCount()];
         for (int i = 0; i < named.length; i++) {
             named[i] = shuffles.touch(transfers.getShuffles(i), nowNanos);
         }
         for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
             long sequence = transfers.getFirstSequence() + i;
-            long sizeBytes = transfers.getSizeBytes(i);
-            if (ledger.row(host, sequence) == 0 && sizeBytes > 0) {
+            long sizeBytes = transfers.getSizeBytes(i) * weights.applyAsInt(sequence);
+            if (sizeBytes > 0 && ledger.row(host, sequence) == 0) {
                 routing.matching.add(
                         host,
                         sequence,

@@ -75,7 +75,7 @@ final class EarlierTransfers {
         Map.Entry<Session, TransferTable> first = waiting.entrySet().iterator().next();
         TransferTable live = first.getValue();
         for (Transfers batch : live.oldest(PIECE_ROWS)) {
-            planner.announced(first.getKey().host(), batch, nowNanos);
+            planner.announcedEarlier(first.getKey().host(), batch, nowNanos);
             live.removeBelow(batch.getFirstSequence() + batch.getSizeBytesCount());
         }
         if (live.size() == 0) {

@@ -1,0 +1,39 @@
+package io.foreflow.controller.planner.paths;
+
+import io.foreflow.common.plan.SequenceTable;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Bounds how many blocks a second the planner follows. Each costs it several cache misses, and a planner that falls behind ends
+ * every lease. So in a lasting flood it follows one block in several, and counts that one as so many times as large. The others
+ * are durable and placed by the plan all the same, and lose only the second choice of {@link FastFlows}. See
+ * journal/ledger-of-products.md.
+ */
+public final class Sampling {
+    private static final double BLOCKS_PER_NANO = 250_000 / 1e9;
+
+    /** So many beyond that rate are still all followed, which is more than a storm on 2,400 hosts. */
+    private static final int BURST_BLOCKS = 500_000;
+
+    private static final int BLOCKS_PER_STEP = 100_000;
+
+    private double excessBlocks;
+    private long countedNanos;
+    private int oneIn = 1;
+
+    /** Call before each batch. */
+    public void advance(long nowNanos) {
+        excessBlocks = Math.max(0, excessBlocks - (double) Math.max(0, nowNanos - countedNanos) * BLOCKS_PER_NANO);
+        countedNanos = nowNanos;
+        oneIn = 1 + (int) (Math.max(0, excessBlocks - BURST_BLOCKS) / BLOCKS_PER_STEP);
+    }
+
+    /** How many blocks this one stands for, or 0 if it is not followed. Whole pages are skipped, so that their endings cost little. */
+    public int weightOf(int host, long sequence) {
+        if (oneIn > 1 && HashCommon.murmurHash3(SequenceTable.pageOf(sequence) << Character.SIZE | host) % oneIn != 0) {
+            return 0;
+        }
+        excessBlocks++;
+        return oneIn;
+    }
+}
