@@ -359,6 +359,10 @@ final class BlockCache {
             Blocks.of(output).done.set(first, end, done);
             Blocks.of(output).left.clear(first, end);
             Blocks.of(output).leftEarly.clear(first, end);
+            if (!done) {
+                // A block that was sent may have got no further than the socket of a reply that was given up.
+                Blocks.of(output).undropped.clear(first, end);
+            }
         }
     }
 

@@ -72,6 +72,23 @@ class HadoopRepliesTest {
         assertThat(cache.heldBytes()).isEqualTo(heldBytes);
     }
 
+    @Test
+    void aBlockThatGotNoFurtherThanTheSocketIsNotDroppedOnceItIsAskedForAgain() {
+        CacheHost slow =
+                new CacheHost(SettingsFile.parse("{memory: 1GB, streams_per_disk: 1}", SchedulerSettings.class));
+        slow.memoryBytes = 100 * MB;
+        MapOutput output = slow.write(CacheHost.hadoopOutput(0, 0, 0, 200, at -> 2 * MB));
+        slow.fetchAll(List.of(output), 0, 1);
+        // These keep the disk busy.
+        IntStream.range(10, 20).forEach(at -> slow.request(output, 10 * at));
+        assertThat(slow.dropped).noneMatch(range -> range.output() == output);
+
+        slow.request(output, 0);
+        slow.idle(6);
+
+        assertThat(slow.dropped).noneMatch(range -> range.output() == output);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noReplyIsHeldUntilItsReducerWouldTimeOut(boolean readAhead) {
