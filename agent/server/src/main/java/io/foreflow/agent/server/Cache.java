@@ -69,6 +69,11 @@ public interface Cache {
     /** How much it can hold now. */
     long spareBytes();
 
+    /** Whether pages that have yet to be written are pushing all others out. */
+    default boolean areWritesBehind() {
+        return false;
+    }
+
     default long hostSpareBytes() {
         return spareBytes();
     }

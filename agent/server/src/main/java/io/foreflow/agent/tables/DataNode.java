@@ -20,6 +20,11 @@ public final class DataNode {
     /** About what a read or a load takes of the heap, besides its names. */
     private static final int READ_BYTES = 600;
 
+    /** Together they leave a read half of the 4 s for which the hook will hold it. */
+    private static final int WAITS_FOR_WRITES_MAX = 20;
+
+    private static final long WAIT_FOR_WRITES_NANOS = 100_000_000;
+
     private final Tables tables;
     private final Orders orders;
     private final int uid;
@@ -62,7 +67,7 @@ public final class DataNode {
         if (chunk == read.asked++
                 && chunk < read.call.chunks()
                 && tables.diskOf(read.call).isPresent()) {
-            read.disk.scans().reached(read, read.call.startOf(chunk), tables.timers.nanoTime());
+            read.reach(chunk, chunk == 0 && read.isLong() ? WAITS_FOR_WRITES_MAX : 0);
         } else {
             read.letGo();
         }
@@ -134,6 +139,17 @@ public final class DataNode {
         @Override
         protected long extraDelayNanos() {
             return tables.clients.delayNanos(call);
+        }
+
+        /** What a task reads, it soon writes. So holding scans back is how the agent keeps unwritten pages from filling the cache. */
+        void reach(int chunk, int waitsLeft) {
+            if (reads.get(stream) != this || asked != chunk + 1) {
+                return;
+            } else if (waitsLeft > 0 && tables.areWritesBehind.getAsBoolean()) {
+                tables.timers.after(WAIT_FOR_WRITES_NANOS, () -> reach(chunk, waitsLeft - 1));
+            } else {
+                disk.scans().reached(this, call.startOf(chunk), tables.timers.nanoTime());
+            }
         }
 
         void loaded(Run run, Load.Outcome outcome) {

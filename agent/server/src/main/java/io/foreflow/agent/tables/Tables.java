@@ -38,6 +38,7 @@ public final class Tables {
     final Timers timers;
     final ScanMemory memory;
     final Clients clients;
+    final BooleanSupplier areWritesBehind;
     final Counter droppedBytes;
 
     private final BooleanSupplier isActive;
@@ -53,6 +54,7 @@ public final class Tables {
             Timers timers,
             ScanMemory memory,
             Clients clients,
+            BooleanSupplier areWritesBehind,
             BooleanSupplier isActive,
             LongFunction<Optional<BlockDisk>> findDisk,
             SavedTime saved,
@@ -61,6 +63,7 @@ public final class Tables {
         this.timers = timers;
         this.memory = memory;
         this.clients = clients;
+        this.areWritesBehind = areWritesBehind;
         this.isActive = isActive;
         this.findDisk = findDisk;
         readBytes = Counter.builder("foreflow_agent_table_read_bytes")
@@ -84,6 +87,7 @@ public final class Tables {
                 memory,
                 new Clients(
                         bytes -> session.adapter().readerOf(bytes, timers.nanoTime()), session.scheduler()::delayNanos),
+                cache::areWritesBehind,
                 () -> readsAhead && session.isActive() && session.trial().isAll(),
                 cache::tablesOn,
                 session.meter().saved(),

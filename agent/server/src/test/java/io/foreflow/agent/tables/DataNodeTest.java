@@ -39,6 +39,7 @@ class DataNodeTest implements BlockDisk {
     private long shuffleBytes;
     private int lookUps;
     private Optional<String> reader = Optional.empty();
+    private boolean areWritesBehind;
 
     private final Orders orders = (Orders) Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -50,7 +51,7 @@ class DataNodeTest implements BlockDisk {
             new Clients(
                     bytes -> reader,
                     application -> application == Shuffle.keyOfApplication("ads") ? 2_000_000_000L : 0),
-            () -> isActive,
+            () -> areWritesBehind, () -> isActive,
             this::find,
             new SavedTime(),
             new SimpleMeterRegistry());
@@ -147,6 +148,19 @@ class DataNodeTest implements BlockDisk {
         assertThat(released).containsExactly(Orders.ALL);
         assertThat(loads).isEmpty();
         assertThat(flushed).isEmpty();
+    }
+
+    @Test
+    void aLongReadWaitsUpToTwoSecondsForWritesThatAreBehindAndAShortOneDoesNot() throws IOException {
+        areWritesBehind = true;
+        node.opened(1, call(DEVICE, 0, 30 * MB));
+        node.asked(1, 0);
+        node.opened(2, call(DEVICE, 0, MB));
+        node.asked(2, 0);
+        timers.passMillis(1950);
+        assertThat(loads).hasSize(1);
+        timers.passMillis(100);
+        assertThat(loads).hasSizeGreaterThan(1);
     }
 
     @Test

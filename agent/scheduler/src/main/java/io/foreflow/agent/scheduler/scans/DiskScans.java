@@ -11,7 +11,7 @@ import io.foreflow.agent.scheduler.disk.Transfer;
  */
 public final class DiskScans {
     private static final long RUN_BYTES_MAX = 64 << 20;
-    private static final long SHORT_BYTES_MAX = 4 << 20;
+    static final long SHORT_BYTES_MAX = 4 << 20;
 
     /** Parquet and ORC are read from the end backwards: the footer's length, the footer, and then indexes. */
     private static final long FOOTER_BYTES = 64 << 10;

@@ -46,6 +46,11 @@ public abstract class Scan {
         return 0;
     }
 
+    /** Whether it is sure to be read in runs. */
+    public boolean isLong() {
+        return !mayStopEarly() && end - start > DiskScans.SHORT_BYTES_MAX;
+    }
+
     /** A client that reads a stream asks for all the rest of the file, and hangs up when it has what it wants. */
     boolean mayStopEarly() {
         return end == fileBytes;

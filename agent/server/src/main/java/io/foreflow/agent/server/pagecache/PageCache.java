@@ -112,6 +112,11 @@ public final class PageCache implements Cache {
     }
 
     @Override
+    public boolean areWritesBehind() {
+        return memory.areWritesBehind();
+    }
+
+    @Override
     public long hostSpareBytes() {
         return Math.max(spareBytes, memory.hostBytes());
     }

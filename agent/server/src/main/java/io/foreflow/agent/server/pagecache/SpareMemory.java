@@ -31,6 +31,8 @@ public final class SpareMemory {
     /** How much of a rise one reading passes on. Dirty memory swings, and so do the lists' sizes under MGLRU. */
     private static final double SMOOTHING = 0.25;
 
+    /** Dirty pages count for at most this part. They are clean in seconds, and an agent with no memory lets all fetches go at once. */
+    private static final int DIRTY_DIVISOR = 2;
     /** A group reclaims only at its limit, and the agent's own memory grows meanwhile. */
     private static final double GROUP_SHARE = 0.9;
 
@@ -71,6 +73,7 @@ public final class SpareMemory {
     private long reclaimedPages = Long.MAX_VALUE;
     private double keptFreeKibibytes;
     private volatile long hostBytes = Long.MAX_VALUE / 2;
+    private volatile boolean areWritesBehind;
     private long knownLostBytes;
     private double latelyLostBytes;
     private double smoothBytes = Double.POSITIVE_INFINITY;
@@ -100,16 +103,29 @@ public final class SpareMemory {
         return hostBytes;
     }
 
+    /**
+     * Whether more was unwritten at the last reading than the kernel means to allow. For a minute after memory has shrunk,
+     * it still goes by its old limit, and lets writers fill the whole cache. Safe from any thread.
+     */
+    boolean areWritesBehind() {
+        return areWritesBehind;
+    }
+
     /** The agent's share, now. Call it a few times a second, from one thread. */
     public long readShareBytes() throws IOException {
         Map<String, Long> host = table(root.resolve("proc/meminfo"));
-        long spareKibibytes = sum(host, List.of("MemFree:", "Inactive(file):"))
+        Map<String, Long> counts = table(root.resolve("proc/vmstat"));
+        areWritesBehind = sum(counts, List.of("nr_dirty", "nr_writeback"))
+                > counts.getOrDefault("nr_dirty_threshold", Long.MAX_VALUE);
+        long freeKibibytes = sum(host, List.of("MemFree:"));
+        long allKibibytes = freeKibibytes
+                + sum(host, List.of("Inactive(file):"))
                 + spareOfActive(host, "Active(file):", "Mapped:", "Shmem:")
-                - sum(host, List.of("Dirty:", "Writeback:"))
-                - reserveKibibytes(sum(host, List.of("MemFree:")));
-        long spareBytes = spareKibibytes << 10;
-        // Dirty pages will soon be clean, and many of them are the very outputs that are to stay.
-        hostBytes = spareBytes + (sum(host, List.of("Dirty:", "Writeback:")) << 10) / 2;
+                - reserveKibibytes(freeKibibytes, sum(counts, List.of("pgsteal_kswapd")));
+        long dirtyKibibytes = Math.min(sum(host, List.of("Dirty:", "Writeback:")), allKibibytes / DIRTY_DIVISOR);
+        long spareBytes = (allKibibytes - dirtyKibibytes) << 10;
+        // Many of the dirty pages are the very outputs that are to stay.
+        hostBytes = (allKibibytes - dirtyKibibytes / 2) << 10;
         long shareBytes = Math.min(spareBytes, (spareBytes + TAKEN_WHOLE_BYTES) / 2);
         for (String line : Files.readAllLines(root.resolve("proc/self/cgroup"))) {
             String[] fields = line.split(":", 3);
@@ -124,8 +140,7 @@ public final class SpareMemory {
      * How much the kernel keeps free. Where memory is fragmented, or lies in the wrong zone, it reclaims pages while far
      * more is free than its settings ask for. So this follows the least that is free while it reclaims.
      */
-    private long reserveKibibytes(long freeKibibytes) throws IOException {
-        long reclaimed = sum(table(root.resolve("proc/vmstat")), List.of("pgsteal_kswapd"));
+    private long reserveKibibytes(long freeKibibytes, long reclaimed) throws IOException {
         double step = freeKibibytes < keptFreeKibibytes ? FALL : reclaimed > reclaimedPages ? RISE : 0;
         keptFreeKibibytes = FADING * keptFreeKibibytes + step * (freeKibibytes - keptFreeKibibytes);
         reclaimedPages = reclaimed;

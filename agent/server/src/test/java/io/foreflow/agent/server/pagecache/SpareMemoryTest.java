@@ -73,12 +73,24 @@ class SpareMemoryTest {
     }
 
     @Test
+    void aCacheThatIsAllDirtyLeavesHalfAndSaysThatWritesAreBehind() throws IOException {
+        SpareMemory memory = new SpareMemory(root);
+        host(150, 600, 600);
+        write("proc/vmstat", "nr_dirty 10000\nnr_writeback 140000\nnr_dirty_threshold 30000");
+        assertThat(memory.readShareBytes() / MIB).isEqualTo(300);
+        assertThat(memory.areWritesBehind()).isTrue();
+        write("proc/vmstat", "nr_dirty 10000\nnr_writeback 15000\nnr_dirty_threshold 30000");
+        memory.readShareBytes();
+        assertThat(memory.areWritesBehind()).isFalse();
+    }
+
+    @Test
     void theShareFallsAtOnceAndRisesSmoothly() throws IOException {
         SpareMemory memory = new SpareMemory(root);
         host(150, 900, 0);
         memory.readShareBytes(0);
 
-        host(150, 900, 800);
+        host(150, 100, 0);
         assertThat(memory.readShareBytes(0) / MIB).isEqualTo(100);
         host(150, 900, 0);
         assertThat(memory.readShareBytes(0) / MIB).isEqualTo(300);
@@ -95,7 +107,7 @@ class SpareMemoryTest {
 
     @Test
     void aHostUnderPressureGivesNothing() throws IOException {
-        host(60, 100, 90);
+        host(60, 90, 80);
         assertThat(shareMebibytes()).isZero();
     }
 
