@@ -63,7 +63,7 @@ final class BlockCache {
         this.budget = chores.budget;
         this.actions = actions;
         this.inventory = inventory;
-        heads = new Heads(actions, this);
+        heads = new Heads(actions, this, inventory);
         drops = new Drops(actions, chores, () -> inventory.liveBytes() <= capacityBytes());
     }
 

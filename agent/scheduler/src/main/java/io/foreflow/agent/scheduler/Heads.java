@@ -15,11 +15,21 @@ final class Heads {
     private static final double MEMORY_SHARE = 0.85;
     /** Blocks that have been read ahead take up to this part of that from the heads. */
     private static final double HELD_SHARE = 0.6;
+    /** While all shuffles take less than this part, nothing threatens them. */
+    private static final double ROOMY_SHARE = 0.05;
+    /**
+     * Beyond this part, the kernel is about to write outputs anyway. It would write every small file and directory with them,
+     * again and again, so the agent writes the large ones first.
+     */
+    private static final double DIRTY_SHARE = 0.25;
+
+    private static final long WRITTEN_BYTES_MIN = 2 << 20;
     /** Each cut drops a stretch of every file, so there are few. */
     private static final double LEFT_BY_CUT = 0.8;
 
     private final HostScheduler.Actions actions;
     private final BlockCache cache;
+    private final Inventory inventory;
     /** The shuffles that have a head, and whose reducers have not started. */
     private final NavigableSet<LocalShuffle> unread =
             new TreeSet<>(Comparator.<LocalShuffle>comparingLong(shuffle -> shuffle.headBytes)
@@ -27,7 +37,8 @@ final class Heads {
 
     private long bytes;
 
-    Heads(HostScheduler.Actions actions, BlockCache cache) {
+    Heads(HostScheduler.Actions actions, BlockCache cache, Inventory inventory) {
+        this.inventory = inventory;
         this.actions = actions;
         this.cache = cache;
     }
@@ -49,9 +60,13 @@ final class Heads {
         double roomBytes = memoryBytes - Math.min((double) cache.heldBytes(), HELD_SHARE * memoryBytes);
         cache.chores.add(Kind.CUT_HEADS, this, nowNanos -> (double) bytes > roomBytes && cutLargest());
         cache.chores.add(Kind.KEEP_HEAD, shuffle, output, Chore.once(nowNanos -> {
-            if (!cache.seemsAllCached() && isUnread(output)) {
+            if (isUnread(output) && inventory.liveBytes() > ROOMY_SHARE * memoryBytes) {
                 cache.budget.spend(Budget.ACTION_STEPS);
                 actions.keep(new Block(output.file, 0, Math.max(1, headEnd(output))));
+                if (output.remainingBytes >= WRITTEN_BYTES_MIN
+                        && inventory.remainingBytes() > DIRTY_SHARE * memoryBytes) {
+                    actions.writeOut(output.file);
+                }
             }
             dropTail(output);
         }));

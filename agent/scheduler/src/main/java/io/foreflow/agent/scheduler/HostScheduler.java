@@ -41,6 +41,9 @@ public interface HostScheduler extends Observer, Guidance {
         /** Makes the head of an output that has just been written, and its index, outlast other pages. Nothing answers. */
         default void keep(Block range) {}
 
+        /** Writes a new output to its disk, in one run. Nothing answers. */
+        default void writeOut(MapOutput output) {}
+
         /** Reads the output's index, which the framework needs before any of its blocks. Nothing answers. */
         default void loadIndex(MapOutput output) {}
 

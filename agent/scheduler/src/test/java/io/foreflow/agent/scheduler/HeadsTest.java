@@ -17,11 +17,17 @@ class HeadsTest {
     private static final int PARTITIONS = 100;
 
     private final List<Block> kept = new ArrayList<>();
+    private final List<MapOutput> written = new ArrayList<>();
     private long othersMemoryBytes;
     private final CacheHost host = new CacheHost() {
         @Override
         public void keep(Block range) {
             kept.add(range);
+        }
+
+        @Override
+        public void writeOut(MapOutput output) {
+            written.add(output);
         }
 
         @Override
@@ -39,7 +45,7 @@ class HeadsTest {
     void aLargeShuffleKeepsTheSameHeadOfEveryFile() {
         List<MapOutput> large = writeMaps(0, 400);
         assertThat(large).allSatisfy(output -> assertThat(headEnd(output)).isBetween(14, 25));
-        assertThat(kept).map(Block::output).containsExactlyElementsOf(large);
+        assertThat(kept).map(Block::output).containsAll(large.subList(10, 400));
         assertThat(kept.get(399).endPartition()).isBetween(14, 25);
     }
 
@@ -74,6 +80,15 @@ class HeadsTest {
         othersMemoryBytes = 400 * MB;
         writeMaps(0, 400);
         assertThat(host.dropped).isEmpty();
+    }
+
+    @Test
+    void largeOutputsAreWrittenOutOnlyOnceShufflesCrowdTheMemory() {
+        List<MapOutput> outputs = IntStream.range(0, 20)
+                .mapToObj(map -> host.write(new ListedOutput(Shuffle.of("job", 0), map, 0, 4, p -> MB)))
+                .toList();
+        writeMaps(1, 5);
+        assertThat(written).containsExactlyElementsOf(outputs.subList(5, 20));
     }
 
     /** Each of 1 MB. */

@@ -109,11 +109,15 @@ final class SchedulerActions implements HostScheduler.Actions {
     }
 
     @Override
+    public void writeOut(MapOutput output) {
+        if (session.isActive()) {
+            cache.write(rangeOf(new Block(output, 0, output.partitions())));
+        }
+    }
+
+    @Override
     public void keep(Block range) {
         if (session.isActive()) {
-            if (range.endPartition() < range.output().partitions()) {
-                cache.write(rangeOf(range));
-            }
             cache.keep(rangeOf(range));
             indexOf(range.output()).ifPresent(cache::keep);
         }

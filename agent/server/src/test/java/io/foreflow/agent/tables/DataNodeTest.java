@@ -51,7 +51,8 @@ class DataNodeTest implements BlockDisk {
             new Clients(
                     bytes -> reader,
                     application -> application == Shuffle.keyOfApplication("ads") ? 2_000_000_000L : 0),
-            () -> areWritesBehind, () -> isActive,
+            () -> areWritesBehind,
+            () -> isActive,
             this::find,
             new SavedTime(),
             new SimpleMeterRegistry());

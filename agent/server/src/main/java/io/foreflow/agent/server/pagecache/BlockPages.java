@@ -78,11 +78,11 @@ public final class BlockPages implements BlockDisk {
 
     @Override
     public void flush(BlockFiles files) {
-        var unused = drive.write(() -> with(files.data(), files.uid(), file -> {
-            Kernel.write(file);
-            Kernel.dontNeed(file, 0, file.sizeBytes());
-            return 0;
-        }));
+        drive.write(step -> with(files.data(), files.uid(), file -> {
+                    step.accept(file);
+                    return 0;
+                }))
+                .thenRun(() -> drop(files, 0, Long.MAX_VALUE));
     }
 
     @Override

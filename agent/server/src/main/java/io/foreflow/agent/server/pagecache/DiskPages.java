@@ -112,9 +112,9 @@ final class DiskPages {
     /** A drop would write only its own stretch, so those of the file wait. */
     void write(Path path, Drive drive) {
         writing.add(path);
-        drive.write(() -> {
+        drive.write(step -> {
                     try (RegularFile file = RegularFile.open(path)) {
-                        Kernel.write(file);
+                        step.accept(file);
                     } catch (IOException e) {
                         LOG.debug("Could not write: {}", e.toString());
                     }
@@ -154,6 +154,8 @@ final class DiskPages {
     private Load.Outcome awaitPages(Path path, long start, long end, long deviceBytes) {
         try (RegularFile file = RegularFile.open(path)) {
             findDevice(path);
+            // Activating would read what has been evicted meanwhile, 64 kB at a time.
+            Kernel.startReading(file, start, end, device().pieceBytes());
             if (!Kernel.activate(file, start, end)) {
                 return Load.Outcome.FAILED;
             }

@@ -1,11 +1,13 @@
 package io.foreflow.agent.server.pagecache;
 
+import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** What the tables and the shuffles of one device share: one order of reads, and one line of writes. */
 final class Drive {
@@ -14,17 +16,25 @@ final class Drive {
 
     final Device device;
     final DiskOrder order;
-    private final ThreadPoolExecutor writer = threads("flush", 1, WAITING_MAX);
+    private final ThreadPoolExecutor starter = threads("flush", 1, Integer.MAX_VALUE);
+    private final ThreadPoolExecutor waiter = threads("await-flush", 1, Integer.MAX_VALUE);
 
     Drive(Device device) {
         this.device = device;
         order = new DiskOrder(device::movedBytes);
     }
 
-    /** Completes when the work has been done or left to the kernel. Only the event loop may call it. */
-    CompletableFuture<Void> write(Runnable work) {
-        return writer.getQueue().remainingCapacity() > 0
-                ? CompletableFuture.runAsync(work, writer)
+    /**
+     * Completes when the file has been written or left to the kernel. Only the event loop may call it.
+     *
+     * @param withFile opens the file for a step
+     */
+    CompletableFuture<Void> write(Consumer<Consumer<RegularFile>> withFile) {
+        // Starting waits while the device's queue is full, so files follow each other.
+        return starter.getQueue().size() + waiter.getQueue().size() < WAITING_MAX
+                ? CompletableFuture.runAsync(
+                                () -> withFile.accept(file -> Kernel.startWriting(file, file.sizeBytes())), starter)
+                        .thenRunAsync(() -> withFile.accept(Kernel::write), waiter)
                 : CompletableFuture.completedFuture(null);
     }
 
