@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskTurns implements DiskGate.Valve {
 
     /** How many seeks' worth may wait in the kernel's queue before only running reducers may add to it. */
-    private static final int QUEUE_SEEKS = 16;
+    private static final int QUEUE_SEEKS = 64;
 
     /** A stage's first reducers show themselves in any order, so its queue deepens only this fast. */
     private static final long GATHER_NANOS_PER_SEEK = 2_000_000;

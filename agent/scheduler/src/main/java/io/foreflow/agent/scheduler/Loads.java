@@ -101,10 +101,13 @@ final class Loads {
         inFlight.put(read, nowNanos + Deadlines.loadNanos((double) read.sizeBytes / seekBytes));
     }
 
-    /** A fetch that is overdue has lent its load a negative rank. */
+    /**
+     * Half of a scan's delay, since a load takes memory while it waits, and this host's tasks do not wait for it. A fetch that
+     * is overdue has lent its load a negative rank.
+     */
     private long delayNanos(DiskStream read) {
         LocalShuffle shuffle = read.output.shuffle;
-        return read.rank < 0 ? 0 : DiskOrder.delayNanos(shuffle.diskBytes) + guide.delayNanos(shuffle.applicationKey);
+        return read.rank < 0 ? 0 : DiskOrder.delayNanos(shuffle.diskBytes) / 2 + guide.delayNanos(shuffle.applicationKey);
     }
 
     private void book(CacheRead load, Load.Outcome outcome, long nowNanos) {

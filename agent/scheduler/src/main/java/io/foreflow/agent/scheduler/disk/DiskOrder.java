@@ -17,11 +17,12 @@ public final class DiskOrder {
     /** About what a spinning disk could read in the time of one seek. */
     private static final long SEEK_BYTES = 1 << 20;
 
-    private static final double SLICE_SECONDS = 0.035;
-    /** One is being read, and the next keeps the disk busy until the agent has heard of that. */
-    private static final int SLICES_AT_ONCE = 2;
     /** A transfer is not interrupted sooner, which bounds the time that is lost to seeks. */
-    private static final int SLICES_PER_TURN = 3;
+    private static final double SLICE_SECONDS = 0.07;
+    /** A disk that is capped lets short bursts through at any rate. */
+    private static final long SLICE_SEEKS_MAX = 12;
+    /** With fewer, tasks that read their own host's files get ahead of the runs. */
+    private static final int SLICES_AT_ONCE = 4;
     /** Each doubling of a job's size beyond this puts its reads off by {@link #DELAY_NANOS_PER_DOUBLING}. */
     private static final double SMALL_BYTES = 16 << 20;
 
@@ -30,13 +31,10 @@ public final class DiskOrder {
     /** With no table read for this long, shuffles go to the kernel whole, where tasks that read their own host's files wait for them. */
     private static final long SHARED_NANOS = 10_000_000_000L;
 
-    public final KernelQueue kernel;
+    private final KernelQueue kernel;
     private final NavigableSet<Transfer> waiting = new TreeSet<>((one, other) ->
             Long.signum(one.dueNanos != other.dueNanos ? one.dueNanos - other.dueNanos : one.serial - other.serial));
 
-    private @Nullable Transfer current;
-    private int slicesInTurn;
-    private int shortReads;
     private long queuedBytes;
     private long serials;
     private boolean isShared;
@@ -62,7 +60,6 @@ public final class DiskOrder {
 
     public void remove(Transfer transfer) {
         waiting.remove(transfer);
-        current = current == transfer ? null : current;
     }
 
     public void sliceEnded(long bytes, Load.Outcome outcome, long nowNanos) {
@@ -76,33 +73,12 @@ public final class DiskOrder {
         sharedNanos = nowNanos;
     }
 
-    /** A read has gone to the kernel past the order. */
-    public void shortReadBegun() {
-        shortReads++;
-    }
-
-    public void shortReadEnded(long nowNanos) {
-        shortReads--;
-        beginSlices(nowNanos);
-    }
-
     private void beginSlices(long nowNanos) {
         isShared &= nowNanos - sharedNanos < SHARED_NANOS;
-        long sliceBytes =
-                Math.max(SEEK_BYTES, (long) (SLICE_SECONDS * kernel.bytesPerSecond()) / SEEK_BYTES * SEEK_BYTES);
+        long sliceSeeks = (long) (SLICE_SECONDS * kernel.bytesPerSecond()) / SEEK_BYTES;
+        long sliceBytes = Math.max(1, Math.min(SLICE_SEEKS_MAX, sliceSeeks)) * SEEK_BYTES;
         while (!waiting.isEmpty() && (!isShared || queuedBytes + sliceBytes / 2 <= SLICES_AT_ONCE * sliceBytes)) {
-            if (slicesInTurn >= SLICES_PER_TURN && current == waiting.first() && isShared) {
-                // The drive turns to a short read only when the long one runs dry.
-                if (shortReads > 0 && queuedBytes > 0) {
-                    return;
-                }
-                slicesInTurn = queuedBytes > 0 ? slicesInTurn : 0;
-            } else if (current == null || slicesInTurn >= SLICES_PER_TURN) {
-                current = waiting.first();
-                slicesInTurn = 0;
-            }
-            Transfer transfer = Objects.requireNonNull(current);
-            slicesInTurn++;
+            Transfer transfer = waiting.first();
             kernel.begun(nowNanos);
             queuedBytes += Math.max(SEEK_BYTES, transfer.beginSlice(isShared ? sliceBytes : Long.MAX_VALUE));
             if (!transfer.hasMore()) {

@@ -42,7 +42,6 @@ public final class DiskScans {
             scan.isReadAgain = memory.wasDroppedInVain(scan);
             long end = Math.min(scan.end, sureTo(scan));
             if (end - position <= SHORT_BYTES_MAX) {
-                order.shortReadBegun();
                 long footer = scan.fileBytes <= WHOLE_BYTES_MAX ? 0 : scan.fileBytes - FOOTER_BYTES;
                 begin(new Run(scan, Math.min(position, footer), end, true));
             }
@@ -66,9 +65,7 @@ public final class DiskScans {
     public void loadEnded(Run run, Load.Outcome outcome, long nowNanos) {
         run.outcome = outcome;
         freeBehind(run.scan);
-        if (run.overtakes) {
-            order.shortReadEnded(nowNanos);
-        } else {
+        if (!run.overtakes) {
             order.sliceEnded(run.sizeBytes(), outcome, nowNanos);
         }
     }

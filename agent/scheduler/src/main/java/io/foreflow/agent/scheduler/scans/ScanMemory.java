@@ -8,7 +8,7 @@ public final class ScanMemory {
     private static final double AHEAD_SHARE = 0.25;
 
     /** Shuffles that fill this much of the cache would be pushed out by the tables that stream through it. */
-    private static final double CROWDED_SHARE = 0.5;
+    private static final double CROWDED_SHARE = 0.25;
 
     /** Footers, narrow columns and small tables take little room, and are what is read again most. */
     private static final long DROPPED_BYTES_MIN = 4 << 20;

@@ -71,12 +71,6 @@ class DiskOrderTest {
     }
 
     @Test
-    void shortReadsThatNeverEndStopNoTransfer() {
-        order.shortReadBegun();
-        beginAllOf(new Stretch(100 * MB, 0));
-    }
-
-    @Test
     void withNoTablesEveryTransferGoesToTheKernelWhole() {
         nowNanos += 11 * SECOND;
         assertThat(new Stretch(100 * MB, SECOND).hasMore()).isFalse();

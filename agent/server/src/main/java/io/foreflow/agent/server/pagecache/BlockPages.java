@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** A real disk of HDFS's. It has threads of its own, so one that hangs delays no other. */
 public final class BlockPages implements BlockDisk {
     /** Even starting a read waits while the device's queue is full, so short reads do not share one thread. */
-    private static final int SHORT_THREADS = 16;
+    private static final int SHORT_THREADS = 8;
 
     /** Checksums are read in steps of this, which cover 32 MB and take a third of a seek's time. */
     private static final int CHECKSUM_WINDOW_BYTES = 256 << 10;
@@ -60,10 +60,10 @@ public final class BlockPages implements BlockDisk {
                     begun.run();
                     Load.Outcome outcome =
                             2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
-                    return deviceBytes == 0
+                    return overtakes || deviceBytes == 0
                             ? CompletableFuture.completedFuture(outcome)
                             : CompletableFuture.runAsync(
-                                            () -> awaitByte(files, end - 1), overtakes ? overtakers : waiter)
+                                            () -> awaitByte(files, end - 1), waiter)
                                     .thenApply(arrived -> outcome);
                 });
     }
