@@ -14,8 +14,6 @@ final class WaitingRuns {
     /** Hours of seeks. Further runs are read only when a fetch asks for them. */
     private static final int RUNS_MAX = 250_000;
 
-    /** Of each disk's gangs, only so many are counted by {@link #bytesBefore}. */
-    private static final int COUNTED_GANGS_MAX = 64;
 
     record GangId(LocalShuffle shuffle, int first, int end) {}
 
@@ -166,21 +164,6 @@ final class WaitingRuns {
     /** One disk's, with each run's seek counted as this many bytes. */
     long bytesOn(int disk, long seekBytes) {
         return queues.of(disk).bytes + queues.of(disk).runs * seekBytes;
-    }
-
-    /** The size of the host's runs whose turn comes before this gang's, counted only up to a limit. */
-    long bytesBefore(Gang gang, long maxBytes) {
-        long before = 0;
-        for (Queue queue : queues.all()) {
-            int counted = 0;
-            for (Part part : queue.parts) {
-                if (part.gang.turnNanos >= gang.turnNanos || before >= maxBytes || counted++ == COUNTED_GANGS_MAX) {
-                    break;
-                }
-                before += part.bytes;
-            }
-        }
-        return Math.min(before, maxBytes);
     }
 
     private void count(Part part, LocalOutput output, int sign) {
