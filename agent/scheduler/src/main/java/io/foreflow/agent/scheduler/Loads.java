@@ -107,7 +107,9 @@ final class Loads {
      */
     private long delayNanos(DiskStream read) {
         LocalShuffle shuffle = read.output.shuffle;
-        return read.rank < 0 ? 0 : DiskOrder.delayNanos(shuffle.diskBytes) / 2 + guide.delayNanos(shuffle.applicationKey);
+        return read.rank < 0
+                ? 0
+                : DiskOrder.delayNanos(shuffle.diskBytes) / 2 + guide.delayNanos(shuffle.applicationKey);
     }
 
     private void book(CacheRead load, Load.Outcome outcome, long nowNanos) {

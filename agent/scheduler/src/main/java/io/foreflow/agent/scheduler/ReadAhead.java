@@ -11,6 +11,8 @@ final class ReadAhead {
     /** So many requests in a row for blocks that were served, by several reducers, mean that all is being read again. */
     private static final int REPEATS_MIN = 8;
 
+    /** A read is not over before its reducers have come this far. */
+    private static final double READ_SHARE = 0.85;
     /** A shuffle that has been read and then left alone for this long is over, though its files may stay. */
     private static final long IDLE_NANOS = 60_000_000_000L;
 
@@ -157,7 +159,10 @@ final class ReadAhead {
     }
 
     private static boolean isMostlyRead(LocalShuffle shuffle) {
-        return !shuffle.isStartingOver && 2 * shuffle.remainingBytes < shuffle.sizeBytes;
+        Launches launches = shuffle.launches;
+        return !shuffle.isStartingOver
+                && 2 * shuffle.remainingBytes < shuffle.sizeBytes
+                && (!launches.areUnderWay() || launches.front() >= READ_SHARE * shuffle.partitions());
     }
 
     void requested(LocalOutput output, Block block, long nowNanos) {

@@ -14,7 +14,6 @@ final class WaitingRuns {
     /** Hours of seeks. Further runs are read only when a fetch asks for them. */
     private static final int RUNS_MAX = 250_000;
 
-
     record GangId(LocalShuffle shuffle, int first, int end) {}
 
     /** A gang with runs that wait, or whose runs are being looked for. */

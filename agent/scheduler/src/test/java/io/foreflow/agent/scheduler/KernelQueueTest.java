@@ -184,6 +184,17 @@ class KernelQueueTest {
     }
 
     @Test
+    void aShuffleIsNotStartedOverWhileItsFirstReadIsUnderWay() {
+        host.memoryBytes = 100 * MB;
+        List<MapOutput> outputs = host.find(0, 20, 200, 100_000);
+        host.fetchAll(outputs, 0, 120);
+        long unsentBytes = host.scheduler.unsentBytes();
+        host.scheduler.shuffleReadAgain(outputs.get(0).shuffle(), host.nowNanos);
+        host.idle(1);
+        assertThat(host.scheduler.unsentBytes()).isEqualTo(unsentBytes);
+    }
+
+    @Test
     void blocksThatALogWronglyGaveToThisHostDoNotStartTheShuffleOver() {
         host.memoryBytes = 100 * MB;
         List<MapOutput> outputs = host.find(0, 4, 200, 500_000);

@@ -91,6 +91,7 @@ final class Reducers {
             bind(alone != null ? alone : young(stage -> true, nowNanos), needs.shuffle(), nowNanos);
         } else if (line instanceof TaskLine.Fetches
                 && latestReader != null
+                && only(stage -> true) != null
                 && stages.values().stream().allMatch(stage -> stage.running.isEmpty() || stage.shuffles.isEmpty())) {
             // It has not asked where any outputs are, so it knew: a sort reads again what the stage before it sampled.
             Stage stage = young(candidate -> true, nowNanos);
@@ -109,7 +110,8 @@ final class Reducers {
         runsInPods = !pod.isEmpty();
         coalesces |= range.end() - range.first() > 1;
         ShuffleProfile profile = profiles.get(this, shuffle);
-        if (profile != null && reading(shuffle) == null) {
+        // Other hosts may go on reading a shuffle while this host's slots have all gone to other jobs.
+        if (profile != null && reading(shuffle) == null && profile.mayBeginRead(range.first())) {
             // Another host's task has been quicker than ours, if this is the first request since a stage started here.
             bind(
                     young(

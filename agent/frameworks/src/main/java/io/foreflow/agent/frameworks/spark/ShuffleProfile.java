@@ -59,6 +59,11 @@ final class ShuffleProfile {
         return true;
     }
 
+    /** Whether a request from this partition on may be a stage's first, and not just the next of one that is under way. */
+    boolean mayBeginRead(int first) {
+        return !wasAsked || (first < partitions() && askedEnd(first) > 0);
+    }
+
     /** The end of the widest range that was asked for from this partition, or 0. */
     int askedEnd(int first) {
         return endByFirst[first];

@@ -2,6 +2,8 @@ package io.foreflow.agent.frameworks.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.model.ListedOutput;
+import io.foreflow.common.model.Shuffle;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +60,28 @@ class ReducersTest {
         nowNanos += 3 * SECOND;
         running(4, "1.0");
         needs(0);
+        assertThat(heard).containsExactly("0:4-5");
+    }
+
+    @Test
+    void doesNotGiveAShuffleThatOtherHostsGoOnReadingToAnotherJobsNewStage() {
+        reducers.written(0, new ListedOutput(Shuffle.of("app", 0), 0, 0, 100, partition -> 1000));
+        reducers.served(0, new TaskRanges.Range(60, 61), true, nowNanos);
+        nowNanos += SECOND;
+        running(1, "7.0");
+        reducers.served(0, new TaskRanges.Range(61, 62), true, nowNanos);
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void doesNotTakeANewStageForASortsWhileAnotherMayBeFetching() {
+        running(4, "1.0");
+        needs(0);
+        log.line("INFO Executor: Finished task 4.0 in stage 1.0 (TID 104)", false);
+        running(5, "2.0");
+        nowNanos += 3 * SECOND;
+        running(6, "3.0");
+        log.line("INFO ShuffleBlockFetcherIterator: Getting 9 (1.0 MiB) non-empty blocks including 1 local", false);
         assertThat(heard).containsExactly("0:4-5");
     }
 

@@ -3,10 +3,8 @@ package io.foreflow.agent.scheduler.disk;
 import io.foreflow.agent.scheduler.KernelQueue;
 import io.foreflow.agent.scheduler.Load;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The one order in which a device reads tables, shuffles and spills. Nothing overtakes what the kernel has been given, and a

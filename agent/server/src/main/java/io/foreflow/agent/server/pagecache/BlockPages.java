@@ -62,8 +62,7 @@ public final class BlockPages implements BlockDisk {
                             2 * deviceBytes >= end - start ? Load.Outcome.FROM_DISK : Load.Outcome.WAS_CACHED;
                     return overtakes || deviceBytes == 0
                             ? CompletableFuture.completedFuture(outcome)
-                            : CompletableFuture.runAsync(
-                                            () -> awaitByte(files, end - 1), waiter)
+                            : CompletableFuture.runAsync(() -> awaitByte(files, end - 1), waiter)
                                     .thenApply(arrived -> outcome);
                 });
     }
