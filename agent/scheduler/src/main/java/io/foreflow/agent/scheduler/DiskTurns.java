@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class DiskTurns implements DiskGate.Valve {
 
     /** How many seeks' worth may wait in the kernel's queue before only running reducers may add to it. */
-    private static final int QUEUE_SEEKS = 64;
+    private static final int QUEUE_SEEKS = 16;
+    /** Or this part of the memory, if that is more. A whole round of runs is then on its way before any task needs it. */
+    private static final int QUEUE_DIVISOR = 6;
 
     /** A stage's first reducers show themselves in any order, so its queue deepens only this fast. */
     private static final long GATHER_NANOS_PER_SEEK = 2_000_000;
@@ -147,6 +149,7 @@ final class DiskTurns implements DiskGate.Valve {
      */
     private void fillQueue(DiskGate gate, long nowNanos) {
         int disk = gate.disk;
+        long shortSeeks = Math.max(QUEUE_SEEKS, cache.capacityBytes() / QUEUE_DIVISOR / seekBytes);
         while (inventory.mayTasksReadFiles()
                 && !cache.budget.isSpent()
                 && gate.takesAnotherLoad()
@@ -158,7 +161,7 @@ final class DiskTurns implements DiskGate.Valve {
             Read waiter = gate.queue.next(nowNanos);
             Block range = shortRuns.areDue(gate, waiter, nowNanos)
                     ? propose(gate, waiter, nowNanos)
-                    : readAhead.proposeMore(disk, waiter, queuedSeeks < QUEUE_SEEKS, nowNanos);
+                    : readAhead.proposeMore(disk, waiter, queuedSeeks < shortSeeks, nowNanos);
             LocalOutput output = range == null ? null : inventory.find(range.output());
             if (range == null
                     || output == null

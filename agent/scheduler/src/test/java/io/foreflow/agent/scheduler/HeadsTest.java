@@ -46,7 +46,7 @@ class HeadsTest {
         List<MapOutput> large = writeMaps(0, 400);
         assertThat(large).allSatisfy(output -> assertThat(headEnd(output)).isBetween(14, 25));
         assertThat(kept).map(Block::output).containsAll(large.subList(10, 400));
-        assertThat(kept.get(399).endPartition()).isBetween(14, 25);
+        assertThat(kept.get(kept.size() - 1).endPartition()).isBetween(14, 25);
     }
 
     @Test

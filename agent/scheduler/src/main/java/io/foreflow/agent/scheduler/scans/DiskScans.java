@@ -125,7 +125,10 @@ public final class DiskScans {
         protected long beginSlice(long bytes) {
             long end = Math.min(scan.end, sureTo(scan));
             Run run = new Run(
-                    scan, scan.begunTo, Math.min(end, scan.begunTo + Math.min(inSteps(bytes), runBytes())), false);
+                    scan,
+                    scan.begunTo,
+                    Math.min(end, scan.begunTo + Math.min(inSteps(Math.min(bytes, leftBytes)), runBytes())),
+                    false);
             begin(run);
             leftBytes -= run.sizeBytes();
             if (run.end == end || leftBytes <= 0 || memory.freeBytes() < stepBytes) {

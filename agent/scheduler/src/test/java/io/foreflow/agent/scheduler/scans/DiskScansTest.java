@@ -118,11 +118,13 @@ class DiskScansTest {
 
     @Test
     void smallerReadsGoFirstButNotForEver() {
+        spareBytes = 100_000 * MB;
         var unused = new Reader("a", 0, 60 * MB);
         Reader large = new Reader("b", 0, 60 * MB);
         long startNanos = nowNanos;
         for (int small = 0; large.loaded.isEmpty(); small++) {
             unused = new Reader("c" + small, 0, 6 * MB);
+            unused = new Reader("d" + small, 0, 6 * MB);
             endLoad(0, Outcome.FROM_DISK);
         }
         assertThat((nowNanos - startNanos) / 1e9).isBetween(1.0, 4.0);
