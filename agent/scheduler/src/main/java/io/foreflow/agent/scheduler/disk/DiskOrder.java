@@ -16,11 +16,9 @@ public final class DiskOrder {
     private static final long SEEK_BYTES = 1 << 20;
 
     /** A transfer is not interrupted sooner, which bounds the time that is lost to seeks. */
-    private static final double SLICE_SECONDS = 0.07;
+    private static final double SLICE_SECONDS = 0.045;
     /** A disk that is capped lets short bursts through at any rate. */
-    private static final long SLICE_SEEKS_MAX = 12;
-    /** With fewer, tasks that read their own host's files get ahead of the runs. */
-    private static final int SLICES_AT_ONCE = 4;
+    private static final long SLICE_SEEKS_MAX = 8;
     /** Each doubling of a job's size beyond this puts its reads off by {@link #DELAY_NANOS_PER_DOUBLING}. */
     private static final double SMALL_BYTES = 16 << 20;
 
@@ -75,7 +73,8 @@ public final class DiskOrder {
         isShared &= nowNanos - sharedNanos < SHARED_NANOS;
         long sliceSeeks = (long) (SLICE_SECONDS * kernel.bytesPerSecond()) / SEEK_BYTES;
         long sliceBytes = Math.max(1, Math.min(SLICE_SEEKS_MAX, sliceSeeks)) * SEEK_BYTES;
-        while (!waiting.isEmpty() && (!isShared || queuedBytes + sliceBytes / 2 <= SLICES_AT_ONCE * sliceBytes)) {
+        while (!waiting.isEmpty()
+                && (!isShared || queuedBytes + sliceBytes / 2 <= waiting.first().slicesAtOnce() * sliceBytes)) {
             Transfer transfer = waiting.first();
             kernel.begun(nowNanos);
             queuedBytes += Math.max(SEEK_BYTES, transfer.beginSlice(isShared ? sliceBytes : Long.MAX_VALUE));

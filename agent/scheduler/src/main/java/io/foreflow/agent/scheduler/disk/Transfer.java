@@ -9,4 +9,9 @@ public abstract class Transfer {
     protected abstract long beginSlice(long bytes);
 
     protected abstract boolean hasMore();
+
+    /** How full it may fill the kernel's queue. With less, tasks that read their own host's files get ahead of the runs. */
+    protected int slicesAtOnce() {
+        return 6;
+    }
 }

@@ -141,5 +141,11 @@ public final class DiskScans {
         protected boolean hasMore() {
             return scan.waiting == this;
         }
+
+        /** Its reader is held, so it needs only one that is being read and one behind that. */
+        @Override
+        protected int slicesAtOnce() {
+            return 2;
+        }
     }
 }
