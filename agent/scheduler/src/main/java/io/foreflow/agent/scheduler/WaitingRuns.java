@@ -52,7 +52,6 @@ final class WaitingRuns {
         final Gang gang;
         final long serial;
         final ReferenceLinkedOpenHashSet<LocalOutput> outputs = new ReferenceLinkedOpenHashSet<>(2);
-        long bytes;
 
         Part(Gang gang, long serial) {
             this.gang = gang;
@@ -169,7 +168,6 @@ final class WaitingRuns {
         Gang gang = part.gang;
         long change = sign * output.file.sizeBytes(gang.id.first, Math.min(gang.id.end, output.file.partitions()));
         Queue queue = queues.of(output.disk);
-        part.bytes += change;
         queue.bytes += change;
         bytes += change;
         gang.runs += sign;
