@@ -47,6 +47,7 @@ final class DiskPages {
     private final ExecutorService waiter;
     private final ExecutorService refresher;
     private final ScheduledExecutorService dropper;
+    private final Holes holes = new Holes();
     private final PendingDrops drops = new PendingDrops();
     private final Set<Path> writing = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isDropping = new AtomicBoolean();
@@ -79,7 +80,7 @@ final class DiskPages {
     /** Completes with what {@link #startReading} returns. */
     CompletableFuture<Long> startLoad(Path path, long start, long end) {
         drops.withdraw(path, start, end);
-        return CompletableFuture.supplyAsync(() -> startReading(path, start, end), starter);
+        return CompletableFuture.supplyAsync(() -> startReading(path, start, end, true), starter);
     }
 
     CompletableFuture<Void> refresh(Path path, long start, long end) {
@@ -91,7 +92,8 @@ final class DiskPages {
         return CompletableFuture.runAsync(
                 () -> {
                     long nowNanos = System.nanoTime();
-                    long missingBytes = nowNanos - askedNanos < REFRESH_LIFE_NANOS ? startReading(path, start, end) : 0;
+                    long missingBytes =
+                            nowNanos - askedNanos < REFRESH_LIFE_NANOS ? startReading(path, start, end, false) : 0;
                     if (missingBytes > 0) {
                         lostNanos = nowNanos;
                         lostBytes.addAndGet(missingBytes);
@@ -138,13 +140,16 @@ final class DiskPages {
     }
 
     /** Returns how many bytes the device was asked for, or -1 if the file does not have the range. */
-    private long startReading(Path path, long start, long end) {
+    private long startReading(Path path, long start, long end, boolean isLoad) {
         try (RegularFile file = RegularFile.open(path)) {
             if (end > file.sizeBytes()) {
                 return -1;
             }
             findDevice(path);
-            return Kernel.startReading(file, start, end, device().pieceBytes());
+            long pieceBytes = device().pieceBytes();
+            return isLoad
+                    ? holes.startReading(file, start, end, pieceBytes)
+                    : Kernel.startReading(file, start, end, pieceBytes);
         } catch (IOException e) {
             LOG.debug("Could not read ahead: {}", e.toString());
             return -1;

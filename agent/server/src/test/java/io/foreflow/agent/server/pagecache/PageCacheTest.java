@@ -3,6 +3,7 @@ package io.foreflow.agent.server.pagecache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.foreflow.agent.frameworks.files.RegularFile;
 import io.foreflow.agent.scheduler.Load.Outcome;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.server.Cache.Range;
@@ -102,6 +103,18 @@ class PageCacheTest {
         cache.drop(new Range(0, file, 8 * MIB, 16 * MIB));
         await().atMost(Duration.ofSeconds(100)).until(() -> DiskFiles.cachedBytes(file, 8 * MIB, 24 * MIB) == 0);
         assertThat(DiskFiles.loadedBytes(file, 0, 8 * MIB)).isEqualTo(8 * MIB);
+    }
+
+    @Test
+    void aFileThatIsFullOfHolesIsSoonReadWhole() throws IOException {
+        DiskFiles.evict(file);
+        load(0, 24 * MIB);
+        try (RegularFile open = RegularFile.open(file)) {
+            for (long at = 0; at < 24 * MIB; at += 16 * Kernel.PAGE_BYTES) {
+                Kernel.dontNeed(open, at, at + Kernel.PAGE_BYTES);
+            }
+        }
+        assertThat(load(0, 24 * MIB)).isEqualTo(Outcome.FROM_DISK);
     }
 
     @Test
