@@ -44,3 +44,35 @@ a request equal to its limit: the scheduler sets that much aside, and the agent 
 An API server runs on loopback, but a kubelet takes over its machine's control groups and network. So one machine leaves this open: **under a real kubelet, can the chart's unprivileged agent reach
 the pipes, logs and files of real Spark pods, and does reading ahead into its own group shorten their shuffle?** Two machines are the fewest that also have a node with no agent.
 [The scripts](../lab/kubernetes/README.md) were written first.
+
+## Figures
+
+Both were virtual machines with AMD EPYC processors, Kubernetes 1.34, containerd 1.6 and control groups version 1. Spark 4.3 repartitioned 3.2 GB in blocks of 100 kB, with two executors of four cores on one
+[spindle](../lab/spindle/README.md). Each had 1.5 GiB and the agent 1 GiB, or else each had 2 GiB. Writing the bytes takes 21 s, and so does reading them. Every answer was right, and no task was lost. Seconds:
+
+| | Maps | Reducers |
+|---|---|---|
+| Direct, `read_ahead_kb` 512, 1024, 2048 and 4096 | 13.8, 13.5, 13.9, 13.4 | 61.9, 51.9, 49.2, 70.5 |
+| Foreflow as first written, 1024 | 19.9 | 77.1 |
+| The same at 2048, as are all below | 19.9, 19.0, 20.1 | **55.9, 52.0, 78.1** |
+| Direct, in turn with those | 13.9, 13.4, 14.9 | 48.7, 48.2, 46.3 |
+| Foreflow, mended | 19.3, 19.5, 19.7, 19.3, 19.2 | 30.6, 29.5, 29.7, 28.3, 28.6 |
+| Direct, in turn with the last three | 13.6, 14.6, 13.3 | 47.6, 46.5, 49.7 |
+| Foreflow, the agent killed 4 s after the maps | 19.4 | 31.3 |
+| Foreflow, executors logging at `WARN` once started | 19.3 | 29.9 |
+| Foreflow, one executor and one agent on each machine | 9.9 | 14.5 |
+
+Direct's maps end sooner, probably because its larger pods keep more dirty pages. One run of a SQL join, aggregation and sort took 67.2 s against 85.7. Half of the repartition also ran on a `hostPath`, on local
+claims, from the pod template, and with one executor on a node that had no agent. Logs were rotated at 64 kB.
+
+## What failed
+
+**Foreflow lost at first.** The agent knew two kinds of host: one whose tasks read all of its files themselves, and one whose tasks fetch them all. With two pods on a node, a task does both. Its request to its
+neighbour was taken for another host's, which stopped the stage's prediction, and also for proof that no task reads a file. So blocks that tasks had read themselves kept their memory. A range now counts as another host's only
+if every pod here was asked for it, and a neighbour's request starts a local reducer. The two changes were raced only together. The run at `WARN`, which has no task lines to predict from, suggests that the second does nearly all.
+
+**The first disks were not slow.** The machines' cap on their disks did not slow the pods' reads, and direct took 2.4 s for 1.6 GB. Hence the spindles.
+
+**A job that succeeded counted as failed** if its driver's pod was deleted between two listings. When a running pod goes missing, the leader now asks for the changes since its last listing.
+
+**Spills are not read ahead.** The agent said that Linux would not tell it which pages are cached. The likely cause, not checked, is that this containerd's default seccomp profile predates `cachestat`.
