@@ -192,6 +192,9 @@ def main():
     parser.add_argument("--limit", default=400, help="seconds")
     parser.add_argument("--out", type=Path, default=Path())
     options = parser.parse_args()
+    if not (KIT / "kubeconfig").exists():
+        # kubectl would go to its default server.
+        parser.error("run this from a kit, after its node.sh")
     os.environ |= {"PATH": f"{KIT}/bin:{os.environ['PATH']}", "KUBECONFIG": str(KIT / "kubeconfig")}
     if options.cases == ["install"]:
         install(options)
