@@ -3,7 +3,7 @@ package io.foreflow.agent.server.pagecache;
 import io.foreflow.agent.frameworks.files.RegularFile;
 
 /**
- * Notices when cached shuffles have lost scattered pages, as where DAMON reclaims memory by its address. Each hole costs an
+ * Notices when cached shuffles have lost scattered pages to the kernel, as kept heads do under pressure. Each hole costs an
  * operation of the disk, so for a while each piece is dropped and read whole, with one. One thread owns it.
  */
 final class Holes {
