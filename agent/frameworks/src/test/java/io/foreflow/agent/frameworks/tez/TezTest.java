@@ -50,10 +50,9 @@ class TezTest implements Observer {
         List<Path> logs = List.of(Files.createDirectory(host.resolve("logs")));
         adapter = Adapters.open(new FrameworkSettings(Framework.YARN, disks, logs), loop::add, this);
         write(FIRST, 10, 20, 30, 30, 50, 60);
-        assertThat(fetch(0, FIRST)).hasSize(1);
-        assertThat(next()).isEqualTo("output of 3_00:6");
         logLocal(APPLICATION, 4, FIRST, 50);
         adapter.watch();
+        assertThat(next()).isEqualTo("output of 3_00:6");
         // Lines count only from when the watch has begun, and the one above is older.
         while (events.isEmpty()) {
             logLocal(APPLICATION, 0, FIRST, 10);
@@ -73,6 +72,7 @@ class TezTest implements Observer {
     @Test
     void aRequestNamesWholeOutputsAndPipelinedSpills() throws Exception {
         write(SPILL, 1, 2, 3, 4, 5, 6);
+        assertThat(next()).isEqualTo("output of 3_00:6");
 
         List<Block> blocks = fetch(4, FIRST + "," + SPILL + "&keepAlive=true");
 
@@ -81,7 +81,6 @@ class TezTest implements Observer {
                 .extracting(Block::output)
                 .noneMatch(MapOutput::isFetchedByOwnHost)
                 .noneMatch(MapOutput::mayBeBroadcast);
-        assertThat(next()).isEqualTo("output of 3_00:6");
     }
 
     @Test
@@ -154,6 +153,7 @@ class TezTest implements Observer {
         return events.remove();
     }
 
+    /** Only for outputs that the watcher has reported, since a search for others has a time limit. */
     private List<Block> fetch(int partition, String maps) throws InterruptedException {
         String request = "/mapOutput?job=job_17_0001&dag=3&reduce=" + partition + "&map=" + maps;
         List<List<Block>> answers = new ArrayList<>();
@@ -161,9 +161,6 @@ class TezTest implements Observer {
                 .flatMap(calls -> calls.opening(request.getBytes(ISO_8859_1), OptionalInt.empty()))
                 .orElseThrow()
                 .resolve(answers::add);
-        while (answers.isEmpty()) {
-            loop.poll(20, TimeUnit.SECONDS).run();
-        }
         return answers.get(0);
     }
 
