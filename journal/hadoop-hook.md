@@ -57,6 +57,15 @@ Cached maps are released together, and the scheduler dropped every released bloc
 
 Direct still wins here. A block that has reached the socket counts as sent, though its reducer never reads it, and 160 to 200 were sent twice.
 
+Most of that loss had a narrower cause. Sent blocks are dropped in batches, and one that had been asked for again meanwhile stayed in its batch. A request now takes it out. At loads of 80 to 100:
+
+| | Read for about 1,250 MB | Seconds |
+|---|---|---|
+| Before | 1,511, 2,076, 1,499 | 15.9, 19.7, 14.9 |
+| **After** | 1,297, 1,326, 1,323 | 14.1, 12.9, 14.0 |
+
+It now about ties direct, which has memory for every file against the agent's 400 MB. Given that memory too, the agent read each byte once, in 11.5 s against 13.5. A second such run took 41.5 s, probably because the whole machine was out of memory just then.
+
 ## Hadoop's own use of the cache
 
 Maven Central has no native library, so the rig gives Hadoop's Java code its `posix_fadvise`. Read-ahead starts with a block's transfer and stays within it, so a held map causes none.
@@ -66,6 +75,7 @@ It costs the hook something too: 600 to 1,400 seeks in place of about 400, for 1
 Hadoop's read-ahead came late. With either turned off there were still 580 or more, so the way in which dropping causes them is not known.
 
 That setting also cures plain Hadoop, while its host has memory for every file. It then beat the hook, by 18 to 21 s against 25 to 29, with about 1,200 seeks. The load was over 200, so the hook was probably short of processor time, but that was not shown.
+Repeated at loads of 70 to 140, with no change made for it, the hook won all three runs: 13.1, 12.8 and 22.7 s against 16.6, 15.4 and 23.7. In the slowest, its lease lapsed on 422 requests.
 
 ## Marks
 

@@ -21,9 +21,13 @@ def cached(file, offset):
 
 
 def cool():
+    """It passes over spills, whose names end in a shorter number, since Tez renames or merges them."""
     while True:
-        for index in set(glob.glob(sys.argv[1] + "/usercache/*/appcache/*/output/*/file.out.index")) - set(files):
-            file = os.open(index.removesuffix(".index"), os.O_RDONLY)
+        for index in set(glob.glob(sys.argv[1] + "/usercache/*/appcache/*/output/*_[0-9][0-9][0-9][0-9][0-9]/file.out.index")) - set(files):
+            try:
+                file = os.open(index.removesuffix(".index"), os.O_RDONLY)
+            except FileNotFoundError:
+                continue
             # A later stage's tiny outputs would stay cached on any host.
             if os.fstat(file).st_size > CHUNK:
                 os.fdatasync(file)
