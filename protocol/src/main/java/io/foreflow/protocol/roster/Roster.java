@@ -78,6 +78,15 @@ public record Roster(long version, List<Member> members, Charter charter) {
                 .map(node -> members.get(node.index()));
     }
 
+    /** For a key that has been enrolled. */
+    public Member holderOf(PublicKey key) {
+        ByteString digest = digestOf(key);
+        return members.stream()
+                .filter(member -> member.getKeyDigest().equals(digest))
+                .findFirst()
+                .orElseThrow();
+    }
+
     public Optional<String> objectionTo(X509Certificate peer) {
         return numberedBy(peer).flatMap(member -> {
             if (!member.getKeyDigest().equals(digestOf(peer.getPublicKey()))) {

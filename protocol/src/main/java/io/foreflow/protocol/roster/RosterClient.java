@@ -49,6 +49,7 @@ public final class RosterClient implements AutoCloseable {
     private final List<Address> controllers;
     private Roster roster;
     private int checksum;
+    private int term;
     private Duration period = Duration.ofSeconds(1);
     private int controller;
     private Optional<Line> line = Optional.empty();
@@ -122,12 +123,17 @@ public final class RosterClient implements AutoCloseable {
             Roster next = roster.with(answer.getChange());
             if (next.checksum() != answer.getChecksum()) {
                 // The log has gone back, so this copy is of no version that the leader knows.
-                answer = exchange(question.clearVersion().clearOrder().build());
+                answer = exchange(question.clone()
+                        .clearVersion()
+                        .clearOrder()
+                        .setLostTerm(term)
+                        .build());
                 next = Roster.EMPTY.with(answer.getChange());
             }
             roster = next;
             checksum = answer.getChecksum();
         }
+        term = answer.getTerm();
         period = Duration.ofMillis(answer.getPeriodMillis());
         return answer.getCertificate();
     }

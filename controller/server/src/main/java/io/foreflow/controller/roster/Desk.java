@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
@@ -30,6 +31,10 @@ import org.slf4j.LoggerFactory;
 /** A leader's side of joining: it enrols hosts, obeys operators, and retires the hosts that have vanished. One thread owns it. */
 final class Desk {
     private static final int MISSED_QUESTIONS_MIN = 3;
+
+    /** The elections that a node's session may have seen since its last answer about the roster. */
+    private static final long UNHEARD_TERMS_MAX = 100;
+
     private static final Logger LOG = LoggerFactory.getLogger(Desk.class);
 
     private final RosterReplica replica;
@@ -42,6 +47,7 @@ final class Desk {
     private final Map<String, Long> heardNanosByName = new HashMap<>();
     private long term;
     private long termStartNanos;
+    private long lossTerm;
     private long summedVersion = -1;
     private int checksum;
 
@@ -52,16 +58,28 @@ final class Desk {
         this.signing = signing;
     }
 
-    RosterAnswer answer(RosterQuestion question, X509Certificate asker) {
+    /** A deposed leader's roster may be old, and its askers would take that for a log which has gone back. */
+    CompletableFuture<RosterAnswer> answer(RosterQuestion question, X509Certificate asker) {
+        RosterAnswer answer = draft(question, asker);
+        return replica.confirm(term)
+                .handle((confirmed, deposed) -> deposed == null ? answer : RosterAnswer.getDefaultInstance());
+    }
+
+    private RosterAnswer draft(RosterQuestion question, X509Certificate asker) {
         RosterAnswer.Builder answer = RosterAnswer.newBuilder();
         try {
-            if (takeOffice()) {
-                answer.setCertificate(serve(question, asker));
+            if (!takeOffice()) {
+                return answer.build();
+            }
+            String certificate = serve(question, asker);
+            if (outlastsLoss(question, asker)) {
+                answer.setCertificate(certificate);
                 Roster roster = replica.roster();
                 checksum = roster.version() == summedVersion ? checksum : roster.checksum();
                 summedVersion = roster.version();
                 answer.setChange(roster.since(question.getVersion()))
                         .setChecksum(checksum)
+                        .setTerm((int) term)
                         .setPeriodMillis((int) period().toMillis());
             }
         } catch (BadInputException | IOException e) {
@@ -94,6 +112,31 @@ final class Desk {
             updateCharter();
         }
         return leading != 0;
+    }
+
+    /**
+     * Takes the asker's word, if it says that the log has gone back, and returns whether this term goes on. A host that gets
+     * another number restarts as soon as it is answered, so its session cannot be left to tell.
+     */
+    private boolean outlastsLoss(RosterQuestion question, X509Certificate asker) {
+        if (question.getLostTerm() == 0) {
+            return true;
+        }
+        if (lossTerm != term) {
+            replica.recordLoss(term);
+            lossTerm = term;
+            LOG.error(
+                    "The roster has gone back, as when most controllers' disks are lost or restored. Hosts join again by themselves."
+                            + " Repeat any 'foreflow hosts --shut-out' or '--void-tokens' that may have been lost");
+        }
+        // A host whose own certificate has just failed asks with its token.
+        NodeId witness = Certificates.nodeOf(asker)
+                .orElseGet(() -> new NodeId(
+                        NodeId.Role.AGENT,
+                        replica.roster()
+                                .holderOf(RosterRules.keyOf(question.getClaim(), asker))
+                                .getNumber()));
+        return !replica.leaveBehind(term, witness, question.getLostTerm() + UNHEARD_TERMS_MAX);
     }
 
     /** Returns the asker's new certificate, if it gets one. */

@@ -54,8 +54,10 @@ public final class Registrar implements AutoCloseable {
     /** Guarded by this. */
     private long passedVersion;
 
-    // The thread's.
-    private long heededVersion = -1;
+    /** Written under this. */
+    private volatile long heededVersion = -1;
+
+    /** The thread's. */
     private int savedCount;
 
     /** @param tls this replica's certificate, unless it signs its own */
@@ -112,8 +114,16 @@ public final class Registrar implements AutoCloseable {
         new RosterDoor(thread, desk.join()::answer).addTo(channel);
     }
 
-    /** Tells of the roster's topology, unless it has already. Safe from any thread. */
+    /** Has this replica go by a roster that is up to date, and tells of its topology, unless it has already. Safe from any thread. */
     public synchronized void passOn(Roster roster, Consumer<Topology> changed) {
+        if (roster.version() > heededVersion) {
+            RosterWatch.heed(network, roster);
+            heededVersion = roster.version();
+        }
+        tellTopology(roster, changed);
+    }
+
+    private synchronized void tellTopology(Roster roster, Consumer<Topology> changed) {
         if (signing.isPresent()
                 && roster.version() > passedVersion
                 && !roster.members().isEmpty()) {
@@ -140,14 +150,14 @@ public final class Registrar implements AutoCloseable {
     }
 
     private void follow(RosterReplica replica, Consumer<Topology> changed) throws IOException {
-        boolean knows = heededVersion >= 0 || replica.isCaughtUp();
+        boolean knows = heededVersion >= 0 || replica.isCaughtUpFollower();
         Roster roster = heededVersion < 0 ? replica.newestRoster() : replica.roster();
-        passOn(roster, changed);
-        if (knows && roster.version() != heededVersion) {
-            RosterWatch.heed(network, roster);
-            heededVersion = roster.version();
+        if (!knows) {
+            tellTopology(roster, changed);
+            return;
         }
-        if (knows && roster.members().size() != savedCount) {
+        passOn(roster, changed);
+        if (roster.members().size() != savedCount) {
             savedCount = roster.members().size();
             Files.writeString(countFile, Integer.toString(savedCount));
         }

@@ -14,6 +14,7 @@ import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 
@@ -25,10 +26,10 @@ final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
     private static final int IDLE_SECONDS = 600;
 
     private final Executor thread;
-    private final BiFunction<RosterQuestion, X509Certificate, RosterAnswer> answers;
+    private final BiFunction<RosterQuestion, X509Certificate, CompletableFuture<RosterAnswer>> answers;
     private boolean isAnswering;
 
-    RosterDoor(Executor thread, BiFunction<RosterQuestion, X509Certificate, RosterAnswer> answers) {
+    RosterDoor(Executor thread, BiFunction<RosterQuestion, X509Certificate, CompletableFuture<RosterAnswer>> answers) {
         this.thread = thread;
         this.answers = answers;
     }
@@ -54,7 +55,10 @@ final class RosterDoor extends SimpleChannelInboundHandler<RosterQuestion> {
         isAnswering = true;
         thread.execute(Chores.guarded("Answering for the roster", () -> {
             if (channel.isActive()) {
-                MessageWriter.send(channel, answers.apply(question, asker)).addListener(sent -> isAnswering = false);
+                answers.apply(question, asker)
+                        .thenAcceptAsync(
+                                answer -> MessageWriter.send(channel, answer).addListener(sent -> isAnswering = false),
+                                thread);
             }
         }));
     }

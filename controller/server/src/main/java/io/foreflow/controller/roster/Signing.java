@@ -1,6 +1,5 @@
 package io.foreflow.controller.roster;
 
-import com.google.protobuf.ByteString;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
@@ -60,11 +59,7 @@ final class Signing {
             return "";
         }
         PublicKey key = RosterRules.keyOf(claim, shown);
-        ByteString digest = Roster.digestOf(key);
-        Member own = roster.members().stream()
-                .filter(member -> member.getKeyDigest().equals(digest))
-                .findFirst()
-                .orElseThrow();
+        Member own = roster.holderOf(key);
         NodeId node = new NodeId(NodeId.Role.AGENT, own.getNumber());
         return signer.sign(
                 node,

@@ -125,6 +125,10 @@ public final class Controller implements StateMachine {
         return ledger;
     }
 
+    TermAudit termAudit() {
+        return watchdog.termAudit;
+    }
+
     /**
      * Goes on with a topology that keeps every host's number. Every session goes on. Safe from any thread.
      */

@@ -166,6 +166,9 @@ public final class Ledger {
                 apply(change);
             }
             roster.apply(entry.getRoster());
+            if (entry.getWentBackSeconds() != 0) {
+                loss = new Loss(entry.getWentBackSeconds(), loss.recovering());
+            }
             if (entry.getPosition() != 0) {
                 positions.apply(entry.getPosition());
                 reducers.apply(entry.getReducers());

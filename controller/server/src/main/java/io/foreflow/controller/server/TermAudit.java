@@ -35,18 +35,25 @@ final class TermAudit {
     /** Takes a greeting that reached the leader of a term, whose latest epoch has this sequence. */
     void greeted(NodeId node, Hello hello, long ledTerm, long sequence, long nowNanos) {
         long held = hello.getHeldTerm();
-        boolean ahead = held > ledTerm || (held == ledTerm && hello.getHeldSequence() > sequence);
-        Long answered = ahead ? answeredNanos.get(node) : null;
-        if (!ahead || (answered != null && nowNanos - answered < PATIENCE_NANOS)) {
-            return;
+        if (held > ledTerm || (held == ledTerm && hello.getHeldSequence() > sequence)) {
+            claimed(node, held, ledTerm, nowNanos);
+        }
+    }
+
+    /** Takes a node's word that the cluster has forgotten a term. Returns whether the node is believed. */
+    boolean claimed(NodeId node, long held, long ledTerm, long nowNanos) {
+        Long answered = answeredNanos.get(node);
+        if (answered != null && nowNanos - answered < PATIENCE_NANOS) {
+            return false;
         }
         if (held > Terms.CLAIM_MAX) {
             answeredNanos.put(node, nowNanos);
             LOG.warn("{} claims to hold term {}, which is too high to go beyond. Restart that node", node, held);
-            return;
+            return false;
         }
         Claim claim = new Claim(node, held, ledTerm);
         highest.updateAndGet(other -> other != null && other.heldTerm() > held ? other : claim);
+        return true;
     }
 
     /** A leader that has merely been deposed meets later epochs too, but its quorum does not confirm it afterwards. */

@@ -60,6 +60,8 @@ final class JoinedCluster implements AutoCloseable {
     /** A node outlives its test, and would write its records again while their folder was being deleted. */
     final Path root = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "joined");
 
+    ControllerNode.LogStarter logs = Replica::start;
+
     private final Ports ports = new Ports();
     private final EventLoopGroup loops = Network.eventLoops("hosts", 2);
     private final List<Host> hosts = new CopyOnWriteArrayList<>();
@@ -103,7 +105,7 @@ final class JoinedCluster implements AutoCloseable {
         String settings =
                 "%s\nlisten: %s\nstatus: %s\nreplica: {id: %d, peers: %s, directory: replica%4$d, election_timeout: 1s}"
                         .formatted(keys, listens.get(id), statuses.get(id), id, peers);
-        controllers.put(id, new ControllerNode(read(settings, ControllerConfig.class), Replica::start));
+        controllers.put(id, new ControllerNode(read(settings, ControllerConfig.class), logs));
     }
 
     void stopController(int id) {
