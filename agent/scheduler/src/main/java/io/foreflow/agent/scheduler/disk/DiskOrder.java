@@ -47,6 +47,11 @@ public final class DiskOrder {
         return (long) (DELAY_NANOS_PER_DOUBLING * Math.min(DOUBLINGS_MAX, doublings));
     }
 
+    /** What the disk moves in this time. */
+    public long bytesIn(long nanos) {
+        return (long) (kernel.bytesPerSecond() * (double) nanos / 1e9);
+    }
+
     public void add(Transfer transfer, long delayNanos, long nowNanos) {
         transfer.dueNanos = nowNanos + delayNanos;
         transfer.serial = ++serials;

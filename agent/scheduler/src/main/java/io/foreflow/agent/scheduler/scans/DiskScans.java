@@ -11,6 +11,10 @@ import io.foreflow.agent.scheduler.disk.Transfer;
  */
 public final class DiskScans {
     private static final long RUN_BYTES_MAX = 64 << 20;
+    private static final long RUN_NANOS_MAX = 500_000_000;
+    /** Each further scan that waits is due a run's time later, so that a crowd of them cannot shut shuffles out. */
+    private static final int PROMPT_TURNS = 8;
+
     static final long SHORT_BYTES_MAX = 4 << 20;
 
     /** Parquet and ORC are read from the end backwards: the footer's length, the footer, and then indexes. */
@@ -24,6 +28,7 @@ public final class DiskScans {
     private final ScanMemory memory;
     private final long stepBytes;
     private final DiskOrder order;
+    private int turns;
 
     /** @param stepBytes readers can be stopped only at multiples of this from their start */
     public DiskScans(ScanMemory memory, long stepBytes, DiskOrder order) {
@@ -48,8 +53,9 @@ public final class DiskScans {
         }
         if (scan.waiting == null && wantsRun(scan)) {
             long jobBytes = READS_PER_JOB * (Math.min(scan.end, sureTo(scan)) - scan.start);
+            long crowdNanos = Math.max(0, turns++ - PROMPT_TURNS) * RUN_NANOS_MAX;
             scan.waiting = new Turn(scan);
-            order.add(scan.waiting, DiskOrder.delayNanos(jobBytes) + scan.extraDelayNanos(), nowNanos);
+            order.add(scan.waiting, DiskOrder.delayNanos(jobBytes) + crowdNanos + scan.extraDelayNanos(), nowNanos);
         }
     }
 
@@ -57,6 +63,7 @@ public final class DiskScans {
     public void ended(Scan scan) {
         if (scan.waiting != null) {
             order.remove(scan.waiting);
+            endTurn(scan);
         }
         scan.position = Long.MAX_VALUE;
         freeBehind(scan);
@@ -79,6 +86,11 @@ public final class DiskScans {
     private boolean wantsRun(Scan scan) {
         return scan.begunTo < Math.min(scan.end, sureTo(scan))
                 && 2 * (scan.begunTo - scan.position) <= Math.min(runBytes(), sureTo(scan) - scan.position);
+    }
+
+    private void endTurn(Scan scan) {
+        scan.waiting = null;
+        turns--;
     }
 
     private long runBytes() {
@@ -131,8 +143,9 @@ public final class DiskScans {
                     false);
             begin(run);
             leftBytes -= run.sizeBytes();
-            if (run.end == end || leftBytes <= 0 || memory.freeBytes() < stepBytes) {
-                scan.waiting = null;
+            boolean isOver = leftBytes <= 0 || RUN_BYTES_MAX - leftBytes >= order.bytesIn(RUN_NANOS_MAX);
+            if (run.end == end || isOver || memory.freeBytes() < stepBytes) {
+                endTurn(scan);
             }
             return run.sizeBytes();
         }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.scheduler.Load.Outcome;
 import io.foreflow.agent.scheduler.disk.DiskOrder;
+import io.foreflow.agent.scheduler.disk.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskScansTest {
     private static final long MB = 1 << 20;
@@ -21,7 +24,8 @@ class DiskScansTest {
     private long nanosPerByte = 6;
     private long nowNanos;
     private final ScanMemory memory = new ScanMemory(() -> spareBytes, () -> shuffleBytes);
-    private final DiskScans disk = new DiskScans(memory, STEP, new DiskOrder(() -> 0));
+    private final DiskOrder order = new DiskOrder(() -> 0);
+    private final DiskScans disk = new DiskScans(memory, STEP, order);
 
     private final class Reader extends Scan {
         final List<Run> loaded = new ArrayList<>();
@@ -122,12 +126,47 @@ class DiskScansTest {
         var unused = new Reader("a", 0, 60 * MB);
         Reader large = new Reader("b", 0, 60 * MB);
         long startNanos = nowNanos;
-        for (int small = 0; large.loaded.isEmpty(); small++) {
-            unused = new Reader("c" + small, 0, 6 * MB);
-            unused = new Reader("d" + small, 0, 6 * MB);
+        List<Reader> small = new ArrayList<>();
+        while (large.loaded.isEmpty()) {
+            while (small.stream().filter(reader -> reader.loaded.isEmpty()).count() < 3) {
+                small.add(new Reader("c" + small.size(), 0, 6 * MB));
+            }
             endLoad(0, Outcome.FROM_DISK);
         }
         assertThat((nowNanos - startNanos) / 1e9).isBetween(1.0, 4.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {6, 250})
+    void aShuffleWaitsOnlySecondsBehindAHundredScansOnAnyDisk(long diskNanosPerByte) {
+        spareBytes = 100_000 * MB;
+        nanosPerByte = diskNanosPerByte;
+        read("a", 0, 40 * MB);
+        for (int i = 0; i < 100; i++) {
+            var unused = new Reader("b" + i, 0, 100 * MB);
+        }
+        List<Long> begunNanos = new ArrayList<>();
+        long dueNanos = nowNanos + 2_000_000_000L;
+        order.add(
+                new Transfer() {
+                    @Override
+                    protected long beginSlice(long bytes) {
+                        begunNanos.add(nowNanos);
+                        return MB;
+                    }
+
+                    @Override
+                    protected boolean hasMore() {
+                        return false;
+                    }
+                },
+                dueNanos - nowNanos,
+                nowNanos);
+        while (begunNanos.isEmpty()) {
+            order.tableWanted(nowNanos);
+            endLoad(0, Outcome.FROM_DISK);
+        }
+        assertThat((nowNanos - dueNanos) / 1e9).isLessThan(5);
     }
 
     @Test
