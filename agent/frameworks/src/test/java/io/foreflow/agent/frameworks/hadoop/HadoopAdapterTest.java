@@ -12,6 +12,8 @@ import io.foreflow.agent.frameworks.Framework;
 import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.agent.frameworks.OddFiles;
 import io.foreflow.agent.frameworks.files.IndexedOutput;
+import io.foreflow.agent.frameworks.files.InlineLookups;
+import io.foreflow.agent.frameworks.yarn.YarnAdapter;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import io.foreflow.common.model.Shuffle;
@@ -90,8 +92,14 @@ class HadoopAdapterTest implements Observer {
         assertThat(next()).isEqualTo("reducer 12 of job_17_0001/0");
     }
 
+    /** It searches on the test's thread, since a busy machine can pass the time limit of a search in the background. */
     @Test
     void findsAnOutputThatARequestNamesFirst() throws Exception {
+        adapter.close();
+        adapter = new HadoopAdapter(
+                InlineLookups.over(List.of(host.resolve("0"), host.resolve("1")), loop::add),
+                this,
+                YarnAdapter.ON_SHUFFLE_HANDLER);
         assertThat(blocksOf(Calls.Opening::recall)).isEmpty();
         assertThat(blocksOf(Calls.Opening::resolve)).isEmpty();
         assertThat(adapter.sight().unresolvedBlocks()).isEqualTo(1);
@@ -113,6 +121,8 @@ class HadoopAdapterTest implements Observer {
     void readsAheadOnlyWhileAShuffleHandlerIsHooked() throws Exception {
         append("0/" + OUTPUT + "/file.out", new byte[210]);
         append("1/" + OUTPUT + "/file.out.index", index(10, 200));
+        adapter.watch();
+        assertThat(next()).isEqualTo("2 partitions, 210 bytes, disk 0");
         MapOutput output = blocksOf(Calls.Opening::resolve).get(0).output();
 
         calls().hooked(true);
