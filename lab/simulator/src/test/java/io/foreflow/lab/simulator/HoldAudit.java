@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Judges each hold of a night without faults by what had been asked of the hardware, and knows nothing of the scheduler.
@@ -26,7 +27,7 @@ final class HoldAudit implements FetchWatcher {
     /** So many streams are safe to try on a disk whose knee is not known. */
     private static final int USUAL_KNEE = 4;
 
-    /** With this much work waiting at a disk, no order is sure to serve Hadoop's requests before their last limit. */
+    /** With this much work waiting at a disk or a link, no order is sure to serve Hadoop's requests before their last limit. */
     private static final double HADOOP_EXPIRY_SECONDS = 160;
 
     private record Resource(String kind, int number) {}
@@ -59,7 +60,8 @@ final class HoldAudit implements FetchWatcher {
     private final Map<BlockFetch, Hold> holds = new HashMap<>();
     private final List<String> tooLong = new ArrayList<>();
     private int hadoopExpiries;
-    private int unavoidableExpiries;
+    private int expiriesAtSwampedDisks;
+    private int expiriesBehindSwampedLinks;
 
     HoldAudit(Cluster cluster) {
         this.cluster = cluster;
@@ -75,20 +77,27 @@ final class HoldAudit implements FetchWatcher {
         return hadoopExpiries;
     }
 
-    /** How many of those were behind the network, or at a disk that could not have served them in time. */
-    int unavoidableExpiries() {
-        return unavoidableExpiries;
+    /** How many of those were at a disk that could not have served them in time. */
+    int expiriesAtSwampedDisks() {
+        return expiriesAtSwampedDisks;
+    }
+
+    /** How many of the others waited for the network, on a way that could not have carried them in time. */
+    int expiriesBehindSwampedLinks() {
+        return expiriesBehindSwampedLinks;
     }
 
     @Override
     public void arrived(BlockFetch fetch, long nowNanos) {
         costsOf(fetch).forEach((resource, seconds) -> workOf(resource).add(seconds, nowNanos));
+        workOf(pathOf(fetch)).add(pathSeconds(fetch), nowNanos);
         holds.put(fetch, new Hold(nowNanos));
     }
 
     @Override
     public void ended(BlockFetch fetch, long nowNanos) {
         costsOf(fetch).forEach((resource, seconds) -> workOf(resource).add(-seconds, nowNanos));
+        workOf(pathOf(fetch)).add(-pathSeconds(fetch), nowNanos);
         holds.remove(fetch);
     }
 
@@ -132,7 +141,14 @@ final class HoldAudit implements FetchWatcher {
         if (nowNanos - hold.arrivedNanos >= HoldLimit.nanosFor(fetch)
                 && fetch.output().isKeptAliveByTrickle()) {
             hadoopExpiries++;
-            unavoidableExpiries += isShortAtDisk || workOf(diskOf(fetch)).overExpiryNanos >= hold.arrivedNanos ? 1 : 0;
+            Predicate<Resource> wasSwamped = resource -> workOf(resource).overExpiryNanos >= hold.arrivedNanos;
+            if (wasSwamped.test(diskOf(fetch))) {
+                expiriesAtSwampedDisks++;
+            } else if (isShortAtDisk
+                    && (wasSwamped.test(pathOf(fetch))
+                            || costsOf(fetch).keySet().stream().anyMatch(wasSwamped))) {
+                expiriesBehindSwampedLinks++;
+            }
         }
         if (isShortAtDisk) {
             return;
@@ -157,6 +173,17 @@ final class HoldAudit implements FetchWatcher {
         return new Resource(
                 "disk",
                 fetch.output().host() * cluster.disksPerHost() + fetch.output().disk());
+    }
+
+    private Resource pathOf(BlockFetch fetch) {
+        return new Resource("path", fetch.output().host() * cluster.hosts() + fetch.destination());
+    }
+
+    /** A reply crosses one spine, however many there are. */
+    private double pathSeconds(BlockFetch fetch) {
+        return cluster.rackOf(fetch.output().host()) == cluster.rackOf(fetch.destination())
+                ? 0
+                : (double) fetch.sizeBytes() / (double) cluster.uplink().bytesPerSecond();
     }
 
     /** In seconds. */

@@ -29,7 +29,9 @@ class RandomNightsTest {
     private enum Allowance {
         NOTHING,
         /** No order serves Hadoop's requests in time at a disk that is asked for more than 160 s of work at once. */
-        UNAVOIDABLE_EXPIRIES
+        SWAMPED_DISKS,
+        /** Nor behind such a link. */
+        SWAMPED_DISKS_AND_LINKS
     }
 
     @Test
@@ -51,7 +53,7 @@ class RandomNightsTest {
 
     @Test
     void soDoesOneWhoseMapWritesTensOfGigabytes() {
-        check(641_177_411_905L, 1, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
+        check(641_177_411_905L, 1, Policy.FOREFLOW, Allowance.SWAMPED_DISKS);
     }
 
     @Test
@@ -62,7 +64,7 @@ class RandomNightsTest {
     /** A reply of 4.6 GB has one path, of 21 MB/s. */
     @Test
     void soDoesOneWhoseLinkTakesMinutesOverOneReply() {
-        check(920_000_019_704L, 1, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
+        check(920_000_019_704L, 1, Policy.FOREFLOW, Allowance.SWAMPED_DISKS_AND_LINKS);
     }
 
     /** Hundreds of fetches with memory for a run beside each, and Hadoop's requests for many small blocks. */
@@ -139,7 +141,7 @@ class RandomNightsTest {
         long first = Long.getLong("nights.first", ThreadLocalRandom.current().nextLong(1_000_000_000_000L));
         int count = Integer.getInteger("nights", 2_000);
         System.out.println("Random nights: -Dnights.first=" + first + " -Dnights=" + count);
-        check(first, count, Policy.FOREFLOW, Allowance.UNAVOIDABLE_EXPIRIES);
+        check(first, count, Policy.FOREFLOW, Allowance.SWAMPED_DISKS_AND_LINKS);
     }
 
     private static void check(long firstSeed, int count, Policy policy) {
@@ -195,7 +197,13 @@ class RandomNightsTest {
                 .isZero();
         assertThat(holds.hadoopExpiries())
                 .as("Hadoop's holds that reached the last limit")
-                .isLessThanOrEqualTo(allowed == Allowance.UNAVOIDABLE_EXPIRIES ? holds.unavoidableExpiries() : 0);
+                .isLessThanOrEqualTo(
+                        switch (allowed) {
+                            case NOTHING -> 0;
+                            case SWAMPED_DISKS -> holds.expiriesAtSwampedDisks();
+                            case SWAMPED_DISKS_AND_LINKS ->
+                                holds.expiriesAtSwampedDisks() + holds.expiriesBehindSwampedLinks();
+                        });
         assertThat(holds.tooLong()).as("holds of a minute").isEmpty();
     }
 
