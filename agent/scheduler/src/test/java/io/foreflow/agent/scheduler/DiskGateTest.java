@@ -28,6 +28,7 @@ class DiskGateTest {
         local.run(2);
         assertThat(local.released).hasSize(7).endsWith(small);
         assertThat(local.announced).isEmpty();
+        assertThat(local.unbound).isEmpty();
     }
 
     @ParameterizedTest

@@ -69,10 +69,16 @@ class HeadsTest {
 
     @Test
     void headsLeaveRoomForWhatIsBeingReadFromTheDisk() {
-        host.launch(host.find(0, 10, 400, 100_000).get(0), 0, 50);
-        host.idle(1);
-        host.finishLoads();
+        readFromTheDisk(50);
         assertThat(headBytes(writeMaps(1, 400))).isBetween(15 * MB, 50 * MB);
+    }
+
+    @Test
+    void aSmallShuffleStaysWholeBesideOneThatIsReadFromTheDisk() {
+        readFromTheDisk(10);
+        List<MapOutput> small = writeMaps(1, 10);
+        writeMaps(2, 100);
+        assertThat(host.dropped).map(Block::output).isNotEmpty().doesNotContainAnyElementsOf(small);
     }
 
     @Test
@@ -89,6 +95,12 @@ class HeadsTest {
                 .toList();
         writeMaps(1, 5);
         assertThat(written).containsExactlyElementsOf(outputs.subList(5, 20));
+    }
+
+    private void readFromTheDisk(int reducers) {
+        host.launch(host.find(0, 10, 400, 100_000).get(0), 0, reducers);
+        host.idle(1);
+        host.finishLoads();
     }
 
     /** Each of 1 MB. */

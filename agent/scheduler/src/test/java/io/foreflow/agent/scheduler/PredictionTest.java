@@ -235,6 +235,7 @@ class PredictionTest {
         host.relay(output, 1, 4);
 
         assertThat(host.announced).isEmpty();
+        assertThat(host.unbound.values()).flatMap(Transfers::getSizeBytesList).containsOnly(10 * MB);
     }
 
     @Test

@@ -18,11 +18,14 @@ import io.foreflow.common.settings.Size;
 import io.foreflow.hook.protocol.OrderCodec;
 import io.foreflow.hook.protocol.Outbox;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the session costs the event loop. */
 class SessionTest {
+    private static final int CONNECTIONS = 20_000;
 
+    private final ListedOutput output = new ListedOutput(Shuffle.of("app", 0), 0, 0, CONNECTIONS, any -> 500);
     private final FakeTimers timers = new FakeTimers();
     private final Session session = new Session(
             timers,
@@ -37,21 +40,28 @@ class SessionTest {
                     Reports.NONE),
             observer -> Adapters.open(new FrameworkSettings(Framework.SPARK, List.of(), List.of()), timers, observer));
 
+    private int steerings;
+
     SessionTest() {
         session.start(() -> {});
     }
 
     @Test
-    void aConnectionAtRestIsNotVisited() {
-        ServedStream stream = new ServedStream(
-                new ServedConnection(session, 1, steering -> {}), 1, 1, new OrderCodec(new Outbox(0)), bytes -> {});
-        stream.label(List.of(new Block(new ListedOutput(Shuffle.of("app", 0), 0, 0, 1, any -> 500), 0, 1)));
-        stream.asked(0, false, false);
+    void connectionsAtRestAreNotVisited() {
+        List<ServedStream> streams =
+                IntStream.range(0, CONNECTIONS).mapToObj(this::ask).toList();
         timers.passMillis(1000);
-        assertThat(session.busy).hasSize(1);
+        assertThat(session.busy).hasSize(CONNECTIONS);
 
-        stream.answered(0, 500);
+        streams.forEach(stream -> stream.answered(0, 500));
         timers.passMillis(1000);
+        assertThat(session.busy).isEmpty();
+
+        steerings = 0;
+        session.setMode(Mode.OBSERVE);
+        session.lapsed(timers.nanoTime());
+        timers.passMillis(10_000);
+        assertThat(steerings).isZero();
         assertThat(session.busy).isEmpty();
     }
 
@@ -64,5 +74,17 @@ class SessionTest {
 
         timers.passMillis(32_000);
         assertThat(session.longestTurnNanos()).isZero();
+    }
+
+    private ServedStream ask(int partition) {
+        ServedStream stream = new ServedStream(
+                new ServedConnection(session, 1, steering -> steerings++),
+                1,
+                1,
+                new OrderCodec(new Outbox(0)),
+                bytes -> {});
+        stream.label(List.of(new Block(output, partition, partition + 1)));
+        stream.asked(0, false, false);
+        return stream;
     }
 }

@@ -94,7 +94,7 @@ class DataNodeTest implements BlockDisk {
             endLoad(Outcome.FAILED);
         }
 
-        assertThat(released).containsOnly(Orders.ALL);
+        assertThat(released).containsExactly(Orders.ALL);
         assertThat(heap.takenBytes()).isZero();
     }
 

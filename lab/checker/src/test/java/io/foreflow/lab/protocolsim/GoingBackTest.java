@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -94,10 +93,7 @@ class GoingBackTest {
         world.time.runFor(3 * SECOND);
         runJobs(jobsSince);
         ControllerMachine leader = world.leader().orElseThrow();
-        List<ControllerMachine> returning = world.controllers.stream()
-                .filter(each -> each != leader)
-                .limit(count)
-                .toList();
+        List<ControllerMachine> returning = othersThan(leader, count);
         List<String> reasons = new ArrayList<>();
 
         for (ControllerMachine each : returning) {
@@ -124,30 +120,44 @@ class GoingBackTest {
         runJobs(1);
     }
 
-    @Test
-    void aDirectoryOfAnAbandonedHistoryIsOverwrittenByALongerOne() {
-        start(0, Sabotage.NONE);
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 3"})
+    void directoriesOfAnAbandonedHistoryAreOverwrittenByALongerOne(long seed, int count) {
+        start(seed, Sabotage.NONE);
         runJobs(2);
         List<MemoryDisk> abandoned =
                 world.controllers.stream().map(each -> each.disk.copy()).toList();
         strike(Loss.RECOVERED_FROM_A_BACKUP);
         world.time.runFor(3 * SECOND);
         ControllerMachine leader = world.leader().orElseThrow();
-        ControllerMachine returning = world.controllers.get(leader.id.index() == 0 ? 1 : 0);
-        MemoryDisk old = abandoned.get(returning.id.index());
-        while (leader.replica.status().snapshotIndex()
-                <= old.recover().snapshot().getIndex()) {
-            runJobs(1);
+        List<ControllerMachine> returning = othersThan(leader, count);
+        for (MemoryDisk old : abandoned) {
+            while (leader.replica.status().snapshotIndex()
+                    <= old.recover().snapshot().getIndex()) {
+                runJobs(1);
+            }
         }
+        long term = leader.replica.status().term();
 
-        returning.kill(true);
-        returning.disk = old;
-        returning.start();
+        for (ControllerMachine each : returning) {
+            each.kill(true);
+            each.disk = abandoned.get(each.id.index());
+            each.start();
+        }
         world.time.runFor(5 * SECOND);
 
-        assertThat(returning.replica.status().caughtUp()).isTrue();
-        assertThat(returning.disk.recover().snapshot().getTerm())
-                .isEqualTo(leader.replica.status().term());
+        assertThat(returning).allSatisfy(each -> {
+            assertThat(each.replica.status().caughtUp()).isTrue();
+            assertThat(each.disk.recover().snapshot().getTerm()).isEqualTo(term);
+        });
+        runJobs(1);
+    }
+
+    private List<ControllerMachine> othersThan(ControllerMachine leader, int count) {
+        return world.controllers.stream()
+                .filter(each -> each != leader)
+                .limit(count)
+                .toList();
     }
 
     private void runJobs(int count) {
