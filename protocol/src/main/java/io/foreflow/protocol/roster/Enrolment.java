@@ -52,7 +52,12 @@ public final class Enrolment {
             new DefaultThreadFactory("roster-copy", true),
             new ThreadPoolExecutor.DiscardOldestPolicy());
 
+    private final Runnable saving = Chores.guarded("Keeping a copy of the roster", this::saveNewest);
+    private volatile Roster newest = Roster.EMPTY;
     private Optional<Claim> claim = Optional.empty();
+    /** What the copy on disk is known to hold. */
+    private volatile Roster saved;
+
     private Roster followed;
     private int host;
 
@@ -67,6 +72,7 @@ public final class Enrolment {
         this.racks = racks;
         this.files = settings.filesIn(state);
         this.followed = files.loadRoster();
+        this.saved = followed;
         this.client = new RosterClient(controllers, followed);
     }
 
@@ -111,11 +117,22 @@ public final class Enrolment {
             files.save(next, "");
             LOG.warn("Stopping, to be started again: the roster now numbers this host, or the racks, differently");
             restart.run();
-        } else if (differs) {
-            saver.execute(Chores.guarded("Keeping a copy of the roster", () -> files.save(next, "")));
+            return;
+        }
+        if (!next.equals(saved)) {
+            newest = next;
+            saver.execute(saving);
+        }
+        if (differs) {
             changed.accept(next.topology());
             followed = next;
         }
+    }
+
+    private void saveNewest() {
+        Roster roster = newest;
+        files.save(roster, "");
+        saved = roster;
     }
 
     private boolean hasJoined() {

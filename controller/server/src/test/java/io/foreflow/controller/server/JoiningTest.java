@@ -4,6 +4,7 @@ import static io.foreflow.controller.server.JoinedCluster.admits;
 import static io.foreflow.controller.server.JoinedCluster.patiently;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
@@ -15,6 +16,9 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.server.JoinedCluster.Host;
+import io.foreflow.protocol.roster.Enrolment;
+import io.foreflow.protocol.roster.JoinSettings;
+import io.foreflow.protocol.roster.JoinedFiles;
 import io.foreflow.protocol.roster.RosterWatch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,6 +56,30 @@ class JoiningTest {
             assertThat(again.leased().number).isZero();
             patiently().until(() -> again.topology.hosts().get(0).address().equals("127.1.0.3"));
             assertThat(again.restarts).hasValue(0);
+        }
+    }
+
+    @Test
+    void aDamagedCopyOfTheRosterIsWrittenAgainThoughNoHostComesOrGoes() throws Exception {
+        try (JoinedCluster cluster = new JoinedCluster(1).start("")) {
+            Path state = cluster.root.resolve("a");
+            JoinSettings settings = new JoinSettings(
+                    Optional.of(cluster.root.resolve("token.pem")),
+                    Optional.empty(),
+                    Optional.of("a"),
+                    Optional.of("127.1.0.1"),
+                    Optional.empty());
+            JoinedFiles files = settings.filesIn(state);
+            Topology joined =
+                    new Enrolment(settings, state, cluster.listens, (name, address) -> Optional.empty()).join();
+            Files.writeString(state.resolve("roster"), "damaged");
+
+            Enrolment again = new Enrolment(settings, state, cluster.listens, (name, address) -> Optional.empty());
+            assertThat(again.join()).isEqualTo(joined);
+            try (RosterWatch watch = again.follow(Network.of(Optional.of(files.tls())), next -> {}, () -> {})) {
+                patiently().ignoreException(BadInputException.class).until(files::topology, joined::equals);
+                assertThat(watch.refusal()).isEmpty();
+            }
         }
     }
 
