@@ -13,7 +13,7 @@ class ChoresTest {
     void aTaskThatThrowsIsRunAgain() throws InterruptedException {
         CountDownLatch runs = new CountDownLatch(3);
         ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-        Runnable failing = () -> {
+        Chores.Step failing = () -> {
             runs.countDown();
             throw new IllegalStateException("broken by the test");
         };

@@ -9,7 +9,6 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -25,10 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.BadPaddingException;
 import javax.net.ssl.SSLContext;
@@ -47,15 +44,13 @@ final class Tls {
     static final String PROTOCOL = "TLSv1.3";
 
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
-    private static final int RELOAD_SECONDS = 2;
+    private static final int RELOAD_MILLIS = 2000;
     private static final Duration REFUSAL_REPEAT = Duration.ofMinutes(1);
     private static final Duration EXPIRY_REPEAT = Duration.ofDays(1);
     private static final int WARNINGS_MAX = 100;
-    private static final ScheduledExecutorService RELOADER =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("certificates", true));
+    private static final ScheduledExecutorService RELOADER = Chores.thread("certificates");
     /** Apart from the reloader, so that a disk that hangs under a node's directory holds up no shut-out. */
-    private static final ScheduledExecutorService SAVER =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("trust-copy", true));
+    private static final ScheduledExecutorService SAVER = Chores.thread("trust-copy");
 
     private static final int SAVE_MILLIS = 250;
 
@@ -101,15 +96,10 @@ final class Tls {
         this.memory = current.memory();
         this.record = accepted;
         accepted.ifPresent(AcceptedTrust::tryWriting);
-        accepted.ifPresent(copy -> SAVER.scheduleWithFixedDelay(
-                Chores.guarded("Recording who is shut out", () -> keep(copy)), 0, SAVE_MILLIS, TimeUnit.MILLISECONDS));
+        accepted.ifPresent(copy -> Chores.repeat(SAVER, 0, SAVE_MILLIS, "Recording who is shut out", () -> keep(copy)));
         warnOfFault();
         warnOfExpiry();
-        RELOADER.scheduleWithFixedDelay(
-                Chores.guarded("Reading the certificates", this::reload),
-                RELOAD_SECONDS,
-                RELOAD_SECONDS,
-                TimeUnit.SECONDS);
+        Chores.repeat(RELOADER, RELOAD_MILLIS, RELOAD_MILLIS, "Reading the certificates", this::reload);
     }
 
     Instant expiry() {

@@ -2,22 +2,19 @@ package io.foreflow.common.settings;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Chores;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Has a file read again whenever it changes, on a thread of its own, so that nothing else waits for its disk. */
 public final class FileWatch implements AutoCloseable {
-    private static final long PERIOD_SECONDS = 1;
+    private static final long PERIOD_MILLIS = 1000;
     private static final Logger LOG = LoggerFactory.getLogger(FileWatch.class);
 
     private final ScheduledExecutorService thread;
@@ -30,16 +27,12 @@ public final class FileWatch implements AutoCloseable {
     public FileWatch(Path file, String what) {
         this.file = file;
         this.what = what;
-        this.thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(what, true));
+        this.thread = Chores.thread(what);
     }
 
     /** {@code read} throws to refuse the file. */
     public void start(Runnable read) {
-        thread.scheduleWithFixedDelay(
-                Chores.guarded("Following " + file, () -> look(read)),
-                PERIOD_SECONDS,
-                PERIOD_SECONDS,
-                TimeUnit.SECONDS);
+        Chores.repeat(thread, PERIOD_MILLIS, PERIOD_MILLIS, "Following " + file, () -> look(read));
     }
 
     /** Why the file as it is now is being ignored, if it is. */

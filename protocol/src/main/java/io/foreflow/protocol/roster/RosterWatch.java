@@ -2,17 +2,16 @@ package io.foreflow.protocol.roster;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.Chores;
+import io.foreflow.common.Chores.Step;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Certificates;
 import io.foreflow.common.net.Gate;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.wire.roster.RosterQuestion;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -31,13 +30,7 @@ public final class RosterWatch implements AutoCloseable {
     private static final long RETRY_MAX_MILLIS = 30_000;
     private static final Logger LOG = LoggerFactory.getLogger(RosterWatch.class);
 
-    /** One turn of a periodic task. */
-    public interface Step {
-        void take() throws IOException;
-    }
-
-    private final ScheduledExecutorService thread =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("roster", true));
+    private final ScheduledExecutorService thread = Chores.thread("roster");
     private final Network network;
     private final RosterClient client;
     private final Runnable look;

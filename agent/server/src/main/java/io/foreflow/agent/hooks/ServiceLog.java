@@ -7,15 +7,12 @@ import io.foreflow.agent.frameworks.spark.SentLines;
 import io.foreflow.common.Chores;
 import io.foreflow.hook.protocol.OrderCodec;
 import io.foreflow.hook.protocol.Outbox;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Stands in for a hook where Spark's shuffle service has none, by following the service's log. Each line becomes what a hook
@@ -58,12 +55,12 @@ public final class ServiceLog {
     /** From now until the process ends. */
     public void follow() {
         RollingLog log = new RollingLog(file);
-        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("service-log", true))
-                .scheduleWithFixedDelay(
-                        Chores.guarded("Reading the service's log", () -> catchUp(log)),
-                        START_MILLIS,
-                        POLL_MILLIS,
-                        TimeUnit.MILLISECONDS);
+        Chores.repeat(
+                Chores.thread("service-log"),
+                START_MILLIS,
+                POLL_MILLIS,
+                "Reading the service's log",
+                () -> catchUp(log));
     }
 
     /** Whether the agent goes by it. A service's own hook says more, and both together would count each block twice. */

@@ -5,12 +5,9 @@ import io.foreflow.common.Chores;
 import io.foreflow.common.Processes;
 import io.foreflow.common.model.Topology;
 import io.foreflow.protocol.relay.RackRelay;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,21 +18,16 @@ public final class RelayKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(RelayKeeper.class);
 
     /** The rack's other relay serves meanwhile, so there is no hurry. */
-    private static final long CHECK_SECONDS = 2;
+    private static final long CHECK_MILLIS = 2000;
 
-    private final ScheduledExecutorService thread =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("relay-keeper", true));
+    private final ScheduledExecutorService thread = Chores.thread("relay-keeper");
 
     // The thread's.
     private List<String> arguments = List.of();
     private @Nullable Process process;
 
     public RelayKeeper() {
-        thread.scheduleWithFixedDelay(
-                Chores.guarded("Checking the relay", this::startIfDown),
-                CHECK_SECONDS,
-                CHECK_SECONDS,
-                TimeUnit.SECONDS);
+        Chores.repeat(thread, CHECK_MILLIS, CHECK_MILLIS, "Checking the relay", this::startIfDown);
     }
 
     /** A relay whose addresses are unchanged runs on, so that a new topology costs its rack nothing. */

@@ -1,7 +1,6 @@
 package io.foreflow.agent.server;
 
 import io.foreflow.common.Chores;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,8 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * often instead: it sends each file to {@code /dev/null}, which copies nothing.
  */
 final class ProgramFiles {
-    private static final long PERIOD_SECONDS = 5;
+    private static final long PERIOD_MILLIS = 5000;
     private static final String JAVA = System.getProperty("java.home");
 
     /** What a start reads besides, and does not keep mapped. */
@@ -46,12 +43,12 @@ final class ProgramFiles {
 
     /** From now until the process ends. */
     static void keepCached() {
-        Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("program-files", true))
-                .scheduleWithFixedDelay(
-                        Chores.guarded("Caching the program's files", ProgramFiles::touchAll),
-                        0,
-                        PERIOD_SECONDS,
-                        TimeUnit.SECONDS);
+        Chores.repeat(
+                Chores.thread("program-files"),
+                0,
+                PERIOD_MILLIS,
+                "Caching the program's files",
+                ProgramFiles::touchAll);
     }
 
     static List<Path> list() throws IOException {

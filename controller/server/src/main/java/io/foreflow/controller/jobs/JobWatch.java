@@ -126,7 +126,7 @@ public final class JobWatch implements AutoCloseable {
         return failures().stream().map(SourceFailure::sentence).toList();
     }
 
-    private void repeat(Runnable step, Duration period, int restFactor) {
+    private void repeat(Chores.Step step, Duration period, int restFactor) {
         repeatAfter(0, Chores.guarded("Watching jobs", step), period, restFactor);
     }
 

@@ -13,18 +13,14 @@ import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.protocol.roster.RosterWatch;
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -37,8 +33,7 @@ public final class Registrar implements AutoCloseable {
     private static final long UPKEEP_MILLIS = 2000;
     private static final int USUAL_RACK_HOSTS = 40;
 
-    private final ScheduledExecutorService thread =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("registrar", true));
+    private final ScheduledExecutorService thread = Chores.thread("registrar");
 
     /** Apart from the sessions' handshakes, which are more urgent after a failover. */
     private final Handshakes handshakes =
@@ -95,10 +90,10 @@ public final class Registrar implements AutoCloseable {
         Desk opened = new Desk(replica, network, signing, askers::get);
         desk.complete(opened);
         if (network.certificates().isPresent()) {
-            every(FOLLOW_MILLIS, "Following the roster", () -> follow(replica, changed));
-            every(UPKEEP_MILLIS, "Keeping the roster", opened::keepUp);
-            signing.ifPresent(
-                    present -> every(UPKEEP_MILLIS, "Renewing this controller's certificate", present::refresh));
+            Chores.repeat(thread, 0, FOLLOW_MILLIS, "Following the roster", () -> follow(replica, changed));
+            Chores.repeat(thread, 0, UPKEEP_MILLIS, "Keeping the roster", opened::keepUp);
+            signing.ifPresent(present -> Chores.repeat(
+                    thread, 0, UPKEEP_MILLIS, "Renewing this controller's certificate", present::refresh));
         }
     }
 
@@ -161,16 +156,5 @@ public final class Registrar implements AutoCloseable {
             savedCount = roster.members().size();
             Files.writeString(countFile, Integer.toString(savedCount));
         }
-    }
-
-    private void every(long millis, String what, RosterWatch.Step step) {
-        Runnable task = () -> {
-            try {
-                step.take();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        };
-        thread.scheduleWithFixedDelay(Chores.guarded(what, task), 0, millis, TimeUnit.MILLISECONDS);
     }
 }

@@ -2,12 +2,9 @@ package io.foreflow.controller.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.foreflow.common.Chores;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -31,8 +28,7 @@ final class HeapGrowth {
     void expect(int count) {
         if (hosts.getAndSet(count) < 0) {
             grow();
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("heap", true))
-                    .scheduleWithFixedDelay(Chores.guarded("Growing the heap", this::grow), 1, 1, TimeUnit.SECONDS);
+            Chores.repeat(Chores.thread("heap"), 1000, 1000, "Growing the heap", this::grow);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.foreflow.controller.watch;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.Chores;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Page;
@@ -9,7 +10,6 @@ import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.planner.PlanView;
 import io.foreflow.controller.planner.jobs.Savings;
 import io.foreflow.wire.AgentReport;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -31,7 +30,7 @@ import java.util.function.UnaryOperator;
  * sample, so that no number of readers costs the planner more.
  */
 public final class Watch implements AutoCloseable {
-    private final ScheduledExecutorService thread = newThread("watch");
+    private final ScheduledExecutorService thread = Chores.thread("watch");
     private final Supplier<CompletableFuture<Optional<PlanView>>> sampler;
     private final LinkFaults links = new LinkFaults();
     private final Stories stories;
@@ -165,9 +164,5 @@ public final class Watch implements AutoCloseable {
             throw new BadInputException("limit: '" + limit + "' is not a count");
         }
         return limit == null ? Integer.MAX_VALUE : Integer.parseInt(limit);
-    }
-
-    private static ScheduledExecutorService newThread(String name) {
-        return Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory(name, true));
     }
 }

@@ -2,10 +2,10 @@ package io.foreflow.agent.frameworks.kubernetes;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
+import io.foreflow.common.Chores;
 import io.foreflow.common.Json;
 import io.foreflow.common.kubernetes.ApiServer;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -31,8 +30,7 @@ public final class PodAddresses implements AutoCloseable {
     private static final String WATCH = "/apis/discovery.k8s.io/v1/endpointslices?watch=true"
             + "&labelSelector=foreflow.io/executors&timeoutSeconds=" + WATCH_SECONDS;
 
-    private final ScheduledExecutorService watcher =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("pod-addresses", true));
+    private final ScheduledExecutorService watcher = Chores.thread("pod-addresses");
 
     /** Nodes, by slice and address. */
     private volatile Map<String, Map<String, String>> slices = Map.of();
