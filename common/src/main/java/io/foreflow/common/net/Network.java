@@ -92,7 +92,7 @@ public final class Network {
     }
 
     static Network of(TlsFiles files, NodeId node, AcceptedTrust record) {
-        return new Network(Optional.of(new Tls(files, Optional.of(node), record)), false);
+        return new Network(Optional.of(new Tls(files, Optional.of(node), Optional.of(record))), false);
     }
 
     /**

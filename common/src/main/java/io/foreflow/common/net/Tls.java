@@ -80,10 +80,6 @@ final class Tls {
     private volatile Gate gate = Gate.OPEN;
     private volatile AcceptedTrust.Memory memory;
 
-    Tls(TlsFiles files, Optional<NodeId> node, AcceptedTrust accepted) {
-        this(files, node, Optional.of(accepted));
-    }
-
     /** Files that peers will refuse are only logged, because an agent must serve fetches whatever its certificate. */
     Tls(TlsFiles files, Optional<NodeId> node, Optional<AcceptedTrust> accepted) {
         Certificates first = Certificates.read(files);

@@ -144,10 +144,6 @@ public class Connection {
         return !held.isEmpty();
     }
 
-    Read oldest() {
-        return held.first();
-    }
-
     long quietNanos(long nowNanos) {
         return nowNanos - progressedNanos;
     }

@@ -53,9 +53,7 @@ public final class DoctorCommand implements Callable<Integer> {
         config.tls()
                 .ifPresent(files -> CertificateChecks.run(
                         files, new NodeId(NodeId.Role.AGENT, config.host()), config.controllers(), now, findings));
-        Optional<FrameworkConf> conf = config.frameworkConf()
-                .map(directory ->
-                        FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name)));
+        Optional<FrameworkConf> conf = config.readFrameworkConf();
         JsonNode status = new RunningAgent(config, findings).ask("/api/status");
         if (status.isMissingNode()) {
             // A service manager may make it only as the agent starts.

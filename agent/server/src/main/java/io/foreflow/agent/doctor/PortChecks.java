@@ -10,7 +10,6 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.protocol.ControllerAccess;
 import io.foreflow.protocol.Greeting;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -94,8 +93,7 @@ final class PortChecks {
         List<Address> secured = new ArrayList<>(config.controllers());
         config.status().ifPresent(secured::add);
         for (Address address : secured) {
-            InetSocketAddress resolved = address.resolve();
-            if (resolved.isUnresolved() || !resolved.getAddress().isLoopbackAddress()) {
+            if (!address.isLoopback()) {
                 findings.add(
                         Level.FAIL,
                         address + " is beyond loopback, and there is no TLS",

@@ -144,6 +144,10 @@ public record AgentConfig(
                 .toList();
     }
 
+    public Optional<FrameworkConf> readFrameworkConf() {
+        return frameworkConf.map(directory -> FrameworkConf.read(directory, framework.map(FrameworkSettings::name)));
+    }
+
     /** May read the framework's files. */
     public FrameworkSettings findFramework() {
         return framework.orElseGet(() -> FrameworkConf.read(frameworkConf.orElseThrow(), Optional.empty())

@@ -1,7 +1,5 @@
 package io.foreflow.agent.server;
 
-import io.foreflow.agent.conf.FrameworkConf;
-import io.foreflow.agent.frameworks.FrameworkSettings;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.AcceptedTopology;
 import io.foreflow.common.model.HadoopRacks;
@@ -33,10 +31,8 @@ record Cluster(AgentConfig config, Topology first, Optional<Enrolment> enrolment
                 config.join().get(),
                 config.state().orElseThrow(),
                 config.controllers(),
-                (name, address) -> config.frameworkConf()
-                        .map(directory ->
-                                FrameworkConf.read(directory, config.framework().map(FrameworkSettings::name)))
-                        .flatMap(conf -> HadoopRacks.find(conf::hadoop, name, address)));
+                (name, address) ->
+                        config.readFrameworkConf().flatMap(conf -> HadoopRacks.find(conf::hadoop, name, address)));
         Topology first = enrolment.join();
         return new Cluster(config.onThisHost(), first, Optional.of(enrolment));
     }

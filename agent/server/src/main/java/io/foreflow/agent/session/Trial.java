@@ -42,7 +42,7 @@ public record Trial(List<String> applications) {
         if (isAll()) {
             return true;
         }
-        String id = name.substring(0, Math.max(0, name.lastIndexOf('/')));
+        String id = Shuffle.applicationOf(name);
         return applications.contains(id) || applications.contains(Shuffle.listedId(id));
     }
 

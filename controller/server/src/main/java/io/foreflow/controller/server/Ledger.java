@@ -136,10 +136,6 @@ public final class Ledger {
         return reducers.recent(skipped, count);
     }
 
-    long postedBytes() {
-        return postedBytes.get();
-    }
-
     void post(byte[] entry) {
         posted.add(entry);
         if (postedBytes.addAndGet(entry.length) > POSTED_MAX_BYTES) {

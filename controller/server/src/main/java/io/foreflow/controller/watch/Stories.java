@@ -262,7 +262,7 @@ final class Stories {
     }
 
     private String searchable(String name) {
-        return String.join("\n", name, names.apply(applicationOf(name)), planOf(name).tenant)
+        return String.join("\n", name, names.apply(Shuffle.applicationOf(name)), planOf(name).tenant)
                 .toLowerCase(Locale.ROOT);
     }
 
@@ -272,7 +272,7 @@ final class Stories {
     }
 
     private ShuffleStory tell(Found found, long nowMillis) {
-        String application = applicationOf(found.name);
+        String application = Shuffle.applicationOf(found.name);
         Explanation words = new Explanation(
                 found.sum,
                 encryptedBytes(application, found.sum, nowMillis),
@@ -324,15 +324,11 @@ final class Stories {
     }
 
     private String titleOf(String name) {
-        String application = names.apply(applicationOf(name));
+        String application = names.apply(Shuffle.applicationOf(name));
         return application.isEmpty() ? name : application;
     }
 
     private Planned planOf(String name) {
         return planned.getOrDefault(name, Planned.NONE);
-    }
-
-    private static String applicationOf(String name) {
-        return name.substring(0, Math.max(0, name.lastIndexOf('/')));
     }
 }

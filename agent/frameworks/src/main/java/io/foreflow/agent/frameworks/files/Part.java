@@ -1,7 +1,6 @@
 package io.foreflow.agent.frameworks.files;
 
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /** One of a map output's two files, as it was found. They are often on different disks. */
 public sealed interface Part {
@@ -11,11 +10,7 @@ public sealed interface Part {
     }
 
     /** It is old if it is known to have been there before the watch began. */
-    record Index(Offsets offsets, boolean old, @Nullable Data place) implements Part {
-        public Index(Offsets offsets, boolean old) {
-            this(offsets, old, null);
-        }
-    }
+    record Index(Offsets offsets, boolean old, Data place) implements Part {}
 
     record Data(int disk, Path directory) implements Part {}
 }

@@ -5,13 +5,12 @@ import io.foreflow.agent.frameworks.files.Part;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** A map's {@code file.out} and its index, which are often on different disks. */
 final class HadoopOutput extends IndexedOutput {
     private final Traits traits;
     private final Path directory;
-    private final Part.@Nullable Data indexPlace;
+    private final Part.Data indexPlace;
 
     private final BooleanSupplier hooked;
 
@@ -57,11 +56,8 @@ final class HadoopOutput extends IndexedOutput {
     /** The server reads a request's indexes before the hook can hold anything, on a thread that other connections share. */
     @Override
     public Optional<IndexPath> indexPath() {
-        return Optional.ofNullable(indexPlace)
-                .map(place -> new IndexPath(
-                        place.disk(),
-                        place.directory().resolve(LocalDirs.nameOf(Part.Kind.INDEX)),
-                        SpillIndex.sizeBytes(partitions())));
+        Path file = indexPlace.directory().resolve(LocalDirs.nameOf(Part.Kind.INDEX));
+        return Optional.of(new IndexPath(indexPlace.disk(), file, SpillIndex.sizeBytes(partitions())));
     }
 
     @Override

@@ -127,7 +127,7 @@ final class SparkCalls implements Calls {
             if (owner.isEmpty()) {
                 served(open);
             }
-            find(blocks -> {
+            recall(blocks -> {
                 if (blocks.isEmpty()) {
                     unresolvedBlocks += blocks();
                 } else if (owner.isPresent()) {
@@ -139,10 +139,6 @@ final class SparkCalls implements Calls {
 
         @Override
         public void recall(Consumer<List<Block>> then) {
-            find(then);
-        }
-
-        private void find(Consumer<List<Block>> then) {
             catalog.resolve(open, blocks -> {
                 if (blocks.isEmpty() || owner.isEmpty()) {
                     then.accept(blocks);

@@ -4,7 +4,6 @@ import io.foreflow.agent.frameworks.files.IndexedOutput;
 import io.foreflow.agent.frameworks.files.Part;
 import io.foreflow.common.model.Shuffle;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.Optional;
 
 /** A data file and its index. Its path is worked out when needed, since there may be 100,000 of these. */
@@ -20,7 +19,7 @@ final class SparkOutput extends IndexedOutput {
         this.id = id;
         this.store = store;
         this.directory = data.directory();
-        this.indexPlace = store.shared(Objects.requireNonNull(index.place()));
+        this.indexPlace = store.shared(index.place());
         this.place = store.maps.placeOf(id.map());
     }
 
