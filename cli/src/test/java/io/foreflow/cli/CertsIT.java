@@ -3,10 +3,10 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Certificates;
+import io.foreflow.lab.FileTrees;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

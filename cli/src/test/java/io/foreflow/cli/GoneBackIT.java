@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.Json;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
@@ -14,6 +13,7 @@ import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.status.StatusClient;
+import io.foreflow.lab.FileTrees;
 import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.launch.Child;
 import io.foreflow.lab.harness.launch.Sandbox;

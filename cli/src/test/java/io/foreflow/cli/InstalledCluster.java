@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.Json;
 import io.foreflow.common.Processes;
 import io.foreflow.common.history.History;
@@ -16,6 +15,7 @@ import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.StatusClient;
+import io.foreflow.lab.FileTrees;
 import io.foreflow.lab.emulator.admin.FabricAdmin;
 import io.foreflow.lab.emulator.disk.DiskConfig;
 import io.foreflow.lab.emulator.disk.EmulatedDisks;

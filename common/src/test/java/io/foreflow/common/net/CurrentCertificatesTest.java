@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.foreflow.common.BadInputException;
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.model.NodeId;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -62,7 +62,7 @@ class CurrentCertificatesTest {
     void aShutOutNeedsNoRecordOfTheCertificate() throws IOException {
         Files.delete(authority.issue(LOST).key());
         Files.delete(directory.resolve(LOST + ".pem"));
-        FileTrees.delete(directory.resolve("issued"));
+        deleteFolder(directory.resolve("issued"));
         List<X509Certificate> second = chainOf(LOST);
         authority.shutOut(LOST);
         deliverAuthority();
@@ -320,7 +320,7 @@ class CurrentCertificatesTest {
         List<X509Certificate> other = chainOf(OTHER);
         String stale = deliverAuthority();
         authority.renew(LOST, List.of());
-        FileTrees.delete(directory.resolve("replaced"));
+        deleteFolder(directory.resolve("replaced"));
         authority.shutOut(LOST);
         moveTo(home, restarts);
         Authority.in(elsewhere).issue(OTHER);
@@ -422,7 +422,7 @@ class CurrentCertificatesTest {
         assertThat(accepted.load()).isEmpty();
         accepted.save(current.memory());
 
-        FileTrees.delete(spareFolder());
+        deleteFolder(spareFolder());
         for (int save = 0; save < AcceptedTrust.LACKING_SAVES_MAX; save++) {
             accepted.save(current.memory());
         }
@@ -513,7 +513,7 @@ class CurrentCertificatesTest {
         accepted.save(current.memory());
         assertThat(record(state).load()).contains(current.memory());
 
-        FileTrees.delete(spareFolder());
+        deleteFolder(spareFolder());
         for (int save = 0; save < AcceptedTrust.LACKING_SAVES_MAX; save++) {
             accepted.save(current.memory());
         }
@@ -610,5 +610,14 @@ class CurrentCertificatesTest {
         TlsFiles files = authority.issue(node);
         Files.copy(files.certificate(), deployed.certificate(), StandardCopyOption.REPLACE_EXISTING);
         Files.copy(files.key(), deployed.key(), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private static void deleteFolder(Path folder) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        Files.delete(folder);
     }
 }

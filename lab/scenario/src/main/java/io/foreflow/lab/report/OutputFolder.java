@@ -2,7 +2,7 @@ package io.foreflow.lab.report;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
-import io.foreflow.common.FileTrees;
+import io.foreflow.lab.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,8 +1,8 @@
 package io.foreflow.lab.harness.faults;
 
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.controller.raft.disk.DiskStorage;
+import io.foreflow.lab.FileTrees;
 import io.foreflow.lab.harness.cluster.Blueprint;
 import java.io.IOException;
 import java.io.RandomAccessFile;

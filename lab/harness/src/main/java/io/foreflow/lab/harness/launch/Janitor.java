@@ -1,7 +1,7 @@
 package io.foreflow.lab.harness.launch;
 
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.Processes;
+import io.foreflow.lab.FileTrees;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;

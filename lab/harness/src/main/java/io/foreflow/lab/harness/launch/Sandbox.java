@@ -2,10 +2,10 @@ package io.foreflow.lab.harness.launch;
 
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.common.BadInputException;
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.Processes;
 import io.foreflow.common.net.Ports;
 import io.foreflow.common.settings.Address;
+import io.foreflow.lab.FileTrees;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

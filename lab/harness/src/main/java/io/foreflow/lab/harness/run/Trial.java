@@ -1,8 +1,8 @@
 package io.foreflow.lab.harness.run;
 
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.history.History;
 import io.foreflow.common.history.HistoryFiles;
+import io.foreflow.lab.FileTrees;
 import io.foreflow.lab.harness.cluster.Figures;
 import io.foreflow.lab.harness.cluster.HostLayout;
 import io.foreflow.lab.harness.cluster.LabCluster;

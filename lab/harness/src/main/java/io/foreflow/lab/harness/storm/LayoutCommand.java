@@ -1,9 +1,9 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.common.BadInputException;
-import io.foreflow.common.FileTrees;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Address;
+import io.foreflow.lab.FileTrees;
 import io.foreflow.lab.report.ReportFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.foreflow.lab.replay;
 
-import io.foreflow.common.FileTrees;
+import io.foreflow.lab.FileTrees;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

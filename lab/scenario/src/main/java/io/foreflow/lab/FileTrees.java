@@ -1,4 +1,4 @@
-package io.foreflow.common;
+package io.foreflow.lab;
 
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
