@@ -65,7 +65,7 @@ final class Kubernetes implements AutoCloseable {
         String store = "http://127.0.0.1:" + ports.next();
         start(
                 "etcd",
-                "etcd --listen-client-urls %s --advertise-client-urls %1$s --listen-peer-urls http://127.0.0.1:%d"
+                "etcd --unsafe-no-fsync --listen-client-urls %s --advertise-client-urls %1$s --listen-peer-urls http://127.0.0.1:%d"
                         .formatted(store, ports.next()));
         start(
                 "api",
