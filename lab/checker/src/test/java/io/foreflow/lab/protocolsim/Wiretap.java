@@ -30,6 +30,9 @@ final class Wiretap {
     private final Deque<Long> unansweredReportsNanos = new ArrayDeque<>();
     private int acknowledged;
 
+    /** The feed has arrived up to here with no gap, so a snapshot that ends here has nothing new. */
+    private long arrivedEnd;
+
     Wiretap(long session, Keys keys) {
         this.session = session;
         seal = new Seal(keys.getStamps());
@@ -47,7 +50,9 @@ final class Wiretap {
 
     void sent(FromController message, long nowNanos) {
         if (message.hasFrame()) {
-            endOfPlanIn(message.getFrame()).ifPresent(end -> plansOnTheirWay.putIfAbsent(end, nowNanos));
+            endOfPlanIn(message.getFrame())
+                    .filter(end -> end > arrivedEnd)
+                    .ifPresent(end -> plansOnTheirWay.putIfAbsent(end, nowNanos));
         } else if (isInSession(message)) {
             messagesOnTheirWay.put(message.getIndex(), nowNanos);
         }
@@ -56,6 +61,10 @@ final class Wiretap {
     void arrived(FromController message) {
         Optional<Stamp> stamp = stampOf(message.getFrame());
         if (stamp.isPresent()) {
+            Excerpt excerpt = excerptOf(message.getFrame());
+            if (excerpt.getStart() <= arrivedEnd) {
+                arrivedEnd = Math.max(arrivedEnd, excerpt.getEnd());
+            }
             endOfPlanIn(message.getFrame())
                     .ifPresent(end -> plansOnTheirWay.headMap(end, true).clear());
             for (; acknowledged < stamp.get().acknowledged(); acknowledged++) {
