@@ -7,6 +7,7 @@ import io.foreflow.agent.frameworks.spark.SentLines;
 import io.foreflow.common.Chores;
 import io.foreflow.hook.protocol.OrderCodec;
 import io.foreflow.hook.protocol.Outbox;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -28,6 +29,9 @@ public final class ServiceLog {
     /** For lines whose files are being looked for, and about 30,000 of those from before the agent's start. */
     private static final long HEAP_BYTES = 8_000_000;
 
+    /** No line says that a client has gone, and each takes some of that heap. */
+    private static final int CLIENTS_MAX = 1000;
+
     static final InetSocketAddress NO_SOCKET = new InetSocketAddress(0);
 
     /** {@code blocks} are those that the file has named since the agent started. */
@@ -42,7 +46,8 @@ public final class ServiceLog {
     private volatile Optional<String> problem = Optional.empty();
 
     // The loop's.
-    private final Hook hook;
+    final Hook hook;
+    private final LongLinkedOpenHashSet clients = new LongLinkedOpenHashSet();
     private long blocks;
 
     public ServiceLog(Path file, Hooks hooks) {
@@ -100,7 +105,7 @@ public final class ServiceLog {
         }
     }
 
-    private void tell(List<SentLines.Line> lines) {
+    void tell(List<SentLines.Line> lines) {
         if (isInUse()) {
             lines.forEach(this::tell);
             hook.batchEnded();
@@ -114,6 +119,9 @@ public final class ServiceLog {
         }
         long connection = line.client().hashCode();
         long stream = blocks++;
+        if (clients.addAndMoveToLast(connection) && clients.size() > CLIENTS_MAX) {
+            hook.disconnected(clients.removeFirstLong());
+        }
         hook.connected(connection, SentLines.FRAMEWORK, NO_SOCKET, new InetSocketAddress(line.client(), 0));
         hook.opened(connection, stream, 1, 1, 0, line.call().getBytes(UTF_8));
         hook.answered(stream, 0, line.sizeBytes());

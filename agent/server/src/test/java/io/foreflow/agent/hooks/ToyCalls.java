@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.frameworks.Calls;
+import io.foreflow.agent.frameworks.spark.SentLines;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -65,7 +67,7 @@ final class ToyCalls implements Adapter, Calls {
 
     @Override
     public Optional<Calls> callsOf(String framework) {
-        return framework.equals("toy") ? Optional.of(this) : Optional.empty();
+        return Set.of("toy", SentLines.FRAMEWORK).contains(framework) ? Optional.of(this) : Optional.empty();
     }
 
     @Override
