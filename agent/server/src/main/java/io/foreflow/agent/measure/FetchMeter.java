@@ -25,9 +25,6 @@ public final class FetchMeter implements Observer {
     /** Beyond this, the shuffle that has been quiet the longest is forgotten. */
     static final int SHUFFLES_MAX = 4096;
 
-    /** A hold that has ended counts as recent for one to two of these, so that no scrape misses it. */
-    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     private static final int SAMPLED_BLOCKS = 8;
 
     final Totals totals = new Totals();
@@ -42,15 +39,13 @@ public final class FetchMeter implements Observer {
     private final SavedTime saved = new SavedTime();
     private final List<Block> sampled = new ArrayList<>();
     private final Predicate<String> passesThrough;
+    private final RecentLongest longestHold;
     private boolean changed = true;
-    private long recentSinceNanos;
-    private long recentHoldNanos;
-    private long earlierHoldNanos;
 
     /** {@code passesThrough} says by its name whether the agent leaves a shuffle alone now. */
     public FetchMeter(Predicate<String> passesThrough, long nowNanos) {
         this.passesThrough = passesThrough;
-        this.recentSinceNanos = nowNanos;
+        this.longestHold = new RecentLongest(nowNanos);
     }
 
     /** The histograms record nothing until then. */
@@ -113,17 +108,13 @@ public final class FetchMeter implements Observer {
 
     /** The host's totals, with open fetches counted up to now. Call it about once a second. */
     public AgentReport sample(long nowNanos) {
-        if (nowNanos - recentSinceNanos >= RECENT_NANOS) {
-            recentSinceNanos = nowNanos;
-            earlierHoldNanos = recentHoldNanos;
-            recentHoldNanos = 0;
-        }
+        longestHold.age(nowNanos);
         bookOpenFetches(nowNanos);
         return AgentReport.newBuilder()
                 .setTraffic(totals.traffic())
                 .setWaits(totals.waits())
                 .setSavedSeconds(saved.seconds())
-                .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(recentHoldNanos, earlierHoldNanos)))
+                .setHoldLongestMillis(TimeUnit.NANOSECONDS.toMillis(longestHold.nanos()))
                 .build();
     }
 
@@ -194,7 +185,7 @@ public final class FetchMeter implements Observer {
 
     /** The hold may have ended or still last. */
     void held(long nanos) {
-        recentHoldNanos = Math.max(recentHoldNanos, nanos);
+        longestHold.add(nanos);
     }
 
     private void noteChange(ShuffleAccount account) {

@@ -2,6 +2,7 @@ package io.foreflow.agent.session;
 
 import io.foreflow.agent.frameworks.Adapter;
 import io.foreflow.agent.measure.FetchMeter;
+import io.foreflow.agent.measure.RecentLongest;
 import io.foreflow.agent.scheduler.HostScheduler;
 import io.foreflow.agent.server.Cache;
 import io.foreflow.common.model.Block;
@@ -53,7 +54,12 @@ public final class Session {
     private final SchedulerNews news;
     private final Adapter adapter;
     private final FetchMeter meter;
-    private final LongestTurn longestTurn;
+
+    /**
+     * The longest that the event loop has kept a timer waiting, whether for its own work, a collection or a pause. Every lease
+     * that the agent keeps is renewed by such a timer.
+     */
+    private final RecentLongest longestTurn;
 
     private Mode mode = Mode.ACTIVE;
     private Trial trial = Trial.ALL;
@@ -72,7 +78,7 @@ public final class Session {
         this.timers = timers;
         this.clearMarks = clearMarks;
         this.nowNanos = timers.nanoTime();
-        this.longestTurn = new LongestTurn(nowNanos);
+        this.longestTurn = new RecentLongest(nowNanos);
         this.meter = new FetchMeter(shuffle -> mode == Mode.PASS_THROUGH || !trial.includes(shuffle), nowNanos);
         this.actions = new SchedulerActions(this, timers, cache, memoryMaxBytes);
         this.guard = new SchedulerGuard(newScheduler.apply(actions), () -> timers.execute(this::applyActivity));
@@ -209,7 +215,8 @@ public final class Session {
     private void tickLater(Runnable onTick) {
         long dueNanos = timers.nanoTime() + TICK_NANOS;
         timers.after(TICK_NANOS, () -> {
-            longestTurn.timerRan(dueNanos, readClock());
+            longestTurn.age(readClock());
+            longestTurn.add(nowNanos - dueNanos);
             busy.removeIf(connection -> !connection.tick());
             onTick.run();
             boolean isRelaxed = scheduler.hasNothingToGain() && actions.memoryBytes() >= PLENTY_BYTES;
