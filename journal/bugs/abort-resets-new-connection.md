@@ -6,6 +6,6 @@
 and the old socket's error reached the new one.
 
 **Fix.** In `PausableEpoll`, a socket hears nothing from the batch during which it was registered, since that was collected before the socket existed. This covers
-every native loop, and sockets to the server too. It costs one comparison for each event, which was not measured.
+every socket of its loop. Since the proxy went, only the lab's forwarder has such a loop. It costs one comparison for each event, which was not measured.
 
 **Test.** `PausableEpollTest` replaces two ready descriptors within one batch. Without the fix the newcomer hears one event.

@@ -17,6 +17,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -121,7 +122,8 @@ public final class Network {
 
     /** One daemon thread on Linux's own calls, which can also serve Unix sockets. */
     public static EventLoop nativeLoop(String name) {
-        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), PausableEpoll.FACTORY).next();
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory())
+                .next();
     }
 
     /**
@@ -144,7 +146,7 @@ public final class Network {
         loops.shutdownGracefully(20, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
     }
 
-    /** A client with no TLS and no limit on its address, for a framework's own traffic. */
+    /** A client with no TLS and no limit on its address. */
     public static Bootstrap client(EventLoopGroup loops) {
         return new Bootstrap()
                 .group(loops)
@@ -164,7 +166,7 @@ public final class Network {
         }
     }
 
-    /** A server with no TLS and no limit on its address, for a framework's own traffic. */
+    /** A server with no TLS and no limit on its address. */
     public static ServerBootstrap server(EventLoopGroup loops) {
         return new ServerBootstrap()
                 .group(loops)

@@ -38,7 +38,7 @@ public final class Forwarder implements AutoCloseable {
     private final Topology topology;
     private final int host;
     private final History history;
-    private final EventLoop loop = Network.nativeLoop("forwarder");
+    private final EventLoop loop = PausableEpoll.loop("forwarder");
     private final LeafLink link;
     private final SocketDiagnostics sockets = new SocketDiagnostics();
     private final Map<String, ServerSplice> byClient = new HashMap<>();

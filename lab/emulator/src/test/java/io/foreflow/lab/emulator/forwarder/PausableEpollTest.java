@@ -1,7 +1,8 @@
-package io.foreflow.common.net;
+package io.foreflow.lab.emulator.forwarder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.net.Network;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class PausableEpollTest {
-    private final IoEventLoop loop = (IoEventLoop) Network.nativeLoop("test");
+    private final IoEventLoop loop = (IoEventLoop) PausableEpoll.loop("test");
     private final List<Pipe> ready = new ArrayList<>();
     private final AtomicInteger strayEvents = new AtomicInteger();
     private final CompletableFuture<Void> replaced = new CompletableFuture<>();

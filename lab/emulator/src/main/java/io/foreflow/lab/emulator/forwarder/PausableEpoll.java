@@ -1,5 +1,6 @@
-package io.foreflow.common.net;
+package io.foreflow.lab.emulator.forwarder;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -7,10 +8,12 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.DefaultThreadFactory;
 
 /**
  * Netty's epoll transport, but a socket that is told not to read does not. Left alone, Netty empties a socket as soon as
@@ -20,7 +23,7 @@ import io.netty.channel.unix.FileDescriptor;
  * closed and given to a new connection since the batch of events was collected.
  */
 final class PausableEpoll implements IoHandler {
-    static final IoHandlerFactory FACTORY =
+    private static final IoHandlerFactory FACTORY =
             loop -> new PausableEpoll(EpollIoHandler.newFactory().newHandler(loop));
 
     private final IoHandler epoll;
@@ -28,6 +31,11 @@ final class PausableEpoll implements IoHandler {
 
     private PausableEpoll(IoHandler epoll) {
         this.epoll = epoll;
+    }
+
+    /** One daemon thread. */
+    static EventLoop loop(String name) {
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), FACTORY).next();
     }
 
     @Override
