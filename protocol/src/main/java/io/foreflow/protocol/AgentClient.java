@@ -71,14 +71,12 @@ public final class AgentClient implements Reports, AutoCloseable {
 
     @Override
     public void announce(Transfers transfers) {
-        receiver().announce(transfers);
-        flushSoon();
+        sayAndAwait(() -> receiver().announce(transfers));
     }
 
     @Override
     public void bind(Destinations destinations) {
-        receiver().bind(destinations);
-        flushSoon();
+        sayAndAwait(() -> receiver().bind(destinations));
     }
 
     @Override
@@ -122,8 +120,11 @@ public final class AgentClient implements Reports, AutoCloseable {
         receiver().topologyChanged(summary);
     }
 
-    private void flushSoon() {
-        receiver().startWaiting(System.nanoTime());
+    /** The clock is read first, or a stall while it is said would lengthen the wait that the leader is allowed. */
+    private void sayAndAwait(Runnable saying) {
+        long nowNanos = System.nanoTime();
+        saying.run();
+        receiver().startWaiting(nowNanos);
         connections.flushSoon();
     }
 

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,39 @@ class RolesTest {
 
             await().until(() ->
                     guidance.isPlacing() && server.controller().ledger().size() == 2);
+        }
+    }
+
+    @Test
+    void anAgentThatStallsAsItAnnouncesGivesARefusingLeaderNoMoreTime() {
+        Address leader = Address.loopback(((InetSocketAddress)
+                        server.listen(Network.PLAIN, Address.loopback(0)).localAddress())
+                .getPort());
+        AtomicBoolean announced = new AtomicBoolean();
+        AtomicBoolean leasedSince = new AtomicBoolean();
+        History stalling = (event, fields) -> {
+            if (event.equals("announced")) {
+                await().pollDelay(Duration.ofMillis(200)).until(() -> !announced.getAndSet(true));
+            } else if (event.equals("session_began")) {
+                announced.set(false);
+            } else if (event.equals("lease_began") && announced.get()) {
+                leasedSince.set(true);
+            }
+        };
+        EventLoop loop = loops.next();
+        try (AgentClient client = new AgentClient(
+                loop,
+                ControllerAccess.of(Network.PLAIN, List.of(leader), Fixtures.TOPOLOGY),
+                0,
+                stalling,
+                new SimpleMeterRegistry())) {
+            client.start(guidance);
+            await().until(guidance::isPlacing);
+            loop.execute(() -> client.announce(Fixtures.batch(0, 101)));
+            await().until(() ->
+                    loop.submit(() -> client.status().transfers().refusals()).get() >= 3);
+
+            assertThat(leasedSince).isFalse();
         }
     }
 
