@@ -41,17 +41,19 @@ final class DriverPods {
         listing.path("items").forEach(pod -> runs.add(runOf(pod, tagKeys)));
         Set<String> missing = new HashSet<>(runningIds);
         missing.removeAll(JobSource.idsOf(runs));
+        // Before the watch, or one that fails would be tried, and fail, with every later listing.
+        String lastVersion = version;
+        runningIds = JobSource.idsOf(
+                runs.stream().filter(run -> run.getEndMillis() == 0).toList());
+        version = listing.at("/metadata/resourceVersion").asText();
         if (!missing.isEmpty()) {
-            read("&watch=true&timeoutSeconds=1&resourceVersion=" + version).stream()
+            read("&watch=true&timeoutSeconds=1&resourceVersion=" + lastVersion).stream()
                     .map(change -> change.path("object"))
                     .filter(pod -> pod.path("status").has("phase"))
                     .map(pod -> runOf(pod, tagKeys))
                     .filter(run -> run.getEndMillis() > 0 && missing.remove(run.getId()))
                     .forEach(runs::add);
         }
-        runningIds = JobSource.idsOf(
-                runs.stream().filter(run -> run.getEndMillis() == 0).toList());
-        version = listing.at("/metadata/resourceVersion").asText();
         return runs;
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.Topology;
+import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Certificates;
 import io.foreflow.common.net.NodeKey;
 import io.foreflow.common.net.Token;
@@ -136,7 +137,10 @@ record RosterRules(Roster roster, Instant now) {
     private void requireRightTo(String name, X509Certificate credential) {
         require(NAME.matcher(name).matches(), "a host's name may have only letters, digits, '.', '-' and '_'");
         require(now.isBefore(credential.getNotAfter().toInstant()), "the token or certificate has expired");
-        require(Token.is(credential) || Certificates.names(credential, name), "the certificate is not for " + name);
+        require(
+                Token.is(credential)
+                        || (Certificates.names(credential, name) && !name.equalsIgnoreCase(Authority.SERVER_NAME)),
+                "the certificate is not for " + name);
         boolean isSites =
                 !Token.is(credential) && Certificates.nodeOf(credential).isEmpty();
         require(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.foreflow.common.model.NodeId;
 import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.NodeKey;
 import io.foreflow.common.net.Token;
@@ -15,6 +16,7 @@ import io.foreflow.wire.roster.Order;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -68,6 +70,17 @@ class RosterRulesTest {
         now = now.plus(Duration.ofDays(8));
 
         assertThatThrownBy(() -> join("a", "r0", "192.0.2.1")).hasMessageContaining("expired");
+    }
+
+    @Test
+    void theNameThatAllNodesCertificatesShareIsNoRightToJoin() throws Exception {
+        Authority.in(directory).issue(new NodeId(NodeId.Role.AGENT, 3), List.of());
+        try (var file =
+                Files.newInputStream(Authority.filesOf(directory, "agent3").certificate())) {
+            token = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(file);
+        }
+
+        assertThatThrownBy(() -> join(Authority.SERVER_NAME, "r0", "192.0.2.1")).hasMessageContaining("not for");
     }
 
     private void join(String name, String rack, String address) throws IOException {
