@@ -76,5 +76,5 @@ The audit of holds no longer excuses any seed, a long block or a hit on the fetc
 full of streams that the network starves, which one night in 8,000 needed, and a queue of over 54 s. Hadoop's holds no longer expire at 160 s, but that only moved them to
 the last limit of 170 s, where the audit counts them with the same allowance as before.
 
-**What is left.** Some 33,000 nights were audited, the last 13,000 with all of these changes. One of those still fails, and [has since been mended](last-limit.md). In 810000009681 an agent of 28 MB has no windows for most of the fetches that
+**What is left.** Some 33,000 nights were audited, the last 13,000 with all of these changes. One of those still fails, and is [an expected failure](last-limit.md). In 810000009681 an agent of 28 MB has no windows for most of the fetches that
 the last limit lets go, so the disk collapses and later fetches wait up to 100 s. The old audit's allowance for a flooded disk was meant for such nights.

@@ -12,7 +12,7 @@ public interface Orders {
     int QUIET_MILLIS_MAX = 30_000;
 
     /** The most that a hook grants of {@link #welcome}'s limit. */
-    int LIMIT_MILLIS_MAX = 900_000;
+    int LIMIT_MILLIS_MAX = 170_000;
 
     /** The most that a hook grants of {@link #renew}'s time to gather. */
     int GATHER_MILLIS_MAX = 100;

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class Replies {
     private static final Pattern MAPS = Pattern.compile("[?&]map=([^&]+)");
 
-    /** By then a header has no more bytes to spare, and the agent's own last limit has passed. */
-    private static final int TRICKLES_MAX = 43;
-
     /** One of the two writes that the server makes for a map. */
     public interface Write {
         /** The connection has closed. Frees what the write holds, and tells the server that it failed. */
@@ -53,7 +50,6 @@ public final class Replies {
     private int maps;
     private int mapsAllowed;
     private int mapsBegun;
-    private int trickles;
     private boolean leftAlone;
 
     public Replies(Book book, Connection connection) {
@@ -148,7 +144,6 @@ public final class Replies {
         while (!waiting.isEmpty() && (mapsBegun < mapsAllowed || leftAlone)) {
             Write next = waiting.remove();
             if (next instanceof Header) {
-                trickles = 0;
                 ((Header) next).sendRest();
             } else {
                 send((Body) next);
@@ -171,9 +166,7 @@ public final class Replies {
     /** A reducer's timeout starts again at any byte, and a header's bytes need no disk. */
     private void trickle() {
         Write next = waiting.peek();
-        if (++trickles > TRICKLES_MAX) {
-            gate.passHeld();
-        } else if (next instanceof Header) {
+        if (next instanceof Header) {
             ((Header) next).trickle();
         }
     }

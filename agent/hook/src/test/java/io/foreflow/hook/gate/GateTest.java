@@ -156,21 +156,9 @@ class GateTest {
 
         rig.passMillis(Orders.LIMIT_MILLIS_MAX - 5, true);
         assertThat(rig.served).isEmpty();
-        assertThat(rig.signsOfLife).isEqualTo((Orders.LIMIT_MILLIS_MAX - 5) / 4000);
+        assertThat(rig.signsOfLife).isEqualTo(Orders.LIMIT_MILLIS_MAX / 4000);
         rig.passMillis(5, true);
         assertThat(rig.served).hasSize(1);
-    }
-
-    @Test
-    void hadoopsReplyGoesOnceItsHeaderCanNoLongerKeepItAlive() {
-        Replies replies = new Replies(rig.book, rig);
-        replies.requested("/mapOutput?job=job_1_1&reduce=0&map=attempt_1_1_m_0_0");
-        replies.accepted();
-
-        rig.passMillis(172_000, true);
-        assertThat(rig.heard).contains("asked").doesNotContain("passed");
-        rig.passMillis(4_000, true);
-        assertThat(rig.heard).contains("passed");
     }
 
     @Test

@@ -36,9 +36,6 @@ final class Deadlines {
     /** The scheduler lets a fetch go this long before the {@link HoldLimit} would. */
     private static final long EXPIRY_LEAD_NANOS = 10 * SECOND_NANOS;
 
-    /** The hook keeps Spark's connections alive for as long as it holds them, which is this long at most. */
-    private static final long VOUCHED_MAX_NANOS = 900 * SECOND_NANOS;
-
     /** What a load may take for each seek's worth of its bytes, on a slow disk that it shares. */
     private static final long SLOW_SEEK_NANOS = SECOND_NANOS / 16;
 
@@ -57,14 +54,6 @@ final class Deadlines {
     /** When a fetch is let go, if that could help it. */
     static long expiryNanos(MapOutput output) {
         return lastNanos(output) - EXPIRY_LEAD_NANOS;
-    }
-
-    /**
-     * The last limit of a fetch that has waited this long for a disk that is working. Letting that disk's queue go would only
-     * collapse it. Hadoop's must go all the same, since a reply's header then has no bytes left to keep it alive with.
-     */
-    static long vouchedNanos(MapOutput output, long heldNanos) {
-        return output.isKeptAliveByTrickle() ? 0 : Math.min(VOUCHED_MAX_NANOS, heldNanos + EXPIRY_LEAD_NANOS);
     }
 
     static long lastNanos(MapOutput output) {

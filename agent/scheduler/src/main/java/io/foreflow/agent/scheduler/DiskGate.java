@@ -365,6 +365,16 @@ final class DiskGate {
                 && (!stream.large || (next.output.shuffle != stream.output.shuffle && next.rank < stream.rank));
     }
 
+    /** One stream of a few GB can keep a disk's only place for a minute, and a short read beside it costs little. */
+    private boolean slipsIn(Read next, long nowNanos) {
+        return mayOverfill
+                && !next.large
+                && next.isOlderThanOverdue(nowNanos)
+                && loads == 0
+                && running.size() <= profile.limit()
+                && any(stream -> stream.large);
+    }
+
     private int places(boolean forLargeRead) {
         return isBusy()
                 ? profile.busyLimit(forLargeRead || any(stream -> stream.large))
@@ -372,7 +382,7 @@ final class DiskGate {
     }
 
     private boolean admits(Read next, long nowNanos) {
-        if (waitsInVain(next, nowNanos)) {
+        if (waitsInVain(next, nowNanos) || slipsIn(next, nowNanos)) {
             return true;
         }
         int room = room(next);

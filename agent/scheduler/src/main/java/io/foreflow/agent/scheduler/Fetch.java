@@ -17,9 +17,6 @@ public class Fetch {
 
     boolean wasReadAhead;
 
-    /** For how long, from its arrival, the scheduler has vouched that holding it is best. See {@link HoldLimit}. */
-    long vouchedNanos;
-
     public Fetch(Block block, int destination) {
         this.block = block;
         this.destination = destination;

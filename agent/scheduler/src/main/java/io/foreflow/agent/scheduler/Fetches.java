@@ -171,9 +171,6 @@ final class Fetches {
                 .takeWhile(read -> nowNanos - read.arrivedNanos >= Deadlines.OVERDUE_NANOS)
                 .limit(OVERDUE_LOOKS_MAX)
                 .toList()) {
-            if (!toldLimit && !gates.of(read.output.disk).hasGivenNothing(Deadlines.OVERDUE_NANOS, nowNanos)) {
-                read.fetch.vouchedNanos = Deadlines.vouchedNanos(read.output.file, nowNanos - read.arrivedNanos);
-            }
             if (read.isHeld() && hasExpired(read, nowNanos)) {
                 deadlinesExpired++;
                 release(read, nowNanos);

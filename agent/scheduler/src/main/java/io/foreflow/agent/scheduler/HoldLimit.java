@@ -11,8 +11,8 @@ public final class HoldLimit {
 
     private HoldLimit() {}
 
-    /** From the arrival of the request that begins with this fetch. It grows while the fetch's disk works towards it. */
+    /** From the arrival of the request that begins with this fetch. */
     public static long nanosFor(Fetch first) {
-        return Math.max(Deadlines.lastNanos(first.block().output()), first.vouchedNanos);
+        return Deadlines.lastNanos(first.block().output());
     }
 }
