@@ -25,11 +25,6 @@ public record Shuffle(long key, String name) {
         return name.substring(0, Math.max(0, name.lastIndexOf('/')));
     }
 
-    /** Names a whole application in a plan, among the keys of shuffles. */
-    public static long keyOfApplication(String application) {
-        return of(listedId(application), -1).key();
-    }
-
     public static Shuffle of(String application, int number) {
         return of(application, Integer.toString(number));
     }

@@ -14,9 +14,6 @@ public final class StandingPlans {
     /** From this bit up, a rank is the tier that the operator's rules give. With no rules it is 0. */
     public static final int TIER_SHIFT = 21;
 
-    /** The rank in an application's own row is for how many milliseconds its reads let others overtake them, up to this. */
-    public static final int DELAY_MILLIS_MAX = 3000;
-
     /** Nine bits of steps cover any slack. */
     private static final int STEP_SHIFT = TIER_SHIFT - 9;
 

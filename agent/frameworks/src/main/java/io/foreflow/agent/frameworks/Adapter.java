@@ -40,11 +40,6 @@ public interface Adapter extends AutoCloseable {
         return List.of();
     }
 
-    /** The application whose task here has just opened a table's file that ends in a block of this length. */
-    default Optional<String> readerOf(long blockBytes, long nowNanos) {
-        return Optional.empty();
-    }
-
     Sight sight();
 
     @Override

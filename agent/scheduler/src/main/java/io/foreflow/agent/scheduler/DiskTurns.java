@@ -46,7 +46,6 @@ final class DiskTurns implements DiskGate.Valve {
                 cache,
                 readAhead.evictions,
                 gates,
-                guide,
                 settings.largeFetch().bytes(),
                 this::reroute);
         LongReads longReads = new LongReads(

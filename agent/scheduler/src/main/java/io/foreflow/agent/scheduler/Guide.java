@@ -75,15 +75,6 @@ final class Guide {
         return row == StandingPlans.ABSENT ? 0 : StandingPlans.rankOf(row);
     }
 
-    /** See {@link HostScheduler#delayNanos}. */
-    long delayNanos(long application) {
-        StandingPlan plan = planInForce();
-        long row = plan == null ? StandingPlans.ABSENT : StandingPlans.rowOf(plan, application, -1);
-        return row == StandingPlans.ABSENT
-                ? 0
-                : 1_000_000 * Math.min(StandingPlans.DELAY_MILLIS_MAX, StandingPlans.rankOf(row));
-    }
-
     /** With no plan, lets each shuffle's rank catch up with what is left of it. */
     void rankAgain() {
         term++;

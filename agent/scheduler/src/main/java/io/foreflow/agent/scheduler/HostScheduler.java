@@ -126,11 +126,6 @@ public interface HostScheduler extends Observer, Guidance {
      */
     long advance(long nowNanos);
 
-    /** For how long the plan lets others overtake the reads of the application with this {@code Shuffle.keyOfApplication}. */
-    default long delayNanos(long application) {
-        return 0;
-    }
-
     /** Hosts have been added or retired. Those that it knew keep their numbers and racks. */
     void topologyChanged(Topology topology);
 

@@ -12,7 +12,6 @@ final class Loads {
     private final BlockCache cache;
     private final Evictions evictions;
     private final Gates gates;
-    private final Guide guide;
     private final long seekBytes;
     private final Consumer<Read> wake;
 
@@ -27,14 +26,12 @@ final class Loads {
             BlockCache cache,
             Evictions evictions,
             Gates gates,
-            Guide guide,
             long seekBytes,
             Consumer<Read> wake) {
         this.actions = actions;
         this.cache = cache;
         this.evictions = evictions;
         this.gates = gates;
-        this.guide = guide;
         this.seekBytes = seekBytes;
         this.wake = wake;
     }
@@ -106,10 +103,7 @@ final class Loads {
      * is overdue has lent its load a negative rank.
      */
     private long delayNanos(DiskStream read) {
-        LocalShuffle shuffle = read.output.shuffle;
-        return read.rank < 0
-                ? 0
-                : DiskOrder.delayNanos(shuffle.diskBytes) / 2 + guide.delayNanos(shuffle.applicationKey);
+        return read.rank < 0 ? 0 : DiskOrder.delayNanos(read.output.shuffle.diskBytes) / 2;
     }
 
     private void book(CacheRead load, Load.Outcome outcome, long nowNanos) {

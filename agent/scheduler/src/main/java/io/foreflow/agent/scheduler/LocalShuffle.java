@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** This host's part of one shuffle. */
 final class LocalShuffle {
     final Shuffle id;
-    final long applicationKey;
 
     /** In the order of their maps, in which a task reads its own host's files. Only {@link Chores} may walk them. */
     final NavigableSet<LocalOutput> outputs = new TreeSet<>(LocalOutput.BY_MAP);
@@ -116,7 +115,6 @@ final class LocalShuffle {
 
     LocalShuffle(Shuffle id) {
         this.id = id;
-        applicationKey = Shuffle.keyOfApplication(Shuffle.applicationOf(id.name()));
     }
 
     void add(LocalOutput output) {

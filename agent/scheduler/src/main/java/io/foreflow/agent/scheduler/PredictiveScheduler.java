@@ -307,11 +307,6 @@ public final class PredictiveScheduler implements HostScheduler {
     }
 
     @Override
-    public long delayNanos(long application) {
-        return guide.delayNanos(application);
-    }
-
-    @Override
     public void topologyChanged(Topology topology) {
         hosts = topology.hosts().size();
         announcements.fitCluster(hosts);

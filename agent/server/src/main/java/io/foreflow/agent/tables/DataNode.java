@@ -52,7 +52,6 @@ public final class DataNode {
         long heapBytes = READ_BYTES + 2L * bytes.length;
         decode(bytes).ifPresent(call -> tables.diskOf(call).ifPresent(disk -> {
             if (heap.take(heapBytes)) {
-                tables.clients.opened(call);
                 reads.put(stream, new Read(stream, call, disk, heapBytes));
             }
         }));
@@ -134,11 +133,6 @@ public final class DataNode {
         protected void drop(Run run) {
             tables.droppedBytes.increment((double) run.sizeBytes());
             disk.pages().drop(filesOf(call), run.start, run.end);
-        }
-
-        @Override
-        protected long extraDelayNanos() {
-            return tables.clients.delayNanos(call);
         }
 
         /** What a task reads, it soon writes. So holding scans back is how the agent keeps unwritten pages from filling the cache. */

@@ -37,7 +37,6 @@ public final class Tables {
 
     final Timers timers;
     final ScanMemory memory;
-    final Clients clients;
     final BooleanSupplier areWritesBehind;
     final Counter droppedBytes;
 
@@ -53,7 +52,6 @@ public final class Tables {
     Tables(
             Timers timers,
             ScanMemory memory,
-            Clients clients,
             BooleanSupplier areWritesBehind,
             BooleanSupplier isActive,
             LongFunction<Optional<BlockDisk>> findDisk,
@@ -62,7 +60,6 @@ public final class Tables {
         this.saved = saved;
         this.timers = timers;
         this.memory = memory;
-        this.clients = clients;
         this.areWritesBehind = areWritesBehind;
         this.isActive = isActive;
         this.findDisk = findDisk;
@@ -85,8 +82,6 @@ public final class Tables {
         return new Tables(
                 timers,
                 memory,
-                new Clients(
-                        bytes -> session.adapter().readerOf(bytes, timers.nanoTime()), session.scheduler()::delayNanos),
                 cache::areWritesBehind,
                 () -> readsAhead && session.isActive() && session.trial().isAll(),
                 cache::tablesOn,

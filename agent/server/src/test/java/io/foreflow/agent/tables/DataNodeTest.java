@@ -9,7 +9,6 @@ import io.foreflow.agent.scheduler.disk.DiskOrder;
 import io.foreflow.agent.scheduler.scans.ScanMemory;
 import io.foreflow.agent.server.pagecache.BlockDisk;
 import io.foreflow.agent.session.FakeTimers;
-import io.foreflow.common.model.Shuffle;
 import io.foreflow.hook.protocol.BlockCall;
 import io.foreflow.hook.protocol.Orders;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -31,32 +30,27 @@ class DataNodeTest implements BlockDisk {
 
     private final Queue<Loading> loads = new ArrayDeque<>();
     private final List<BlockFiles> flushed = new ArrayList<>();
-    private final List<String> loadedFiles = new ArrayList<>();
     private final List<Object> released = new ArrayList<>();
     private final FakeTimers timers = new FakeTimers();
     private final Allowance heap = new Allowance(2000);
     private boolean isActive = true;
     private long shuffleBytes;
     private int lookUps;
-    private Optional<String> reader = Optional.empty();
     private boolean areWritesBehind;
 
     private final Orders orders = (Orders) Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Orders.class},
             (self, method, fields) -> released.add(fields[1]));
-    private final Tables tables = new Tables(
-            timers,
-            new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
-            new Clients(
-                    bytes -> reader,
-                    application -> application == Shuffle.keyOfApplication("ads") ? 2_000_000_000L : 0),
-            () -> areWritesBehind,
-            () -> isActive,
-            this::find,
-            new SavedTime(),
-            new SimpleMeterRegistry());
-    private final DataNode node = tables.dataNode(orders, 5, heap);
+    private final DataNode node = new Tables(
+                    timers,
+                    new ScanMemory(() -> 1000 * MB, () -> shuffleBytes),
+                    () -> areWritesBehind,
+                    () -> isActive,
+                    this::find,
+                    new SavedTime(),
+                    new SimpleMeterRegistry())
+            .dataNode(orders, 5, heap);
 
     @Test
     void aReadGoesOnceItsLoadHasBegun() throws IOException {
@@ -67,22 +61,6 @@ class DataNodeTest implements BlockDisk {
         loads.element().begun.run();
 
         assertThat(released).containsExactly(1);
-    }
-
-    @Test
-    void aClientWhoseApplicationCanWaitIsOvertakenFromThenOn() throws IOException {
-        DataNode roomy = tables.dataNode(orders, 5, new Allowance(10_000));
-        for (int stream = 1; stream <= 3; stream++) {
-            reader = Optional.of("ads").filter(any -> loads.isEmpty());
-            String client = stream == 3 ? "another" : "client";
-            roomy.opened(stream, new BlockCall("/blk_" + stream, "", DEVICE, 64 * MB, 0, 30 * MB, client).encode());
-            roomy.asked(stream, 0);
-        }
-        while (!loads.isEmpty()) {
-            endLoad(Outcome.FROM_DISK);
-        }
-
-        assertThat(loadedFiles.stream().distinct()).containsExactly("/blk_1", "/blk_3", "/blk_2");
     }
 
     @Test
@@ -190,7 +168,6 @@ class DataNodeTest implements BlockDisk {
     public CompletableFuture<Outcome> load(BlockFiles files, long start, long end, boolean overtakes, Runnable begun) {
         Loading load = new Loading(begun, new CompletableFuture<>());
         loads.add(load);
-        loadedFiles.add(files.data());
         return load.ended;
     }
 

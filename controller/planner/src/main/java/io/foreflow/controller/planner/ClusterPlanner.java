@@ -26,7 +26,6 @@ import io.foreflow.wire.Observation;
 import io.foreflow.wire.Reducer;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -262,12 +261,12 @@ public final class ClusterPlanner implements Planner {
         if (settings.order()) {
             List<ShuffleState> active = pulsed(shuffles.active(nowNanos));
             Backlog backlog = new Backlog(layout, routing.links(), disks);
-            Long2IntMap delays = urgency.weigh(active, backlog);
+            urgency.weigh(active, backlog);
             ordering.rank(pulsed(precedence.lineUp(active, backlog, nowNanos)), backlog, nowNanos);
             Shuffles.stage(active, output::publish);
             RunOrder.update(active, disks);
             backlogSeconds = backlog.longestSeconds();
-            PlanWriter.addOrder(plan, active, delays);
+            PlanWriter.addOrder(plan, active);
         }
         pulse.run();
         StandingPlan next = plan.build();

@@ -9,7 +9,6 @@ import io.foreflow.lab.scenario.Policy;
 import io.foreflow.lab.scenario.Scenario;
 import io.foreflow.lab.scenario.Workload;
 import io.foreflow.lab.simulator.policy.Tuning;
-import io.foreflow.wire.RunLogChange;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,25 +87,16 @@ class LinuxHostsTest {
                 .isCloseTo(realSeconds, withinPercentage(15));
     }
 
-    /** The shuffles stay cached, so only the order of the scans can gain anything. */
     @Test
-    void onASecondNightTheScansOfAChainsHeadGoFirst() {
-        Scenario night = scenario("""
-                cluster: {racks: 1, hosts_per_rack: 2, disks_per_host: 1, linux: {memory: 40GB}}
-                jobs:
-                  - {name: head, maps: 150, reducers: 8, scan: 3GB, shuffle: 3GB, map_time: 50ms, reduce_time: 0s,
-                     executors: {application: head, slots: 3}}
-                  - {name: tail, maps: 1, reducers: 1, shuffle: 1MB, map_time: 30s, reduce_time: 0s, after: [head]}
-                  - {name: side, maps: 400, reducers: 8, scan: 8GB, shuffle: 3GB, map_time: 50ms, reduce_time: 0s,
-                     executors: {application: side, slots: 6}}
-                """);
-        Simulation first = new Simulation(night, Policy.FOREFLOW, Tuning.DEFAULT);
-        first.learnFrom(RunLogChange.getDefaultInstance());
-        double firstSeconds = first.run(1).makespanS();
-        Simulation second = new Simulation(night, Policy.FOREFLOW, Tuning.DEFAULT);
-        second.learnFrom(first.learned());
+    void anAgentReadsTablesWithFewerSeeks() {
+        String night = ONE_HOST.formatted(8, "memory: 2GB", "maps: 16, shuffle: 1kB, map_time: 0s, scan: 2GB");
 
-        assertThat(second.run(1).makespanS()).isLessThan(0.85 * firstSeconds);
+        assertThat(run(night, Policy.FOREFLOW).counts().get("disk_seeking_s").doubleValue())
+                .isLessThan(0.7
+                        * run(night, Policy.STOCK)
+                                .counts()
+                                .get("disk_seeking_s")
+                                .doubleValue());
     }
 
     @Test

@@ -16,7 +16,6 @@ final class ExecutorLog implements LogTailer.Reader {
             Pattern.compile("Created local directory at ([^\\x00]*?/blockmgr-[\\w-]+)");
     private static final Pattern EXECUTOR = Pattern.compile("Starting executor ID (\\S+) on host");
     private static final Pattern SHUFFLE = Pattern.compile("Don't have map(?:/merge)? outputs for shuffle (\\d{1,9}),");
-    private static final Pattern SPLIT = Pattern.compile(", range: \\d+-(\\d{1,18}),");
     private static final Pattern TASK = Pattern.compile("(Running|Finished|killed|Exception in) task (\\d{1,9})\\.\\d+"
             + " in stage (\\d{1,9})\\.(\\d{1,9}) \\(TID (\\d{1,18})\\)");
 
@@ -49,10 +48,6 @@ final class ExecutorLog implements LogTailer.Reader {
         } else if (text.contains(" non-empty blocks including ")) {
             if (!old) {
                 tasks.accept(new TaskLine.Fetches());
-            }
-        } else if ((found = find(text, "Reading File path: ", SPLIT)) != null) {
-            if (!old) {
-                tasks.accept(new TaskLine.Scans(Long.parseLong(found.group(1))));
             }
         } else if (text.contains("Code generated in ")) {
             tasks.accept(new TaskLine.RunsSql());

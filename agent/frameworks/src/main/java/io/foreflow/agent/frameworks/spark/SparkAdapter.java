@@ -16,7 +16,6 @@ public final class SparkAdapter extends DeployedAdapter {
     private final Catalog catalog;
     private final Applications applications;
     private final SparkCalls calls;
-    private final OpenedFiles openedFiles = new OpenedFiles();
     private final Map<String, Calls> callsByFramework;
 
     public SparkAdapter(Deployment deployment, Observer observer) {
@@ -59,11 +58,6 @@ public final class SparkAdapter extends DeployedAdapter {
         return calls.unresolvedBlocks();
     }
 
-    @Override
-    public Optional<String> readerOf(long blockBytes, long nowNanos) {
-        return openedFiles.readerOf(blockBytes, nowNanos);
-    }
-
     private LogTailer.Reader reader(Volume logs, Path log) {
         return new LogTailer.Reader() {
             private Optional<ExecutorLog> known = Optional.empty();
@@ -84,14 +78,6 @@ public final class SparkAdapter extends DeployedAdapter {
                 application,
                 log,
                 listing -> logs.onLoop(() -> catalog.logged(listing, () -> {})),
-                line -> logs.onLoop(() -> logged(application, line, System.nanoTime())));
-    }
-
-    private void logged(String application, TaskLine line, long nowNanos) {
-        if (line instanceof TaskLine.Scans scans) {
-            openedFiles.opened(application, scans.endBytes(), nowNanos);
-        } else {
-            applications.reducersOf(application).logged(line, nowNanos);
-        }
+                line -> logs.onLoop(() -> applications.reducersOf(application).logged(line, System.nanoTime())));
     }
 }

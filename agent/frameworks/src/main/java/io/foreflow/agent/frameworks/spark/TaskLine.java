@@ -17,9 +17,6 @@ sealed interface TaskLine {
     /** Some task has begun to read a shuffle. */
     record Fetches() implements TaskLine {}
 
-    /** Some task is about to read a table's file up to this offset, which is mostly its end. */
-    record Scans(long endBytes) implements TaskLine {}
-
     /** Some task has compiled a SQL plan, and adaptive execution is on for SQL by default. */
     record RunsSql() implements TaskLine {}
 }

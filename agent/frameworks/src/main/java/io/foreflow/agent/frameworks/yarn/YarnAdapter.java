@@ -46,9 +46,4 @@ public final class YarnAdapter extends DeployedAdapter {
     public long unresolvedBlocks() {
         return spark.unresolvedBlocks() + hadoop.unresolvedBlocks();
     }
-
-    @Override
-    public Optional<String> readerOf(long blockBytes, long nowNanos) {
-        return spark.readerOf(blockBytes, nowNanos);
-    }
 }

@@ -24,7 +24,6 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
@@ -123,31 +122,6 @@ class SparkAdapterTest implements Observer {
         assertThat(outputs).isNotEmpty();
         OddFiles.deleteTree(root.resolve("d1"));
         await().until(outputs::isEmpty);
-    }
-
-    @Test
-    void tellsWhoseTaskHasJustOpenedAFileByTheLengthOfItsLastBlock() throws Exception {
-        logStart();
-        write(directories, 1, 10);
-        loop.submit(adapter::watch).get();
-        await().until(() -> outputs.size() == 1);
-        long nowNanos = System.nanoTime();
-        String line =
-                "INFO FileScanRDD: Reading File path: hdfs://m:8020/t/a.parquet, range: %s, partition values: [empty row]";
-
-        await().until(() -> {
-            log(line.formatted("0-134217728"), line.formatted("134217728-157935749"));
-            return loop.submit(() -> adapter.readerOf(23_718_021, nowNanos))
-                    .get()
-                    .equals(Optional.of("app-1"));
-        });
-
-        assertThat(loop.submit(() -> List.of(
-                                adapter.readerOf(23_718_022, nowNanos),
-                                adapter.readerOf(134_217_728, nowNanos),
-                                adapter.readerOf(23_718_021, nowNanos + TimeUnit.HOURS.toNanos(1))))
-                        .get())
-                .allMatch(Optional::isEmpty);
     }
 
     @Test

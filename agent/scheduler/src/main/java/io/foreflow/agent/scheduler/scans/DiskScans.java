@@ -55,7 +55,7 @@ public final class DiskScans {
             long jobBytes = READS_PER_JOB * (Math.min(scan.end, sureTo(scan)) - scan.start);
             long crowdNanos = Math.max(0, turns++ - PROMPT_TURNS) * RUN_NANOS_MAX;
             scan.waiting = new Turn(scan);
-            order.add(scan.waiting, DiskOrder.delayNanos(jobBytes) + crowdNanos + scan.extraDelayNanos(), nowNanos);
+            order.add(scan.waiting, DiskOrder.delayNanos(jobBytes) + crowdNanos, nowNanos);
         }
     }
 

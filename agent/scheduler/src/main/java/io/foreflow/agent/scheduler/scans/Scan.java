@@ -41,11 +41,6 @@ public abstract class Scan {
 
     protected abstract void drop(Run run);
 
-    /** For how long others may overtake its runs, beyond what its size allows them. */
-    protected long extraDelayNanos() {
-        return 0;
-    }
-
     /** Whether it is sure to be read in runs. */
     public boolean isLong() {
         return !mayStopEarly() && end - start > DiskScans.SHORT_BYTES_MAX;

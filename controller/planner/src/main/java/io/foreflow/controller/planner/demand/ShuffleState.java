@@ -17,8 +17,6 @@ public final class ShuffleState {
     public String name = "";
     /** The name without the shuffle's number. */
     public String job = "";
-    /** That job's name in a plan. */
-    public long jobKey;
     /** When its job's first output was seen. */
     public long jobStartNanos;
 

@@ -1,6 +1,5 @@
 package io.foreflow.controller.planner.demand;
 
-import io.foreflow.common.model.Shuffle;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Demand;
 import io.foreflow.wire.Reducer;
@@ -156,13 +155,12 @@ public final class Shuffles {
     }
 
     private void name(ShuffleState shuffle, String name, long nowNanos) {
-        String job = Shuffle.applicationOf(name);
+        String job = name.substring(0, Math.max(0, name.lastIndexOf('/')));
         shuffle.jobStartNanos = jobs.merge(
                         job, new Job(nowNanos, 1), (known, first) -> new Job(known.startNanos(), known.shuffles() + 1))
                 .startNanos();
         shuffle.name = name;
         shuffle.job = job;
-        shuffle.jobKey = Shuffle.keyOfApplication(job);
     }
 
     private void unname(ShuffleState shuffle) {

@@ -114,14 +114,12 @@ public final class Foresight {
         if (learning == Learning.AT_ONCE) {
             survey();
         }
-        Survey.Result result = survey.latest();
-        Tonight tonight = result.tonight();
+        Tonight tonight = survey.latest();
         matched.follow(rules.get(), active.size());
         return new Outlook(
                 active.stream()
                         .map(shuffle -> prospectOf(shuffle, tonight, nowMillis))
                         .toList(),
-                result.applications(),
                 tonight.resemblesRoutine(),
                 tonight.chainSeconds,
                 tonight.comingBytes);

@@ -10,12 +10,7 @@ import java.util.List;
  * @param chainSeconds the least time in which the known jobs can all end
  * @param comingBytes of the shuffles that have not begun
  */
-public record Outlook(
-        List<Prospect> byShuffle,
-        List<Application> applications,
-        boolean isInformed,
-        double chainSeconds,
-        long comingBytes) {
+public record Outlook(List<Prospect> byShuffle, boolean isInformed, double chainSeconds, long comingBytes) {
     /**
      * What follows from one shuffle.
      *
@@ -23,18 +18,4 @@ public record Outlook(
      * @param dueSeconds when that fetch must be over to meet every time of day, or infinity
      */
     public record Prospect(JobRule rule, double tailSeconds, double dueSeconds) {}
-
-    /**
-     * A running job that earlier nights describe.
-     *
-     * @param key its name in a plan
-     * @param usualBytes of all its shuffles
-     * @param ownSeconds what it still needs if it goes first
-     * @param afterSeconds the longest chain of jobs that may be waiting for it
-     */
-    public record Application(long key, long usualBytes, double ownSeconds, double afterSeconds) {
-        public double chainSeconds() {
-            return ownSeconds + afterSeconds;
-        }
-    }
 }

@@ -27,7 +27,6 @@ final class ShuffleTimes {
         /** How many of its job's shuffles began before it, or {@link #NOT_BEGUN}. */
         int position = NOT_BEGUN;
 
-        long seenRound;
         long firstFetchMillis;
         long lastFetchMillis;
         long remainingBytes;
@@ -39,7 +38,6 @@ final class ShuffleTimes {
     private final Map<String, Map<Long, Timed>> byJob = new LinkedHashMap<>();
 
     private final long sinceMillis;
-    private long rounds;
     private List<ShuffleProgress> active = List.of();
     /** Those of the last round that had not begun. */
     private Map<Timed, String> waiting = Map.of();
@@ -55,7 +53,6 @@ final class ShuffleTimes {
 
     synchronized void noteRound(List<ShuffleProgress> shuffles, long nowMillis) {
         active = shuffles;
-        rounds++;
         Map<Timed, String> waitedBefore = waiting;
         waiting = new LinkedHashMap<>();
         active.forEach(shuffle -> note(shuffle, nowMillis));
@@ -90,7 +87,6 @@ final class ShuffleTimes {
         } else if (timed.position == NOT_BEGUN) {
             waiting.put(timed, shuffle.jobId());
         }
-        timed.seenRound = rounds;
         timed.remainingBytes = shuffle.remainingBytes();
         timed.bytes = Math.max(timed.bytes, shuffle.remainingBytes());
         timed.aloneSeconds = Math.max(timed.aloneSeconds, shuffle.aloneSeconds());
@@ -117,13 +113,6 @@ final class ShuffleTimes {
         return byJob.getOrDefault(run.getId(), Map.of()).values().stream()
                 .mapToLong(timed -> timed.lastFetchMillis)
                 .reduce(run.getStartMillis(), Math::max);
-    }
-
-    /** What the job has written of its shuffles, and what it has fetched, added up. */
-    synchronized long movedBytes(String jobId) {
-        return byJob.getOrDefault(jobId, Map.of()).values().stream()
-                .mapToLong(timed -> 2 * timed.bytes - (timed.seenRound == rounds ? timed.remainingBytes : 0))
-                .sum();
     }
 
     /** The part of its bytes that has yet to be fetched. */

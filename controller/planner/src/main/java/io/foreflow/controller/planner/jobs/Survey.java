@@ -18,11 +18,7 @@ final class Survey {
      * @param runs those that began tonight, in the order of their starts
      * @param identified the same, as {@link Routine#identify} has them
      */
-    record Result(
-            Tonight tonight,
-            List<JobRun> runs,
-            Map<Identity, JobRun> identified,
-            List<Outlook.Application> applications) {}
+    record Result(Tonight tonight, List<JobRun> runs, Map<Identity, JobRun> identified) {}
 
     private final RunLog log;
     private final Nights nights;
@@ -37,13 +33,12 @@ final class Survey {
         this.nights = nights;
         this.rules = rules;
         Routine none = routineOf(learntRuns, learntRules, 0);
-        latest = new Result(
-                tonightOf(none, Map.of(), new ShuffleTimes(nowMillis), nowMillis), List.of(), Map.of(), List.of());
+        latest = new Result(tonightOf(none, Map.of(), new ShuffleTimes(nowMillis), nowMillis), List.of(), Map.of());
     }
 
     /** It never waits. */
-    Result latest() {
-        return latest;
+    Tonight latest() {
+        return latest.tonight;
     }
 
     synchronized Result renew(ShuffleTimes times, LongSupplier wallMillis) {
@@ -60,8 +55,7 @@ final class Survey {
             identified = routine.jobs.isEmpty() ? Map.of() : routine.identify(runs);
         }
         matched.follow(nowRules, routine.jobs.size());
-        Tonight tonight = tonightOf(routine, identified, times, wallMillis.getAsLong());
-        latest = new Result(tonight, runs, identified, Chains.of(tonight, times));
+        latest = new Result(tonightOf(routine, identified, times, wallMillis.getAsLong()), runs, identified);
         learntRuns = earlier;
         learntRules = nowRules;
         return latest;

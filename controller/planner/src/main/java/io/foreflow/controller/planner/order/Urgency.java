@@ -1,6 +1,5 @@
 package io.foreflow.controller.planner.order;
 
-import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.controller.planner.demand.ReducerState;
 import io.foreflow.controller.planner.demand.ShuffleState;
 import io.foreflow.controller.planner.jobs.Foresight;
@@ -9,8 +8,6 @@ import io.foreflow.controller.planner.jobs.Outlook.Prospect;
 import io.foreflow.controller.planner.jobs.Pressure;
 import io.foreflow.controller.planner.jobs.ShuffleProgress;
 import io.foreflow.controller.planner.jobs.Work;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.Comparator;
 import java.util.List;
 
@@ -25,9 +22,6 @@ public final class Urgency {
     /** Shuffles far from the critical path all weigh about this, so that among them the smallest goes first. */
     private static final double WEIGHT_MIN = 0.01;
 
-    /** What its application's whole delay leaves of a weight. */
-    private static final double DELAYED_WEIGHT = 1e-4;
-
     /** A chain of this part of the night is urgent. */
     private static final double URGENT_CHAIN = 0.9;
     /** With less of the night after it, the lift for its long reducers is enough. */
@@ -40,8 +34,8 @@ public final class Urgency {
         foresight.watchAfresh();
     }
 
-    /** Also gives each shuffle its rule and its due time, and returns the {@link Delays}. The backlog is empty, and stays so. */
-    public Long2IntMap weigh(List<ShuffleState> shuffles, Backlog backlog) {
+    /** Also gives each shuffle its rule and its due time. The backlog is empty, and stays so. */
+    public void weigh(List<ShuffleState> shuffles, Backlog backlog) {
         boolean timed = foresight.knowsJobs();
         Backlog atBest = timed ? backlog.atBestRates() : backlog;
         List<ShuffleProgress> progress = shuffles.stream()
@@ -61,7 +55,7 @@ public final class Urgency {
             shuffle.isUrgent = shuffle.isCritical = false;
         }
         if (!timed) {
-            return Long2IntMaps.EMPTY_MAP;
+            return;
         }
         double nightSeconds = nightSeconds(shuffles, outlook, atBest);
         if (outlook.isInformed() && nightSeconds > 0) {
@@ -72,17 +66,6 @@ public final class Urgency {
                 shuffle.isCritical = shuffle.isUrgent && shuffle.tailSeconds >= CRITICAL_TAIL * nightSeconds;
             }
         }
-        Long2IntMap delays = Delays.byChains(outlook.isInformed() ? outlook.applications() : List.of(), atBest);
-        if (!delays.isEmpty()) {
-            shuffles.forEach(shuffle -> giveWay(shuffle, delays.get(shuffle.jobKey)));
-        }
-        return delays;
-    }
-
-    /** A gate that put a delayed shuffle first would keep the others waiting behind its delayed loads. */
-    private static void giveWay(ShuffleState shuffle, int delayMillis) {
-        shuffle.weight *= Math.pow(DELAYED_WEIGHT, (double) delayMillis / StandingPlans.DELAY_MILLIS_MAX);
-        shuffle.isCritical = delayMillis == 0;
     }
 
     private static ShuffleProgress progressOf(ShuffleState shuffle, Backlog backlog, Backlog atBest, boolean timed) {

@@ -40,11 +40,6 @@ public interface Gate {
         return null;
     }
 
-    /** For how long the application's reads let others overtake them. */
-    default long delayNanos(String application) {
-        return 0;
-    }
-
     /** What it believes to be under way, by name. All are 0 once the night is over. */
     default Map<String, Long> held() {
         return Map.of();

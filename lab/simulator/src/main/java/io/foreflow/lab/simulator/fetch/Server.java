@@ -101,8 +101,4 @@ public final class Server {
                 rack.network().cores(host),
                 gate.orderedDisks());
     }
-
-    public long delayNanos(String application) {
-        return gate.delayNanos(application);
-    }
 }

@@ -5,7 +5,6 @@ import io.foreflow.lab.scenario.Executors;
 import io.foreflow.lab.scenario.Fetcher;
 import io.foreflow.lab.scenario.Job;
 import io.foreflow.lab.simulator.fetch.Output;
-import io.foreflow.lab.simulator.fetch.Server;
 import io.foreflow.lab.simulator.kernel.Machine;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -153,19 +152,13 @@ final class RunningJob {
                 return;
             }
             stop();
-            Server server = night.server(job.mapHost(map));
-            Machine machine = server.machine();
+            Machine machine = night.server(job.mapHost(map)).machine();
             Runnable write = inThisAttempt(() -> machine.write(outputs[map].file, inThisAttempt(this::finish)));
             Runnable compute = inThisAttempt(() -> machine.compute(job.mapNanos(map), write));
             if (job.scanBytes(map) == 0) {
                 compute.run();
             } else {
-                machine.scan(
-                        job.mapDisk(map),
-                        job.scanBytes(map),
-                        shuffle.key() - 1 - map,
-                        () -> server.delayNanos(applicationOf(job)),
-                        compute);
+                machine.scan(job.mapDisk(map), job.scanBytes(map), shuffle.key() - 1 - map, compute);
             }
         }
 

@@ -3,7 +3,6 @@ package io.foreflow.lab.simulator.kernel;
 import io.foreflow.lab.scenario.LinuxModel;
 import io.foreflow.lab.simulator.flow.FlowNetwork;
 import io.foreflow.lab.simulator.flow.SimulatedDisk;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a task does on a host of a {@link LinuxModel}, besides fetching. Each action runs when its step is over. */
@@ -36,18 +35,14 @@ public final class Machine {
         this.ordered = ordered;
     }
 
-    /**
-     * Reads a split of a table's file, which goes on beyond it.
-     *
-     * @param delayNanos for how long the task's application lets others overtake it
-     */
-    public void scan(int disk, long bytes, long key, LongSupplier delayNanos, Runnable done) {
+    /** Reads a split of a table's file, which goes on beyond it. */
+    public void scan(int disk, long bytes, long key, Runnable done) {
         // A DataNode asks again when its reader is half way through.
         long windowBytes = linux.scanAhead().bytes() / 2;
         CachedFile file = new CachedFile(disk, bytes + windowBytes, key);
         OrderedDisks disks = ordered;
         if (disks != null) {
-            open(file, ORDERED_READS_TO_OPEN, () -> disks.scan(file, bytes, delayNanos, done));
+            open(file, ORDERED_READS_TO_OPEN, () -> disks.scan(file, bytes, done));
         } else {
             open(
                     file,

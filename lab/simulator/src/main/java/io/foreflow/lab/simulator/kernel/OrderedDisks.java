@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Plays an agent's threads and a DataNode's hook around the production {@link DiskOrder} and {@link DiskScans}. */
@@ -39,8 +38,8 @@ public final class OrderedDisks {
         orders.get(file.disk).add(new Slices(file, start, end, ended), delayNanos, cache.clock.nowNanos());
     }
 
-    void scan(CachedFile file, long bytes, LongSupplier delayNanos, Runnable done) {
-        new Reader(file, bytes, delayNanos, done).reach(0);
+    void scan(CachedFile file, long bytes, Runnable done) {
+        new Reader(file, bytes, done).reach(0);
     }
 
     boolean dropsWrittenTable(CachedFile file) {
@@ -91,17 +90,15 @@ public final class OrderedDisks {
     private final class Reader extends Scan {
         private final CachedFile table;
         private final long bytes;
-        private final LongSupplier delayNanos;
         private final Runnable done;
         private long at;
         private long releasedTo;
         private boolean isHeld;
 
-        Reader(CachedFile table, long bytes, LongSupplier delayNanos, Runnable done) {
+        Reader(CachedFile table, long bytes, Runnable done) {
             super(String.valueOf(table.position), table.sizeBytes, 0, bytes);
             this.table = table;
             this.bytes = bytes;
-            this.delayNanos = delayNanos;
             this.done = done;
         }
 
@@ -136,11 +133,6 @@ public final class OrderedDisks {
         @Override
         protected void drop(Run run) {
             cache.drop(table, run.start, run.end);
-        }
-
-        @Override
-        protected long extraDelayNanos() {
-            return delayNanos.getAsLong();
         }
     }
 }

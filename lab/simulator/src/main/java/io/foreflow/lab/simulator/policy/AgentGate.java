@@ -94,11 +94,6 @@ final class AgentGate implements Gate {
         return isAlive ? disks : null;
     }
 
-    @Override
-    public long delayNanos(String application) {
-        return scheduler.delayNanos(Shuffle.keyOfApplication(application));
-    }
-
     /** For passing one event on. The scheduler is advanced afterwards. */
     private HostScheduler scheduler() {
         advancing.request();
