@@ -3,7 +3,7 @@
 ## The problem
 
 On [the warehouse night](warehouse-night.md) the controller added nothing, and the disks idled 15% of the time. The aim was 10% from two nights of history, and some gain without.
-**On this night a model finds only 2%, and none without history.** The simulator finds none at all, and no full-size run has checked either.
+**On this night a model finds only 2%, and none without history.** The simulator finds none at all, and [full-size runs](delays-of-applications.md) found none either.
 
 ## The critical path
 

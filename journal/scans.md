@@ -103,4 +103,4 @@ cores are busy for 92 to 99 s, counting HDFS, the collectors and the kernel, whi
 
 With no seek at all and the same idle time, the night would take 107 s.
 
-**Not tried:** hosts with several disks or tens of GB, MGLRU, and memory limits. The simulator does not yet run these decisions.
+**Not tried:** hosts with several disks or tens of GB, MGLRU, and memory limits.

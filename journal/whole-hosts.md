@@ -32,3 +32,13 @@ Direct has half of the real seeks, and we did not find the rest. Index files, a 
 and shows no gain where the real night showed 6%. Foreflow read 48.4 GB in fact, so eviction is overstated too.
 
 The agent has since learnt to make its loads active. With those evicted last, the model gives 142 s and 48.5 GB.
+
+## Running the agent's own order
+
+The simulator now runs `DiskOrder`, `DiskScans` and `ScanMemory`, and shows the controller whole applications. [The spindle's trace](scans.md#where-the-seeks-went) told which seeks were missing. Dividing its counts
+by the maps gave nine short reads to open a split, or four beside an agent, and each written file has two small ones beside it. The scenario took the newer rig's settings: 2 MB of read-ahead, a rival that drops pages behind, and fast links.
+
+The first run gave 159 and 138 s, against a real 156 and 134, and nothing was adjusted afterwards. It now overstates seeking by a third, probably because it scatters small files that a file system keeps together.
+For the deep night, which it had not seen, it gave 215 s before a real run took 212.5. With agents alone it gave 216 s against 190.
+
+**It is no judge of orders.** It promised 11% or more from [delaying applications](delays-of-applications.md) on that night, and a real run gained nothing.
