@@ -57,11 +57,11 @@ That race had six workers on one idle machine, and seed 3, on which nothing was 
 The first `learned` knew two nights of seed 1 from an older build, and the last knew one of those and the first. The deep one knew one night, which had taken 212.5 s on another machine and build.
 
 - **The delays did what they were meant to.** `marts` began 14 s sooner.
-- **But that only moved the crowd.** `training_set` takes 19 s when it has the disks and the page cache to itself. Beside what was left of `ads` it took 32 and 52 s. In the worse run three shuffles of 3 GB were live at once in a cache of
-  about 3 GB, and the disks sought for 18 s more. The idle tail is what lets the last shuffle stay cached.
+- **But that only moved the crowd.** `training_set` takes 19 s when it has the disks and the page cache to itself. Beside what was left of `ads` it took 32 and 52 s. In the worse run three jobs with shuffles of 3 GB ran to the end together, in a cache of
+  about 3 GB, and the disks sought for 18 s more. We infer that the idle tail is what lets the last shuffle stay cached.
 - **On the deep night the wrong application waited.** `backfill` had ended before `sales` began, so it counted as a possible predecessor and was never delayed. In the simulator it had ended 3 to 7 s after. So this run does not show what
   delaying it would gain.
-- **The simulator misled** because its seeks hardly grow when shuffles crowd each other.
+- **The simulator misled.** Its seeks did not grow with the delays.
 
 **What is left to gain.** With agents alone the disks are busy for 114 of 141 s, so a perfect packing at no cost would gain 19%. We have not shown a bound under 10%. But `ads` ends only 19 s before the night does, so
 trading its time for the chain's second for second gives 7%.

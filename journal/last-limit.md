@@ -31,7 +31,7 @@ About 34,000 more nights without faults were audited, all while the scheduler vo
 | Seed | Cause | Mend |
 |---|---|---|
 | 920000011153 | A stream is away from the gate while each block is sent. A block of 15 s began in such a moment, and the rest waited until 60.4 s | A huge block waits for an old stream |
-| Four of Hadoop's, at 53 to 58 s | Streams became overdue at 50 s | At 46 s, as single fetches do. Only one then passed 53 s |
+| Five of Hadoop's, at 53 to 58 s | Streams became overdue at 50 s | At 46 s, as single fetches do. The longest was then 54.5 s |
 | 920000019704 | A reply of 4.6 GB had one path of 21 MB/s, and reached the last limit | None: the audit had blamed the disk |
 | 940000029249 | A short block waited 60.6 s behind one stream of 7 GB, with too little memory for a window | An overdue short block may be one stream more than the learnt limit |
 | 940000038909 | With 9 MB, 12 disks a host and full uplinks, fetches wait by turns for their connections and their disks, for up to 100 s | Not mended. It is an expected failure |
