@@ -114,7 +114,7 @@ class DiskScansTest {
         for (int i = 0; i < 5; i++) {
             var unused = new Reader("a" + i, 0, 60 * MB);
         }
-        assertThat(loading).isNotEmpty().allMatch(run -> !run.overtakes && run.scan.file.equals("a0"));
+        assertThat(loading).hasSize(2).allMatch(run -> !run.overtakes && run.scan.file.equals("a0"));
         Run footer = new Reader("b", FILE - 8, FILE).loaded.get(0);
         assertThat(footer.overtakes).isTrue();
         assertThat(footer.sizeBytes()).isEqualTo(64 << 10);
