@@ -58,9 +58,12 @@ class CertificateChangeIT {
         }
     }
 
+    /** Controllers pass a dropped authority or a shut-out on, so a node may take up the change before its own file comes. */
     private static void deliver(InstalledCluster cluster, List<String> nodes, boolean own) throws IOException {
+        List<Long> atFirst =
+                nodes.stream().map(node -> countReloads(cluster, node)).toList();
         for (String node : nodes) {
-            long before = countReloads(cluster, node);
+            long before = own ? countReloads(cluster, node) : atFirst.get(nodes.indexOf(node));
             if (own) {
                 cluster.deliverOwn(node);
             } else {
