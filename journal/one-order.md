@@ -67,6 +67,12 @@ a deep queue, probably because they wait for the drive's cached writes.
 Four more runs, which would have given the old build, heads and trailing by themselves, were lost to a time limit. The build takes the last row, but keeps only two slices of a *scan* with the kernel,
 since its reader can be held. With four, an application that the controller puts first gained 2% in a simulated chain, where it must gain 15%.
 
+**One queue brought a fault of its own.** A shuffle's run waited behind every scan that was due earlier: 38 s behind 100 of them, and half an hour on a disk of 4 MB/s. A scan's turn now ends after
+half a second, and scans beyond eight are due later.
+
+**Heads gain most with tiny blocks.** `roomy-tiny-blocks` now reads half of its bytes from the disk, and took 30.4 to 31.2 s where it had taken 38 to 60. On capped disks `small-blocks` took 12.5 s, but 27.4 as a benchmark's first run.
+In that run unwritten pages had pushed every head out, and two hosts had nearly a fifth of the outputs each.
+
 **Trailing** holds one fetch of each reducer while the next round is read, so that no task starts beyond the runs. It showed no gain, and is [a patch](../experiments/one-order/README.md).
 
 ## What the older policies earn
