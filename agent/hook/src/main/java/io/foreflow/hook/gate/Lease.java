@@ -55,15 +55,16 @@ final class Lease {
         return now.marksNanos > 0 && nowNanos - now.startNanos < now.marksNanos;
     }
 
-    /** How long whoever enforces it may sleep. */
-    long untilLookNanos(long nowNanos) {
+    /** How long whoever enforces it may sleep. An end that has come since the last look began is due at once. */
+    long untilLookNanos(long lookedNanos, long nowNanos) {
         Term now = term;
         long untilNanos = LOOK_NANOS;
         for (long lengthNanos : new long[] {now.holdNanos, now.marksNanos}) {
-            long leftNanos = lengthNanos - (nowNanos - now.startNanos);
-            untilNanos = leftNanos > 0 ? Math.min(untilNanos, leftNanos) : untilNanos;
+            if (lookedNanos - now.startNanos < lengthNanos) {
+                untilNanos = Math.min(untilNanos, lengthNanos - (nowNanos - now.startNanos));
+            }
         }
-        return untilNanos;
+        return Math.max(0, untilNanos);
     }
 
     private static long nanos(int millis, int millisMax) {

@@ -72,12 +72,13 @@ public final class Link {
             start("foreflow-hook-writer", ending, () -> session.writeTo(pipes.out()));
             start("foreflow-hook-reader", ending, () -> read(pipes, session));
             while (session.isAlive()) {
-                String why =
-                        ending.poll(book.lease().untilLookNanos(book.clockNanos.getAsLong()), TimeUnit.NANOSECONDS);
+                long lookedNanos = book.clockNanos.getAsLong();
+                book.enforceLease();
+                long sleepNanos = book.lease().untilLookNanos(lookedNanos, book.clockNanos.getAsLong());
+                String why = ending.poll(sleepNanos, TimeUnit.NANOSECONDS);
                 if (why != null) {
                     return why;
                 }
-                book.enforceLease();
             }
             return "it has stopped reading or renewing";
         } finally {
