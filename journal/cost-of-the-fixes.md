@@ -59,7 +59,7 @@ With that mended, it took 50.6, 48.1, 48.8 and 58.3 s. The other two are level. 
 | `bench storm --repeat 10 --fault kill`: all placed again after, ms | 502, 527, 483 | 515, 530, 509 |
 | p99 in ms, the struck storm included | 485, 519, 473 | 483, 485, 508 |
 | Lapses | 2,464 in each | 2,464 in each |
-| [The large failover](../docs/performance/storm.md#a-large-failover): all placed again after, ms | 1,548, 2,001, 3,127 | 1,512, 1,372, 1,472 |
+| [The large failover](earlier-figures/storm-before-warm-failover.md#a-large-failover): all placed again after, ms | 1,548, 2,001, 3,127 | 1,512, 1,372, 1,472 |
 | p99 in ms | 815, 473, 497 | 433, 324, 504 |
 | Lapses | 4,104, 4,188, 4,473 | 3,193, 2,716, 3,612 |
 
