@@ -25,12 +25,12 @@ class LargeStormIT {
     Path directory;
 
     @Test
-    @ExpectedToFail(value = "every live transfer is placed and sent again", withExceptions = AssertionError.class)
-    void elevenMillionTransfersArePlacedAgainWithinASecond() throws IOException {
-        JsonNode report = storm("--live=11600000 --fetches=725000 --repeat=17 --spread=1s --fault=kill");
+    @ExpectedToFail(value = "leases lapse again after the failover", withExceptions = AssertionError.class)
+    void fiftyMillionTransfersArePlacedAgainWithinHalfASecond() throws IOException {
+        JsonNode report = storm("--live=50000000 --fetches=2500000 --repeat=21 --spread=2s --fault=kill");
 
         assertThat(report.required("failover").required("placed_again_ms").asDouble())
-                .isBetween(1.0, 1000.0);
+                .isBetween(1.0, 500.0);
     }
 
     @Test

@@ -153,10 +153,11 @@ final class LoadAgent implements Guidance, AgentReceiver.Acknowledgements {
     public void advised(Advice advice, long nowNanos) {
         if (advice.hasPlan()) {
             StandingPlan next = advice.getPlan();
-            if (leased) {
-                follow(next, plan == null || !haveSamePaths(plan, next), nowNanos);
-            }
+            boolean hasNewPaths = plan == null || !haveSamePaths(plan, next);
             plan = next;
+            if (leased) {
+                follow(next, hasNewPaths, nowNanos);
+            }
         }
         for (int i = 0; i < advice.getReducersCount() && !live.isEmpty(); i++) {
             live.getLast().heard(advice.getReducers(i));
