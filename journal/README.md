@@ -29,6 +29,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Spare memory](spare-memory.md) | Count a warm page cache as spare | Such a host had 2 GiB or nothing for reading ahead |
 | [Each byte once](each-byte-once.md) | Make loaded pages active, drop in batches, and keep small shuffles cached | Found that the agent dropped what it had read ahead of tiny blocks: from 117 s to 41 |
 | [Scheduling tables](scans.md) | Hook the DataNode, read exact ranges in long runs, and drop behind | Dropping is worth as much as long runs |
+| [One order for a disk](one-order.md) | Queue tables, shuffles and spills together, and keep the head of every output | 158 s to 132 on capped disks. A shallow queue lost |
+| [The last limit](last-limit.md) | End every hold at 100 s, though a disk may then collapse | Longer holds were faster, but broke a promise |
 
 ## Order and paths
 
@@ -43,6 +45,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Paths of fast flows](paths-of-fast-flows.md) | Choose a fast transfer's spine again when it starts | Simulated nights of few, fast flows end 5 to 6% sooner. Choosing by live bytes at the announcement gained nothing |
 | [Derived assignments](derived-assignments.md) | Let a transfer's path follow from the plan, and drop rate caps | A round of planning on 2,400 hosts: from 71 ms to 14. One simulated night lost 12% |
 | [The order of applications](order-of-applications.md) | Rank shuffles, and not yet applications | Found that no order tried gains over 2% on the warehouse night |
+| [Delaying applications](delays-of-applications.md) | Do not make whole applications give way | 11% in the simulator was nothing, or a loss, at full size |
 | [Steering real TCP](steering-real-tcp.md) | Choose the spine with a DSCP mark | A real Spark stage over weak uplinks: from 48.5 s to 26.6 s in the prototype |
 
 ## Seeing fetches coming
@@ -58,6 +61,8 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Hadoop](hadoop.md) | Read a request for many maps into the cache before releasing it | A real sort: 58 s, against 71 s for reserving its disks and 151 s for Hadoop alone |
 | [Reading the sources](reading-the-sources.md) | Check each belief about Spark, Hadoop and MicroRaft against their code | Found a wrong answer in fetches to disk |
 | [Long-lived applications](long-lived-applications.md) | Let no table's dead entries displace living ones | A server stays helped after 300 other applications, or 130 departed executors |
+| [Hive on Tez](tez.md) | Tell a task's partitions from the sizes in its log | All fetched bytes are scheduled |
+| [Kubernetes](kubernetes.md) | Meet each hook in its pod's own volume | 48 to 50 s against 61 to 63, after a first loss |
 
 ## The hook, the proxy and its supervisor
 
@@ -66,6 +71,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [The hook](hook.md) | Delay requests inside Spark's server, and carry no byte | No retried fetch in 2,837 real jobs under 400 faults of the agent |
 | [One session](one-session.md) | Keep one book of requests, with the hook and the proxy as its sources | A killed agent costs a real stage 2 s |
 | [Hadoop's hook](hadoop-hook.md) | Hold each map's write, and trickle its header | Encrypted MapReduce is scheduled, and no fault of an agent fails a fetch |
+| [A lighter agent](a-lighter-agent.md) | Restart from an archive of classes, and read no disk on the way | An agent is back in 1 to 2 s, where it took 3 to 5 |
 | [Deleting the proxy](deleting-the-proxy.md) | Remove it, with the supervisor and drains | 16,000 lines and eleven known issues fewer |
 | [No jar](no-jar.md) | Take completions from the service's log | 10.7 s on a spindle, where the hook takes 10.0 |
 | [Shared connections](shared-connections.md) | Schedule each request on an executor's connection, and pin the demo's maps | Real Spark: from 24.7 s to 11.4 s, for both changes together |
@@ -96,6 +102,9 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Roll call](roll-call.md) | Call a ledger complete only once its agents have confirmed it | A ledger that has gone back is reported, and is whole again in 2 to 4 s on real processes |
 | [One release back](one-release-back.md) | Work beside one earlier release, and open the state of all | Three known issues fewer |
 | [One feed](one-feed.md) | Say each piece of news once, let relays copy it, and let leases resume | The leader's work grows with racks and reducers, not with hosts times reducers |
+| [A ledger of products](ledger-of-products.md) | Log map outputs and reducers, and not each pair | 50 million blocks in 1.3 GB |
+| [A warm failover](warm-failover.md) | Inherit the last plan, and count the handover from the last confirmation | About 0.7 s, where it took 1.2 |
+| [A late planner](late-planner.md) | Shorten leases by its lateness | 200 ms at any size |
 
 ## Operating it
 
@@ -106,6 +115,9 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Saying only what was measured](saying-only-what-was-measured.md) | Explain jobs from agents' timings, and not from the plan | `explain` gave 17.9 s of waiting where real Spark counted 17.4 s |
 | [Importing logs](importing-logs.md) | Identify a shuffle by the RDDs on both sides | Reused shuffles import correctly. 17,000 batches take 15 s instead of over 200 s |
 | [Judging by the disks](judging-by-the-disks.md) | Base `verdict` on the block devices' counters | A cached shuffle is no longer blamed on disks |
+| [What was saved](what-was-saved.md) | Count the seeks that busy disks were spared | A rough figure that needs no unmanaged night |
+| [Joining](joining.md) | Make the token a certificate, and log the roster | Five commands, and no file that differs by host |
+| [Secured YARN](secured-yarn.md) | Use SPNEGO from a keytab, and put tags in a job's name | Forecasts under Kerberos |
 | [Long-lived jobs](long-lived-jobs.md) | Leave servers and streams out of the night | A forecast that was 92 hours late is on time |
 | [What times cannot tell](what-times-cannot-tell.md) | Take a start that keeps to the clock for the clock's | Fewer false predecessors; some remain |
 

@@ -466,3 +466,4 @@ Those of the proxy, its supervisor and its drains [ended with that code](../dele
 - [A wrong `nights.start` or `time_zone` dropped stored runs for good](wrong-start-drops-runs.md)
 - [Jobs were stored as failed after YARN's clock went back](yarn-clock-steps-back-fails-jobs.md)
 - [The lab waited for, and killed the children of, whoever had a dead child's id](lab-mistakes-a-reused-process-id.md)
+- [A replica that never learnt its cluster's name blocked elections](replica-without-a-name.md)
