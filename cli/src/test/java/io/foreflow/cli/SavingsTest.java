@@ -36,7 +36,7 @@ class SavingsTest {
         leader = elect();
 
         assertThat(night())
-                .contains("Saved: about 0:02:00, between 0:01:00 and 0:04:00.\n", "from the seeks", "mode observe");
+                .contains("Saved: about 0:02:00, between 0:00:30 and 0:08:00.\n", "from the seeks", "mode observe");
     }
 
     @Test

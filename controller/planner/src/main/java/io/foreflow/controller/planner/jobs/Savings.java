@@ -22,8 +22,8 @@ public final class Savings {
     /** An agent that has not reported for this long is idle or gone, and has no part in the mean. */
     private static final long QUIET_MILLIS = 30_000;
 
-    /** What unmanaged runs have shown the estimate to be good to; see journal/what-was-saved.md. */
-    private static final double DOUBT_FACTOR = 2;
+    /** Against unmanaged runs, the estimate has been off by nearly this much; see journal/what-was-saved.md. */
+    private static final double DOUBT_FACTOR = 4;
 
     /** An estimate in seconds, and its range. */
     public record Figure(double seconds, double leastSeconds, double mostSeconds) {

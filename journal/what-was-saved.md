@@ -1,0 +1,33 @@
+# What was saved
+
+**Problem.** Nothing told an operator what Foreflow had saved. The night that would have run without it never ran, so any figure is a model or a comparison with other nights.
+
+| Option | Why, or why not |
+|---|---|
+| Compare with unmanaged nights | It is measured, but costs a slow night, and nights differ. It is built, as the test of the estimate |
+| Leave a share of the jobs unmanaged | They share their disks with the others, so both groups gain or lose together. Not built |
+| Replay the night in the simulator | It needs event logs and a description of the hardware. Not built |
+| **Count the seeks that long runs spared** | It needs nothing more, and is nil when the disks read nothing |
+
+**The model.** Without an agent, a read is between one block and the disk's read-ahead long, and I take the geometric mean. Each read beyond a run's own costs a 150th of a second.
+If that comes to *e* seconds in a period in which the disks idled for *i*, the work would have taken *e*² / (*e* + *i*) longer. Bytes that no reducer took are taken back.
+
+## How good it is
+
+The aim was to be within 25% on the warehouse night. **That has not been tested,** since no night has run in `observe` beside a managed one, and smaller runs miss it.
+
+Two workers shuffled 960 MB in blocks of 40 kB, on spindles and a busy machine, at commit ce74233f. Each output was evicted once. These are whole jobs, in seconds, in turn.
+
+| Read-ahead | Observed | Managed | Saved | Estimate |
+|---|---|---|---|---|
+| 128 kB | 40.5, 43.2, 41.9 | 15.7, 16.7, 18.6 | 25, 27, 23 | 15, 7, 9 |
+| 1 MB | 13.4 | 11.6 | 2 | 5 |
+| 128 kB, and nothing evicted | Not run | 4.9 | | 0 |
+
+Two more pairs with 1 MB gave no result, and I did not find out why. With 128 kB the model's 5,500 seeks for 400 MB are close to the 5,300 to 7,100 that a disk really made. So I suspect the rig: it evicted files late, after the agent had
+loaded them, and reading them again earns no credit. With 1 MB the model is too high, because ample memory kept all that Linux had read ahead.
+
+My first range was from half to twice, and three of those four runs fell outside it. It is now from a quarter to four times, which they set and so cannot confirm.
+
+On the warehouse night the estimate was 35 to 39 s on capped disks, and 56 to 59 on spindles. Foreflow beat *tuned* Spark there by about 25 and 22. That rival has a longer read-ahead and drops tables' pages, and once took 28 s longer on spindles
+without the dropping. So the estimate is of the same cluster with its agents off, and not of the best that tuning could do.
