@@ -115,3 +115,62 @@ Another model that wrote none of the changes read the diff of tests and of the c
 Deleted classes were judged by their names and their authors' reasons, and `BundlesTest`, `CrowdIT` and `SharedConnectionTest` by their tests' names too.
 Only the tests' names were compared in `DoctorTest`, `CommandsTest`, `HookChecksTest`, `ArchiveIT` and the two adapters' tests. Most new classes were not read, nor was the audit's `warehouse.py`.
 `RunIT`'s long tests were not run with the restored limit.
+
+## After the ledger of products, warm failover and one order for a disk
+
+A third model that wrote none of the changes read the diff of existing tests, the checker and the scenarios from e7be228b to 3f61a951.
+
+### Eased, and made strict again
+
+The product passed each restored test unchanged.
+
+| Test | What had come to pass | Now |
+|---|---|---|
+| `RandomNightsTest`, expired holds | Any wait behind a connection excused an expiry, on seed 641177411905 too, whatever the links had been asked to carry | That seed has only its old excuse. Seed 920000019704 and those drawn anew are also excused where a link or a path had over 160 s of work, so **for new seeds it is still weaker.** 200 new nights pass |
+| `GoingBackTest` | Three rows got a longer abandoned history, since a shorter one is now overwritten and not refused. The new test of that had one directory, where the rows had up to three | It has all three rows, and a job must run afterwards |
+| `SessionTest`, connections at rest | 20,000 became one, with no change of mode and no lapse | As before |
+| `PredictionTest`, `DiskGateTest` | "Nothing is announced" no longer saw blocks that are announced with no destination | They look at those too |
+| `DataNodeTest`, `DiskScansTest` | Any number of releases, or of loads under way | One, and two |
+| `KernelQueueTest`, a small shuffle beside one that is being read | Its successor had no read | It is in `HeadsTest` |
+
+### Weaker, because the product changed
+
+| Test | What it no longer shows |
+|---|---|
+| The storm benchmark | A storm's reducers start 300 ms before it, where they started with it. Logging them is now outside the timed part, and most destinations need no entry of their own. A night's blocks are announced beforehand, count as live, and are drawn differently. **So figures from before and after are not of one workload** |
+| `LargeStormIT`, an expected failure | 11.6 million transfers within 1 s became 50 million within 0.5 s. That is harder, but no test now holds the smaller case |
+| `SessionTest.aTimerWaitsForOnlySoManyConnections`, deleted | That connections' turns are rationed. There are none now: a release goes out within the scheduler's own budget, but a change of mode lets all go in one turn |
+| `SchedulerLimitsTest`, `HooksTest` | That the agent keeps a stream's order against a scheduler that errs. The hook does, which `GateTest` checks |
+| `SpareMemoryTest`, `HeadsTest` | That dirty pages can take the whole share, and that kept outputs take under half of it |
+| `PredictionTest` | Endings go four times a second, and not once. Their causes are checked only for blocks that have a destination |
+| The checker's `predictions_pending` | It leaves out blocks that never got a destination, so it would not show a leak of those |
+| `PlantedDelayTest`, `SavingsTest`, `StormIT` | A stall of the relays alone; a saving's range of 2 times either way, now 4; the former limit on a storm's size |
+
+### As strict
+
+| Tests | Change |
+|---|---|
+| `Wiretap`, for seed 2278 | It awaits no snapshot that ends where the feed has already arrived with no gap. It judges that from the wire and not by the agent's word, and such a snapshot has nothing new |
+| The checker, `Promises`, `BrokenMechanismTest`, `LapseTest`, `RollCallTest`, `RevertedMachineTest` | They also hold bindings to the promises, and have more stories and broken mechanisms |
+| `LinuxHostsTest`, `LongLivedTest`, `TimesOfNightTest` | New expected values, with the same margins. `sim-warehouse.yaml` now describes the rig of a newer race |
+
+### The long suites
+
+They ran on five cores of a machine of 32, which other work shared. At first three ran at once there. Those that then failed on times were run once more, unchanged, with the five cores less crowded.
+
+| Suite | Load | Result |
+|---|---|---|
+| `ProtocolTest`, 10,000 seeds, at b9342e26 | | Only 2278 failed, which passes with the mended `Wiretap` |
+| `CertificateChangeIT` | 87 to 189 | **Broken by a redesign.** Controllers now pass a dropped authority on, so a node had nothing to take up when its own file came. The test now counts from before the first delivery, and passes. Nobody else has read that change |
+| `RollingRestartIT`; `HadoopIT` under faults | 39 to 57; 60 to 166 | **Failed:** faults at fixed times missed the fetches of slowed jobs. Every answer was right. Both passed at 34 to 52 |
+| `SparkIT` under faults | 166 to 192 | **Failed:** two marked packets left after 201 and 202 ms. It passed at 36 to 44 |
+| 500 applications at one agent, where no fetch may take 5 s | 36 to 58 | **Failed** with 12.4 s. It took 0.5 s in the second run, and 0.3 s with no agent in the way even on crowded cores. So an agent that is short of cores does delay fetches |
+| `GuardModelTest`, `LargeHostTest`, `AlertsIT`, `ExplainIT`, `UpIT`, `TezIT`, `RunIT` but for its soak, `SparkIT` on mishaps and predictions | 34 to 166 | Passed |
+
+`RealPortsTest` could not start, for lack of `snmpd`. Not run: the soak, `HookFaultsIT`'s 200 faults, `LargeStormIT`, `YarnIT`, `BenchmarkJobTest`, and the other long cases of `SparkIT` and `HadoopIT`.
+
+### A race in the hook's sleep
+
+`PromptnessIT` had once taken 209 ms, at a load of 75, after the hook's thread began to sleep until its lease ends. Reading found a race: an end that came
+between a look and the reckoning of the next sleep counted as dealt with, which cost 25 ms of a margin of 50. `LeaseTest` failed on that, and it is mended.
+Nothing shows that it caused the 209 ms, or `SparkIT`'s 202. A renewal that brings an end forward can still wait 25 ms for a look, where it waited 5.
