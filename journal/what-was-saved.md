@@ -24,7 +24,7 @@ Two workers shuffled 960 MB in blocks of 40 kB, on spindles and a busy machine, 
 | 1 MB | 13.4 | 11.6 | 2 | 5 |
 | 128 kB, and nothing evicted | Not run | 4.9 | | 0 |
 
-Two more pairs with 1 MB gave no result, and I did not find out why. With 128 kB the model's 5,500 seeks for 400 MB are close to the 5,300 to 7,100 that a disk really made. So I suspect the rig: it evicted files late, after the agent had
+Two more pairs with 1 MB never started, since two rigs chose one name for their event logs. With 128 kB the model's 5,500 seeks for 400 MB are close to the 5,300 to 7,100 that a disk really made. So I suspect the rig: it evicted files late, after the agent had
 loaded them, and reading them again earns no credit. With 1 MB the model is too high, because ample memory kept all that Linux had read ahead.
 
 My first range was from half to twice, and three of those four runs fell outside it. It is now from a quarter to four times, which they set and so cannot confirm.
