@@ -180,6 +180,8 @@ class Promises:
         self.require(self.events["finished"], "evidence: the story did not finish")
         for count in self.events["counted"]:
             self.require(count["due"] == count["found"], f"count: the ledger has {count['found']}, not {count['due']}")
+        for before, after in zip(self.events["runs"], self.events["runs"][1:]):
+            self.require(before["ids"] and set(before["ids"]) <= set(after["ids"]), "runs: a stored run is gone")
         for end in self.events["exited"]:
             # A host that is given another number starts again.
             self.require(end["status"] == 75 and self.era(end["at_us"]), f"exit: {end['target']} with {end['status']}")

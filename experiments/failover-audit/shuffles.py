@@ -24,7 +24,8 @@ class Application:
     """One shuffle, with an executor on each host."""
     numbers = itertools.count()
 
-    def __init__(self, seed):
+    def __init__(self, seed, haste=1):
+        self.haste = haste
         self.id = f"app-20270101000000-{next(self.numbers):04}"
         self.dice, self.files, self.running = random.Random(f"{seed}{self.id}"), [], []
         for n, host in enumerate(HOSTS):
@@ -50,7 +51,7 @@ class Application:
                 with open(f"{file}.tmp", "wb") as out:
                     out.truncate(offsets[-1]) if kind == "data" else out.write(struct.pack(f">{len(offsets)}q", *offsets))
                 self.files.append(Path(f"{file}.tmp").rename(file))
-            time.sleep(0.04)
+            time.sleep(0.04 / self.haste)
 
     def reduce(self):
         for partition in range(PARTITIONS):
@@ -59,12 +60,12 @@ class Application:
             if host not in dict(self.running):
                 self.log(host, "Don't have map outputs for shuffle 0, fetching them")
             self.running.append((host, task))
-            time.sleep(0.06)
+            time.sleep(0.06 / self.haste)
 
     def end(self):
         for host, task in self.running:
             self.log(host, f"Finished {task}. 1 bytes result sent to driver")
-            time.sleep(0.02)
+            time.sleep(0.02 / self.haste)
         [file.unlink() for file in self.files]
 
 
@@ -72,7 +73,7 @@ class Shuffles:
     """Four lines of applications, and a Spark master's list of them."""
 
     def __init__(self, seed):
-        self.seed, self.listed, self.stopping = seed, {}, threading.Event()
+        self.seed, self.listed, self.stopping, self.haste = seed, {}, threading.Event(), 1
         listed = self.listed
 
         class Master(http.server.BaseHTTPRequestHandler):
@@ -95,10 +96,10 @@ class Shuffles:
 
     def line(self, name):
         while not self.stopping.is_set():
-            application, began = Application(self.seed), int(time.time() * 1000)
+            application, began = Application(self.seed, self.haste), int(time.time() * 1000)
             entry = {"id": application.id, "name": name, "user": "etl", "starttime": began, "duration": 0}
             self.listed[application.id] = entry | {"state": "RUNNING"}
             for step in application.map, application.reduce, application.end:
-                time.sleep(application.dice.uniform(0.3, 3))
+                time.sleep(application.dice.uniform(0.3, 3) / self.haste)
                 step()
             self.listed[application.id] = entry | {"state": "FINISHED", "duration": int(time.time() * 1000) - began}

@@ -13,6 +13,7 @@ from faults import Faults
 from machines import HOSTS, SPARES, Machines, background, context_of, now_us, sh, until
 from shuffles import MAPS, PARTITIONS, Application, Shuffles
 
+HERE = Path(__file__).resolve().parent
 GATEWAY = "gateway: {services: [{port: 7339, listen: '0.0.0.0:7339', server: 7337}]}\n"
 
 
@@ -69,6 +70,38 @@ class Stories:
             self.faults.of_leader()
             self.machines.leader(len(HOSTS))
             time.sleep(1.5)
+
+    def crowd(self):
+        """Leaders die while they hold a large cluster's connections for the roster."""
+        self.begin()
+        subprocess.Popen([HERE / "crowd.py", self.options.get("hosts", "2400")], start_new_session=True)
+        for _ in range(8):
+            time.sleep(20)
+            leader = self.machines.leader(len(HOSTS))
+            sockets = subprocess.getoutput(f"ip netns exec {leader} ss -Ht state established sport = 7600")
+            print(f"{leader} has {len(sockets.splitlines())} connections", flush=True)
+            with self.faults.killed(leader):
+                time.sleep(1.5)
+
+    def snapshot(self):
+        """A shuffle lives on while the log grows and is trimmed. Each replica then rebuilds it from a snapshot."""
+        machines = self.machines
+        self.begin()
+        self.load.haste = 8
+        until(lambda: machines.get("ctl0").get("last_index", 0) > 45_000, 900)
+        time.sleep(1)
+        (lasting := Application(self.seed)).map()
+        lasting.reduce()
+        until(lambda: all(machines.get(name).get("snapshot_index") for name in machines.controllers), 300)
+        self.load.haste = 1
+        for name in machines.controllers:
+            with self.faults.wiped(name):
+                time.sleep(1)
+            machines.leader(len(HOSTS))
+        with self.faults.killed(*machines.controllers):
+            pass
+        machines.leader(len(HOSTS))
+        lasting.end()
 
     def chaos(self):
         self.begin()
@@ -226,9 +259,9 @@ def main():
             sys.exit(subprocess.call([*"unshare --net --pid --fork --mount-proc --kill-child".split(), sys.executable,
                                       *sys.argv], env={**os.environ, "SCRATCH": scratch}))
     out, archive = map(os.path.abspath, sys.argv[1:3])
-    sh(f"mkdir -p {out} && mount -t tmpfs -o mode=755 none $SCRATCH && mount -t tmpfs none /dev/shm")
     # This namespace's copies of other runs' slow disks would keep those from being taken down.
     sh("awk '$1 ~ /loop|spindle/ || $2 ~ /fuse$/ {print $2}' /proc/mounts | xargs -r umount --lazy")
+    sh(f"mkdir -p {out} && mount -t tmpfs -o mode=755 none $SCRATCH && mount -t tmpfs none /dev/shm")
     os.chdir(os.environ["SCRATCH"])
     sh(f"mkdir release && tar xzf {archive} -C release --strip-components 1")
     stories = Stories(dict(argument.partition("=")[::2] for argument in sys.argv[4:]))

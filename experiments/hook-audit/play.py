@@ -114,7 +114,7 @@ class Play:
             for n, port in itertools.product(range(2), (7337, 7338)):
                 self.server(n, port)
             lines = [cluster.spark(f"fetchers{n}", 1 - n, f"Fetchers {n} {' '.join(cluster.disks(n))}") for n in range(2)]
-            until(lambda: subprocess.getoutput("grep -ls '\"got\"' records/fetchers*").count("jsonl") == 2, 200)
+            until(lambda: subprocess.getoutput("grep -ls '\"got\"' records/fetchers*").count("jsonl") == 2, int(self.options.get("patience", 200)))
             return [background(lambda line: cluster.note("application_exited", name="fetchers", status=line.wait()), line) for line in lines]
         cluster.spark("master", None, "org.apache.spark.deploy.master.Master -h master")
         self.server(0), self.server(1)
@@ -172,7 +172,7 @@ def main(cluster_type, play_type):
     out, archive, disk = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve(), os.environ["AUDIT_DISK"]
     # This namespace's copies of other people's slow disks would keep those from being taken down.
     sh("awk '$1 ~ /loop|spindle/ || $2 ~ /fuse$/ {print $2}' /proc/mounts | xargs -r umount --lazy")
-    sh(f"mkdir -p {out} {disk}/memory && mount -t tmpfs -o mode=755 none {disk}/memory")
+    sh(f"mkdir -p {out} {disk}/memory && mount -t tmpfs -o mode=755 none {disk}/memory && mount -t tmpfs none /dev/shm")
     os.chdir(f"{disk}/memory")
     cluster = cluster_type(archive, disk, dict(argument.partition("=")[::2] for argument in sys.argv[3:]))
     try:
