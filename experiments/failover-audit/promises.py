@@ -40,7 +40,7 @@ class Promises:
         self.faults, self.offices = events["fault"], events["took_office"]
         self.replicas = {status["target"] for status in events["status"]}
         self.lost_disks = [fault for fault in self.faults if fault["kind"] in ("wipe", "rewind")]
-        self.amnesias = [fault["from_us"] for fault in self.lost_disks if self.replicas <= set(fault["targets"])]
+        self.amnesias = [fault["struck_us"] for fault in self.lost_disks if self.replicas <= set(fault["targets"])]
         self.accepted = collections.defaultdict(list)
         for message in events["epoch_accepted"]:
             self.accepted[message["machine"], message["term"]].append(message)
