@@ -79,7 +79,7 @@ The load is the machine's, on 32 cores that other work shared. **Owed** counts a
 | The same | c2f787cd | 44, 65 | | 17 | Failed: finding 5 |
 | Spark, TLS | c2f787cd | 65, 43 | 120 | 18 | Passed |
 
-**The check was repeated at 7281ef55,** after the other changes had landed, at loads of 19 to 70. `failovers`, `chaos`, `enrolment`, `shut_out`, `sleeper` and `amnesia` had 229 faults, 117 leaders and 537,963 transfers owed.
+**The check was repeated at 7281ef55,** after the other changes had landed, at loads of 10 to 70. `failovers`, `chaos`, `enrolment`, `shut_out`, `sleeper` and `amnesia` had 229 faults, 117 leaders and 537,963 transfers owed.
 They passed, `amnesia` only after [a correction to the judge](#where-the-judges-were-wrong). So did `upgrade`, and Spark, MapReduce, Tez and the raw clients under 50, 40, 22 and 70 faults. The other runs were not repeated.
 
 ## How long a failover takes
