@@ -131,6 +131,7 @@ and cannot be added up. A pair such as 578 / 96 is a makespan and a mean job tim
 | [Simulating the framework](simulating-the-framework.md) | Share connections and charge timeouts, and play random nights | No policy can hold a fetch for minutes at no cost |
 | [One mode](one-mode.md) | Simulate the scheduler that real hosts run, and delete the other | Showed that it took 870 s for a night of large blocks, which now takes 471 |
 | [Whole hosts](whole-hosts.md) | Simulate scans, writes and the page cache | The warehouse night within 14%, but with under half of its seeks |
+| [Auditing warm failover and joining](auditing-failover-and-joining.md) | Strike controllers, relays and joins under played shuffles, and agents under real jobs | No transfer lost and no fetch failed. It found three faults in the roster |
 | [Emulated fabric](emulated-fabric.md) | Let a late link catch up, and an idle one earn nothing | Links and disks keep their rates on a busy machine |
 | [Tunnel](tunnel.md) | Prove a loss with a probe on the same route | A flow that waits 45 s sends no byte twice |
 | [The lab on the hook](lab-on-the-hook.md) | Put the disk's model under the server, and read marks from its sockets | The lab's agents are a real host's. Found two faults of prediction |
