@@ -10,7 +10,7 @@ keeps some thousands live. [The last audit's rig](../experiments/three-hooks-aud
 
 ## The promises
 
-They come from the brief and from the pages on [guarantees](../docs/guarantees.md), [replication](../docs/replication.md), [certificates](../docs/certificates.md), [the hook](../docs/hook.md) and [tables](../docs/tables.md).
+They come from the brief and from the pages on [guarantees](../docs/guarantees.md), [replication](../docs/internals/replication.md), [certificates](../docs/certificates.md), [the hook](../docs/hook.md) and [tables](../docs/tables.md).
 
 | Promise | Evidence | Result |
 |---|---|---|

@@ -8,7 +8,7 @@ It found one fault, which is mended, and two limits that the manual had not stat
 
 ## The promises
 
-They come from the brief, [the guarantees](../docs/guarantees.md), [the hook's page](../docs/hook.md) and [replication](../docs/replication.md).
+They come from the brief, [the guarantees](../docs/guarantees.md), [the hook's page](../docs/hook.md) and [replication](../docs/internals/replication.md).
 The figures are from the last ten runs.
 
 | Promise | Evidence | Result |

@@ -8,8 +8,8 @@ No fault of an agent, a relay or a controller failed a fetch, undid a map or cha
 
 ## The promises
 
-They come from the brief and from the pages on [guarantees](../docs/guarantees.md), [the hook](../docs/hook.md), [Hadoop](../docs/hadoop.md), [tables](../docs/tables.md), [the agent](../docs/agent.md),
-[the log](../docs/no-jar.md), [the protocol](../docs/protocol.md) and [relays](../docs/relays.md). The figures are from the runs that passed, and from the first. [The rest](#not-judged) were not judged.
+They come from the brief and from the pages on [guarantees](../docs/guarantees.md), [the hook](../docs/hook.md), [Hadoop](../docs/internals/hadoop.md), [tables](../docs/tables.md), [the agent](../docs/internals/agent.md),
+[the log](../docs/no-jar.md), [the protocol](../docs/internals/protocol.md) and [relays](../docs/internals/relays.md). The figures are from the runs that passed, and from the first. [The rest](#not-judged) were not judged.
 
 | Promise | Evidence | Result |
 |---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** A flag told the scheduler whether its loads went into a kernel's queue. Real hosts set it, and the simulator and the lab did not. So every simulated
 figure, and half of the scheduler's tests, were of code that no host ran. Figures here are single simulated runs under `foreflow`, as makespan / mean job in seconds.
 
-**Decision.** The simulator has [a kernel](../docs/simulator.md#the-kernel), and the flag is gone. The disk keeps its meaning: the kernel's queue is one of its streams,
+**Decision.** The simulator has [a kernel](../docs/lab/simulator.md#the-kernel), and the flag is gone. The disk keeps its meaning: the kernel's queue is one of its streams,
 and what was read ahead counts against the agent's memory until it is sent. `stock`, `local` and `varys` moved by 0.1 s at most on `forty-hosts` and `hadoop-mix`.
 
 ## The mode that hosts ran was far worse

@@ -4,7 +4,7 @@
 Scans and shuffles each queued their own work with the kernel, 1.5 s in all, and a small job waited behind it.
 
 **Decision.** Each device has one queue, in which smaller jobs are due sooner, and the kernel gets slices of it. The cache keeps the head of every new output.
-The agent writes large files itself, and holds scans while writes are behind. [The manual](../docs/page-cache.md#one-order-for-each-disk) has the rules.
+The agent writes large files itself, and holds scans while writes are behind. [The manual](../docs/internals/page-cache.md#one-order-for-each-disk) has the rules.
 
 Figures are seconds, as makespan / mean job / tiny jobs, and each is **one run of seed 1**. Runs of one build differ by up to 10 s, so only large differences count, and most rules were never measured alone.
 

@@ -3,7 +3,7 @@
 **Problem.** On [the warehouse night](warehouse-night.md) tasks wait longest for tables, and the agent loses pages to eviction. The simulator had neither, and one real run takes
 five minutes of an idle machine.
 
-**Decision.** A scenario may ask for [whole hosts](../docs/scenarios.md#whole-hosts). A query is still one shuffle, with a scan before it and a table after it. A graph of stages would be
+**Decision.** A scenario may ask for [whole hosts](../docs/lab/scenarios.md#whole-hosts). A query is still one shuffle, with a scan before it and a table after it. A graph of stages would be
 truer, but would need its own bound, report and retries. The price is that a join's two sides are one, and that a query's later stages have no barriers.
 
 ## The steps

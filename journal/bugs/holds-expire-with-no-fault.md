@@ -8,7 +8,7 @@
 the night's first 56 s, and a Hadoop fetch is let go after 160 s so that it does not time out. When the first hold expired, at 191 s, the disk had given 26.1 GB and had idled
 for 1.9 s with work waiting. `local` holds fetches there until the last limit of 170 s.
 
-**Fix.** None in the product: this is [Hadoop's documented limit](../../docs/hadoop.md#limits). The test allows an expired hold only on a Hadoop night on which one disk or link
+**Fix.** None in the product: this is [Hadoop's documented limit](../../docs/internals/hadoop.md#limits). The test allows an expired hold only on a Hadoop night on which one disk or link
 has over 160 s of work, and then plays that night again with half of its bytes, and checks everything again. Two more such nights were found among the heavy ones of about
 200,000 seeds, with 183 s and 220 s of work. A night with a little under 160 s could expire a hold for the same reason, but none did.
 A Spark night has no such excuse, and [one that failed](runs-hold-fetches-past-deadline.md) was a bug.

@@ -47,7 +47,7 @@ With `mapreduce.shuffle.ssl.enabled`, a sort through the agents validates with n
         --conf mapreduce.shuffle.connection-keep-alive.enable=true
 
 During one 36 GB sort, an agent is killed and another hangs, the leader is killed and its successor paused, a spine is
-killed, a leaf paused and all controllers cut off. Reducers have the [three settings](../../docs/hadoop.md)
+killed, a leaf paused and all controllers cut off. Reducers have the [three settings](../../docs/internals/hadoop.md)
 that keep a restart short: `connect.timeout` 5000, `fetch.retry.enabled` and `retry-delay.max.ms` 3000.
 
 | Connections | Broken promises | Failed fetches | Tasks lost | Maps rerun | `fallback_max_ms` | Makespan |

@@ -178,4 +178,4 @@ the agents would carry on alone.
 - No fetch times out. Real Spark drops a connection after 120 s of silence, which the longer waits under `local` and
   `varys` would exceed.
 
-See also [the simulator](../../docs/simulator.md).
+See also [the simulator](../../docs/lab/simulator.md).

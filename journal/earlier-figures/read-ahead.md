@@ -1,6 +1,6 @@
 # Read-ahead on small blocks
 
-[Read-ahead](../../docs/read-ahead.md) against `local`, and against `local-readahead`, which has the same memory and predicts
+[Read-ahead](../../docs/internals/read-ahead.md) against `local`, and against `local-readahead`, which has the same memory and predicts
 nothing. Times are makespans in seconds. "Unused" is what was read ahead and never served, as a share of the night's bytes.
 The machine is an AMD EPYC with 32 vCPUs and 128 GB. [Real Spark's figure](spark.md) stands with its others.
 

@@ -50,7 +50,7 @@ disks also held Java, Foreflow and the logs, and one agent [stalled twice](../su
   were not tried.
 
 Foreflow has not been measured on real spinning disks. Its gains elsewhere in these pages rest on the
-[disk model](../../docs/scenarios.md).
+[disk model](../../docs/lab/scenarios.md).
 
 ## Operating it under load
 

@@ -37,7 +37,7 @@ These runs are of commit b07fd215. The contenders took turns three times. Times 
 
 - **The SQL jobs vary most.** On six hosts, one often has a fifth of some reducers' input by chance. Spark then holds those reducers back for
   it, and launches them out of order. Against direct Spark's best run, the skewed join gains 1.7 times. About 20 s of each SQL job go into its maps.
-- **The controller makes little difference here.** Memory mostly [holds all that running reducers need](../../docs/read-ahead.md#when-memory-has-room), so gangs
+- **The controller makes little difference here.** Memory mostly [holds all that running reducers need](../../docs/internals/read-ahead.md#when-memory-has-room), so gangs
   seldom wait for their turn.
 - **With three spindles the processors set the pace**, since they also emulate the disks. In the first two spindle rows, the hypervisor took a ninth
   of one worker's processor time, and that worker held up the runs of 31.5, 18.3 and 20.0 s. On other machines Foreflow took 15.8 to 16.2 s
@@ -50,7 +50,7 @@ in a row. Blocks of 11 kB remain [four to six times above the floor](../../journ
 ## The map stage
 
 These jobs have all of Spark's defaults, on the capped disks. Most of their time goes into the scratch files of Spark's writer for 200
-partitions or fewer, which the agent [keeps the kernel from writing again and again](../../docs/map-stage.md). Times are of the whole job, and the
+partitions or fewer, which the agent [keeps the kernel from writing again and again](../../docs/internals/map-stage.md). Times are of the whole job, and the
 contenders took turns.
 
 | Work | Direct, at 1 MB | Foreflow | Gain |
@@ -84,7 +84,7 @@ kernel's limits on dirty pages by a third. In one pair of runs the same maps too
 could end the reduce stage in 19.3 s. But one connection between two workers carried only 41 to 103 MB/s, and the largest reducer fetches
 1.25 GB one block at a time.
 
-**Spills, if the agent runs as another user.** It then [cannot follow a merge](../../docs/map-stage.md#spills). With no help at a read-ahead of 128 kB,
+**Spills, if the agent runs as another user.** It then [cannot follow a merge](../../docs/internals/map-stage.md#spills). With no help at a read-ahead of 128 kB,
 the maps of 720 MB took 74 s instead of 67, or 96 s instead of 68 with the poorer firmware.
 
 **Everything cached.** The agent causes no disk read, but it [takes processor time from the job](proxy.md#a-job-whose-data-is-all-cached).

@@ -38,7 +38,7 @@ Both overload the machine, so they show how the system degrades and not how quic
 | 5,000 | Everything was placed and acknowledged, with 109,086 lapses and no election. A reducer was placed after 199 ms at the median and 1,235 at the 99th percentile, where the generator lagged by 621. The leader used 4.6 cores, and the generator 19.7 |
 | 10,000 | Every agent had had a lease after 110 s, with 167,494 lapses. No storm had settled when the run was stopped 90 s later |
 
-The sections below were measured with version 1 of [the control protocol](../../docs/protocol.md), which had no feed and sent each transfer an assignment.
+The sections below were measured with version 1 of [the control protocol](../../docs/internals/protocol.md), which had no feed and sent each transfer an assignment.
 
 ## Latency
 

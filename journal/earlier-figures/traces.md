@@ -1,7 +1,7 @@
 # The Facebook trace
 
 One hour of a Facebook cluster, from [coflow-benchmark](https://github.com/coflow/coflow-benchmark): 526 shuffles and
-37 TB among 150 ports. [The import](../../docs/import.md) models it as CoflowSim does, with one non-blocking switch at 125 MiB/s a
+37 TB among 150 ports. [The import](../../docs/lab/import.md) models it as CoflowSim does, with one non-blocking switch at 125 MiB/s a
 port, no limit from disks, and every fetch open at once.
 
     ./foreflow import FB2010-1Hr-150-0.txt > fb.yaml
