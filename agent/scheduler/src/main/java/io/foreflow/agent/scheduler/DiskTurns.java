@@ -1,5 +1,19 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.agent.scheduler.cache.BlockCache;
+import io.foreflow.agent.scheduler.cache.Loads;
+import io.foreflow.agent.scheduler.fetch.Fetches;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.gate.DiskGate;
+import io.foreflow.agent.scheduler.gate.Gates;
+import io.foreflow.agent.scheduler.inventory.Inventory;
+import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import io.foreflow.agent.scheduler.order.Guide;
+import io.foreflow.agent.scheduler.order.Steerer;
+import io.foreflow.agent.scheduler.readahead.LongReads;
+import io.foreflow.agent.scheduler.readahead.ReadAhead;
+import io.foreflow.agent.scheduler.readahead.ReadPolicy;
+import io.foreflow.agent.scheduler.readahead.ShortRuns;
 import io.foreflow.common.model.Block;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

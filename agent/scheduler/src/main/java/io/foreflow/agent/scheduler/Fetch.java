@@ -1,5 +1,8 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.agent.scheduler.fetch.ConnectionQueue;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.Steering.Basis;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +18,23 @@ public class Fetch {
     @Nullable
     Read read;
 
-    boolean wasReadAhead;
+    private boolean wasReadAhead;
 
     public Fetch(Block block, int destination) {
         this.block = block;
         this.destination = destination;
+    }
+
+    final Read open(LocalOutput output, long largeBytes, long nowNanos) {
+        Connection shared = connection();
+        read = new Read(
+                this, shared == null ? new ConnectionQueue() : shared.queue, stream(), output, largeBytes, nowNanos);
+        return read;
+    }
+
+    final void close() {
+        wasReadAhead = wasReadAhead();
+        read = null;
     }
 
     public final Block block() {
@@ -38,7 +53,7 @@ public class Fetch {
 
     /** Whether it was sent from the cache. That is known once it has been released. */
     public final boolean wasReadAhead() {
-        return wasReadAhead;
+        return read == null ? wasReadAhead : read.wasReadAhead;
     }
 
     /** Whether it waits at a gate, in a place that a controller chose. */

@@ -1,5 +1,7 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.agent.scheduler.fetch.Deadlines;
+
 /**
  * When whoever runs a {@link HostScheduler} sends a request on, released or not. The scheduler has shorter {@link Deadlines}, so
  * these matter only if it errs or is swamped.

@@ -14,10 +14,10 @@ import java.util.stream.IntStream;
 public record LeadTimes(List<Long> fetches, double totalNanos) {
     private static final List<String> RANGES =
             List.of("under_1ms", "1ms_to_10ms", "10ms_to_100ms", "100ms_to_1s", "1s_to_10s", "over_10s");
-    static final int BUCKETS = RANGES.size();
+    public static final int BUCKETS = RANGES.size();
     static final LeadTimes NONE = new LeadTimes(Collections.nCopies(BUCKETS, 0L), 0);
 
-    static int bucketOf(long leadNanos) {
+    public static int bucketOf(long leadNanos) {
         int bucket = 0;
         for (long limitNanos = 1_000_000; leadNanos >= limitNanos && bucket < BUCKETS - 1; limitNanos *= 10) {
             bucket++;

@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.agent.scheduler.cache.CacheRead;
 import io.foreflow.common.model.Block;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +15,19 @@ public final class Load {
     }
 
     private final Block range;
+    private final long delayNanos;
 
-    @Nullable
-    CacheRead state;
-
-    long delayNanos;
+    /** Null unless the cache's book counts it. */
+    final @Nullable CacheRead state;
 
     public Load(Block range) {
+        this(range, null, 0);
+    }
+
+    public Load(Block range, @Nullable CacheRead state, long delayNanos) {
         this.range = range;
+        this.state = state;
+        this.delayNanos = delayNanos;
     }
 
     /** For how long other reads of its disk may overtake it. */

@@ -1,7 +1,23 @@
 package io.foreflow.agent.scheduler;
 
-import io.foreflow.agent.scheduler.Chores.Kind;
 import io.foreflow.agent.scheduler.SchedulerSettings.Announce;
+import io.foreflow.agent.scheduler.budget.Chores;
+import io.foreflow.agent.scheduler.budget.Chores.Kind;
+import io.foreflow.agent.scheduler.cache.BlockCache;
+import io.foreflow.agent.scheduler.cache.CacheProbe;
+import io.foreflow.agent.scheduler.fetch.Fetches;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.gate.Gates;
+import io.foreflow.agent.scheduler.inventory.Inventory;
+import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import io.foreflow.agent.scheduler.inventory.LocalShuffle;
+import io.foreflow.agent.scheduler.order.Guide;
+import io.foreflow.agent.scheduler.order.Steerer;
+import io.foreflow.agent.scheduler.predict.Announcements;
+import io.foreflow.agent.scheduler.predict.Observations;
+import io.foreflow.agent.scheduler.predict.Predictor;
+import io.foreflow.agent.scheduler.predict.ReducerNews;
+import io.foreflow.agent.scheduler.readahead.ReadAhead;
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
@@ -30,7 +46,7 @@ public final class PredictiveScheduler implements HostScheduler {
     private final Predictor predictor;
     private final Guide guide;
     private final ReducerNews news;
-    final BlockCache cache;
+    public final BlockCache cache;
     private final DiskTurns turns;
     private final CacheProbe probe;
     private final Fetches fetches;
@@ -236,8 +252,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (output == null) {
             output = Objects.requireNonNullElseGet(inventory.findDeleted(file), () -> track(file, nowNanos));
         }
-        Read read = new Read(fetch, output, settings.largeFetch().bytes(), nowNanos);
-        fetch.read = read;
+        Read read = fetch.open(output, settings.largeFetch().bytes(), nowNanos);
         fetches.requested(read);
 
         if (fetch.destination() == host && file.isPrivateToItsWriter()) {
@@ -282,7 +297,7 @@ public final class PredictiveScheduler implements HostScheduler {
         if (read == null) {
             return;
         }
-        fetch.read = null;
+        fetch.close();
         fetches.ended(read, complete, nowNanos);
         predictor.ended(read, complete, nowNanos);
         if (complete) {

@@ -1,5 +1,8 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.agent.scheduler.disk.DiskStream;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.inventory.LocalOutput;
 import io.foreflow.common.model.MapOutput;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -7,15 +10,15 @@ import org.jspecify.annotations.Nullable;
 /** One run of a long block. */
 public final class ReadOn extends DiskStream {
     /** The fetch that it is read for, unless the block is being loaded whole. */
-    final @Nullable Read read;
+    public final @Nullable Read read;
 
     /** It is also given the time. */
-    final ObjLongConsumer<Load.Outcome> onEnd;
+    public final ObjLongConsumer<Load.Outcome> onEnd;
 
     private final long offset;
-    long delayNanos;
+    public long delayNanos;
 
-    ReadOn(
+    public ReadOn(
             LocalOutput output,
             long offset,
             long lengthBytes,

@@ -2,6 +2,8 @@ package io.foreflow.agent.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import io.foreflow.agent.scheduler.inventory.LocalShuffle;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.MapOutput;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;

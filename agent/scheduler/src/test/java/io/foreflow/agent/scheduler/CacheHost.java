@@ -24,35 +24,35 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** A host whose loads and fetches end only when a test says so. */
-class CacheHost implements HostScheduler.Actions, Reports {
-    static final long SECOND = 1_000_000_000;
+public class CacheHost implements HostScheduler.Actions, Reports {
+    public static final long SECOND = 1_000_000_000;
 
-    final HostScheduler scheduler;
+    public final HostScheduler scheduler;
     /** In flight, oldest first. */
-    final List<Load> loads = new ArrayList<>();
+    public final List<Load> loads = new ArrayList<>();
 
-    final List<ReadOn> runs = new ArrayList<>();
+    public final List<ReadOn> runs = new ArrayList<>();
 
-    final List<Block> loaded = new ArrayList<>();
-    final List<Block> dropped = new ArrayList<>();
-    final List<Fetch> released = new ArrayList<>();
-    final List<Observation> observations = new ArrayList<>();
-    final Map<Fetch, Steering> steerings = new HashMap<>();
-    long memoryBytes = 1000 * MB;
-    long nowNanos;
-    long readOnBytes;
+    public final List<Block> loaded = new ArrayList<>();
+    public final List<Block> dropped = new ArrayList<>();
+    public final List<Fetch> released = new ArrayList<>();
+    public final List<Observation> observations = new ArrayList<>();
+    public final Map<Fetch, Steering> steerings = new HashMap<>();
+    public long memoryBytes = 1000 * MB;
+    public long nowNanos;
+    public long readOnBytes;
 
-    CacheHost() {
+    public CacheHost() {
         this(SchedulerSettings.foreflow(TestHost.MEMORY));
     }
 
-    CacheHost(SchedulerSettings settings) {
+    public CacheHost(SchedulerSettings settings) {
         Topology topology = Topology.uniform(1, 2, 1, new Rate(1250 * MB), new Rate(1), 1);
         scheduler = new PredictiveScheduler(settings, topology, 0, this, this);
     }
 
     /** Files that the agent finds when it starts, and so does not read until a reducer of theirs is seen. */
-    List<MapOutput> find(int shuffle, int files, int partitions, long blockBytes) {
+    public List<MapOutput> find(int shuffle, int files, int partitions, long blockBytes) {
         return IntStream.range(0, files)
                 .mapToObj(
                         map -> write(new ListedOutput(Shuffle.of("job", shuffle), map, 0, partitions, p -> blockBytes) {
@@ -65,7 +65,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
     }
 
     /** Lets the scheduler see the first disk's rate, which it takes to be very low until then. */
-    void measureDisk() {
+    public void measureDisk() {
         MapOutput output = find(99, 1, 1, 12 * MB).get(0);
         fetchAll(List.of(output), 0, 1);
         scheduler.outputRemoved(output, nowNanos);
@@ -74,7 +74,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
     }
 
     /** A file of Hadoop's, all of whose reducers are sure to come and to fetch it. */
-    static MapOutput hadoopOutput(int shuffle, int map, int disk, int partitions, IntToLongFunction sizeBytes) {
+    public static MapOutput hadoopOutput(int shuffle, int map, int disk, int partitions, IntToLongFunction sizeBytes) {
         return new ListedOutput(Shuffle.of("job", shuffle), map, disk, partitions, sizeBytes) {
             @Override
             public boolean isFetchedByOwnHost() {
@@ -99,20 +99,20 @@ class CacheHost implements HostScheduler.Actions, Reports {
     }
 
     /** A task on this host asks the server for a block, so no runs are queued deeply for tasks that read files themselves. */
-    void fetchHere() {
+    public void fetchHere() {
         Fetch fetch = request(new Fetch(new Block(find(98, 1, 1, 0).get(0), 0, 1), 0));
         released.remove(fetch);
         send(fetch);
     }
 
-    MapOutput write(MapOutput output) {
+    public MapOutput write(MapOutput output) {
         scheduler.outputWritten(output, nowNanos);
         scheduler.advance(nowNanos);
         return output;
     }
 
     /** The planner says that the reducers of these partitions have started on the other host. */
-    void launch(MapOutput output, int first, int end) {
+    public void launch(MapOutput output, int first, int end) {
         Advice.Builder advice = Advice.newBuilder();
         for (int partition = first; partition < end; partition++) {
             advice.addReducersBuilder()
@@ -124,23 +124,23 @@ class CacheHost implements HostScheduler.Actions, Reports {
         advise(advice);
     }
 
-    void advise(Advice.Builder advice) {
+    public void advise(Advice.Builder advice) {
         scheduler.advised(advice.build(), nowNanos);
         scheduler.advance(nowNanos);
     }
 
-    Fetch request(MapOutput output, int partition) {
+    public Fetch request(MapOutput output, int partition) {
         return request(new Fetch(new Block(output, partition, partition + 1), 1));
     }
 
-    Fetch request(Fetch fetch) {
+    public Fetch request(Fetch fetch) {
         scheduler.requested(fetch, nowNanos);
         scheduler.advance(nowNanos);
         return fetch;
     }
 
     /** Ends the oldest load, after the time that a spinning disk would take. */
-    void finishLoad(Load.Outcome outcome) {
+    public void finishLoad(Load.Outcome outcome) {
         Load load = loads.remove(0);
         nowNanos += 8_000_000 + load.range().sizeBytes() * SECOND / (150 * MB);
         scheduler.loadEnded(load, outcome, nowNanos);
@@ -148,7 +148,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
     }
 
     /** Returns how many there were before none was left. */
-    int finishLoads() {
+    public int finishLoads() {
         int count = 0;
         for (; !loads.isEmpty(); count++) {
             finishLoad(Load.Outcome.FROM_DISK);
@@ -156,11 +156,11 @@ class CacheHost implements HostScheduler.Actions, Reports {
         return count;
     }
 
-    ReadOn finishRun() {
+    public ReadOn finishRun() {
         return finishRun(Load.Outcome.FROM_DISK);
     }
 
-    ReadOn finishRun(Load.Outcome outcome) {
+    public ReadOn finishRun(Load.Outcome outcome) {
         ReadOn run = runs.remove(0);
         nowNanos += run.lengthBytes() * SECOND / (150 * MB);
         scheduler.readOnEnded(run, outcome, nowNanos);
@@ -168,7 +168,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
         return run;
     }
 
-    List<MapOutput> finishRuns() {
+    public List<MapOutput> finishRuns() {
         List<MapOutput> order = new ArrayList<>();
         while (!runs.isEmpty()) {
             order.add(finishRun().output());
@@ -176,7 +176,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
         return order;
     }
 
-    void send(Fetch fetch) {
+    public void send(Fetch fetch) {
         scheduler.started(fetch, nowNanos);
         scheduler.progressed(fetch, fetch.block().sizeBytes(), nowNanos);
         scheduler.ended(fetch, true, nowNanos);
@@ -184,7 +184,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
     }
 
     /** Reducers fetch these partitions one after another. Returns how many of their blocks came from the cache. */
-    int fetchAll(List<MapOutput> outputs, int first, int end) {
+    public int fetchAll(List<MapOutput> outputs, int first, int end) {
         int hits = 0;
         for (int partition = first; partition < end; partition++) {
             for (MapOutput output : outputs) {
@@ -200,7 +200,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
         return hits;
     }
 
-    void idle(int seconds) {
+    public void idle(int seconds) {
         for (int second = 0; second < seconds; second++) {
             nowNanos += SECOND;
             catchUp();
@@ -208,7 +208,7 @@ class CacheHost implements HostScheduler.Actions, Reports {
     }
 
     /** Advances for as long as the scheduler asks to be called again at once. */
-    void catchUp() {
+    public void catchUp() {
         for (int slices = 0; scheduler.advance(nowNanos) == 0; slices++) {
             assertThat(slices).as("slices at one instant").isLessThan(10_000);
         }

@@ -3,6 +3,7 @@ package io.foreflow.agent.scheduler;
 import static io.foreflow.agent.scheduler.TestHost.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.agent.scheduler.disk.PerDisk;
 import io.foreflow.common.model.Block;
 import io.foreflow.common.model.ListedOutput;
 import io.foreflow.common.model.MapOutput;
@@ -23,24 +24,24 @@ import java.util.stream.Collectors;
  * A host on the page cache's path that runs by itself. Each disk reads its queue in order, by default at 150 MB/s, with 8 ms for a
  * seek, and the server answers each connection's requests in order, as fast as its reader takes them.
  */
-final class RunningHost extends CacheHost {
-    static final long FAST = 1250 * MB;
+public final class RunningHost extends CacheHost {
+    public static final long FAST = 1250 * MB;
     private static final long STEP_NANOS = 10_000_000;
     private static final long SEEK_NANOS = 8_000_000;
 
     private record DiskRead(long nanos, long bytes, Runnable ended) {}
 
-    static final class Disk {
+    public static final class Disk {
         private final Deque<DiskRead> queue = new ArrayDeque<>();
         private long spentNanos;
         private Object lastStream = this;
         private long busyNanos;
         private long readBytes;
-        long bytesPerSecond = 150 * MB;
-        boolean hung;
+        public long bytesPerSecond = 150 * MB;
+        public boolean hung;
 
         /** All of its files are in the page cache. */
-        boolean cached;
+        public boolean cached;
 
         private void read(Object stream, long bytes, Runnable ended) {
             long seekNanos = stream == lastStream ? 0 : SEEK_NANOS;
@@ -50,11 +51,11 @@ final class RunningHost extends CacheHost {
         }
 
         /** Another program keeps one read of this length in the queue. */
-        void scan(long bytes) {
+        public void scan(long bytes) {
             read(new Object(), bytes, () -> scan(bytes));
         }
 
-        double queuedSeconds() {
+        public double queuedSeconds() {
             return (double) (queue.stream().mapToLong(DiskRead::nanos).sum() - spentNanos) / SECOND;
         }
 
@@ -74,23 +75,23 @@ final class RunningHost extends CacheHost {
     }
 
     /** A reducer's connection. */
-    final class Reader extends Connection {
-        long bytesPerSecond;
+    public final class Reader extends Connection {
+        public long bytesPerSecond;
         private long busyNanos;
         private final Set<Pull> open = new LinkedHashSet<>();
         private final Deque<Pull> atServer = new ArrayDeque<>();
         private final Map<Long, Deque<Pull>> heldByStream = new HashMap<>();
 
-        Reader(long bytesPerSecond) {
+        public Reader(long bytesPerSecond) {
             this.bytesPerSecond = bytesPerSecond;
             readers.add(this);
         }
 
-        Pull ask(MapOutput output, int partition) {
+        public Pull ask(MapOutput output, int partition) {
             return ask(new Block(output, partition, partition + 1), ++streams);
         }
 
-        Pull ask(Block block, long stream) {
+        public Pull ask(Block block, long stream) {
             Pull pull = new Pull(block, this, stream);
             open.add(pull);
             heldByStream.computeIfAbsent(stream, key -> new ArrayDeque<>()).add(pull);
@@ -98,15 +99,15 @@ final class RunningHost extends CacheHost {
             return pull;
         }
 
-        int openFetches() {
+        public int openFetches() {
             return open.size();
         }
 
-        boolean isDone() {
+        public boolean isDone() {
             return open.isEmpty();
         }
 
-        void close() {
+        public void close() {
             open.forEach(pull -> scheduler.ended(pull, false, nowNanos));
             open.clear();
             atServer.clear();
@@ -131,7 +132,7 @@ final class RunningHost extends CacheHost {
         }
     }
 
-    final class Pull extends Fetch {
+    public final class Pull extends Fetch {
         private final Reader reader;
         private final long stream;
         private final long askedNanos = nowNanos;
@@ -146,11 +147,11 @@ final class RunningHost extends CacheHost {
             this.stream = stream;
         }
 
-        boolean isReleased() {
+        public boolean isReleased() {
             return heldNanos >= 0;
         }
 
-        double heldSeconds() {
+        public double heldSeconds() {
             return (double) (isReleased() ? heldNanos : nowNanos - askedNanos) / SECOND;
         }
 
@@ -193,26 +194,26 @@ final class RunningHost extends CacheHost {
         }
     }
 
-    final PerDisk<Disk> disks = new PerDisk<>(disk -> new Disk());
-    final List<Reader> readers = new ArrayList<>();
+    public final PerDisk<Disk> disks = new PerDisk<>(disk -> new Disk());
+    public final List<Reader> readers = new ArrayList<>();
     /** The longest that a fetch has been held while its connection was free and its disk idle. */
     long heldInVainNanos;
 
     private long streams;
     private int maps;
 
-    RunningHost() {}
+    public RunningHost() {}
 
-    RunningHost(SchedulerSettings settings) {
+    public RunningHost(SchedulerSettings settings) {
         super(settings);
     }
 
-    MapOutput write(int shuffle, int disk, int partitions, IntToLongFunction sizeBytes) {
+    public MapOutput write(int shuffle, int disk, int partitions, IntToLongFunction sizeBytes) {
         return write(new ListedOutput(Shuffle.of("job", shuffle), maps++, disk, partitions, sizeBytes));
     }
 
     /** As Hadoop's, whose server reads each block itself. */
-    MapOutput writeForOwnHost(int shuffle, int disk, int partitions, IntToLongFunction sizeBytes) {
+    public MapOutput writeForOwnHost(int shuffle, int disk, int partitions, IntToLongFunction sizeBytes) {
         return write(new ListedOutput(Shuffle.of("job", shuffle), maps++, disk, partitions, sizeBytes) {
             @Override
             public boolean isFetchedByOwnHost() {
@@ -221,7 +222,7 @@ final class RunningHost extends CacheHost {
         });
     }
 
-    void step() {
+    public void step() {
         scheduler.advance(nowNanos);
         nowNanos += STEP_NANOS;
         disks.all().forEach(disk -> disk.step(nowNanos));
@@ -237,12 +238,12 @@ final class RunningHost extends CacheHost {
         }
     }
 
-    void run(double seconds) {
+    public void run(double seconds) {
         runUntil(() -> false, seconds);
     }
 
     /** Returns whether it came true in time. */
-    boolean runUntil(BooleanSupplier condition, double seconds) {
+    public boolean runUntil(BooleanSupplier condition, double seconds) {
         long endNanos = nowNanos + (long) (seconds * SECOND);
         while (!condition.getAsBoolean() && nowNanos < endNanos) {
             step();
@@ -262,7 +263,7 @@ final class RunningHost extends CacheHost {
         return memoryBytes + " bytes of memory, " + scheduler.cacheCounts() + ", " + scheduler.disks() + ", " + stages;
     }
 
-    boolean areAllDone() {
+    public boolean areAllDone() {
         return readers.stream().allMatch(Reader::isDone);
     }
 

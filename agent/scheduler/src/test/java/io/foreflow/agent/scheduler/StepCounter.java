@@ -1,5 +1,6 @@
 package io.foreflow.agent.scheduler;
 
+import io.foreflow.agent.scheduler.budget.Budget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

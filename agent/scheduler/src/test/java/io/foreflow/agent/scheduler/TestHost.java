@@ -24,78 +24,78 @@ import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 
 /** Host 0 of two racks of two, with one fluid disk, stepped by hand. */
-final class TestHost implements HostScheduler.Actions, Reports {
-    static final long MB = 1_000_000;
-    static final Size MEMORY = new Size(1000 * MB);
-    static final int REMOTE = 2;
+public final class TestHost implements HostScheduler.Actions, Reports {
+    public static final long MB = 1_000_000;
+    public static final Size MEMORY = new Size(1000 * MB);
+    public static final int REMOTE = 2;
     private static final long STEP_NANOS = 10_000_000;
 
     /** A fetch, and what the network would let it take. */
-    static final class Pull extends Fetch {
-        double networkRate = Double.MAX_VALUE;
-        Steering steering = Steering.DEFAULT;
-        long remainingBytes;
+    public static final class Pull extends Fetch {
+        public double networkRate = Double.MAX_VALUE;
+        public Steering steering = Steering.DEFAULT;
+        public long remainingBytes;
 
-        Pull(Block block, int destination) {
+        public Pull(Block block, int destination) {
             super(block, destination);
             remainingBytes = block.sizeBytes();
         }
     }
 
-    final PredictiveScheduler scheduler;
-    final List<Pull> running = new ArrayList<>();
-    final List<Pull> released = new ArrayList<>();
+    public final PredictiveScheduler scheduler;
+    public final List<Pull> running = new ArrayList<>();
+    public final List<Pull> released = new ArrayList<>();
 
     /** The transfers that have been given a destination, one to a batch, whether they were announced with it or bound to it. */
-    final List<Transfers> announced = new ArrayList<>();
+    public final List<Transfers> announced = new ArrayList<>();
 
-    final Map<Long, Transfers> unbound = new TreeMap<>();
-    final List<Destinations> bindings = new ArrayList<>();
+    public final Map<Long, Transfers> unbound = new TreeMap<>();
+    public final List<Destinations> bindings = new ArrayList<>();
 
     /** Of the transfers in {@link #announced}. */
-    final List<Endings> endings = new ArrayList<>();
+    public final List<Endings> endings = new ArrayList<>();
 
-    final List<Observation> observations = new ArrayList<>();
+    public final List<Observation> observations = new ArrayList<>();
     final List<Block> readAhead = new ArrayList<>();
     final List<Block> dropped = new ArrayList<>();
-    IntToDoubleFunction diskRate = disk(4, 40);
-    long nowNanos;
-    long deliveredBytes;
+    public IntToDoubleFunction diskRate = disk(4, 40);
+    public long nowNanos;
+    public long deliveredBytes;
 
-    TestHost() {
+    public TestHost() {
         this(SchedulerSettings.foreflow(MEMORY).withReadAhead(false));
     }
 
-    TestHost(SchedulerSettings settings) {
+    public TestHost(SchedulerSettings settings) {
         Rate link = new Rate(1250 * MB);
         scheduler = new PredictiveScheduler(settings, Topology.uniform(2, 2, 2, link, link, 100), 0, this, this);
     }
 
-    static IntToDoubleFunction disk(int knee, int collapsedMegabytes) {
+    public static IntToDoubleFunction disk(int knee, int collapsedMegabytes) {
         return streams -> MB
                 * (streams <= knee
                         ? 150
                         : collapsedMegabytes + (150 - collapsedMegabytes) / Math.pow(4, streams - knee));
     }
 
-    MapOutput write(int shuffle, long partitionBytes) {
+    public MapOutput write(int shuffle, long partitionBytes) {
         MapOutput output = new ListedOutput(Shuffle.of("job", shuffle), 0, 0, 1000, partition -> partitionBytes);
         scheduler.outputWritten(output, nowNanos);
         return output;
     }
 
-    Pull request(MapOutput output, int partition) {
+    public Pull request(MapOutput output, int partition) {
         return request(new Block(output, partition, partition + 1), REMOTE);
     }
 
-    Pull request(Block block, int destination) {
+    public Pull request(Block block, int destination) {
         Pull pull = new Pull(block, destination);
         scheduler.requested(pull, nowNanos);
         scheduler.advance(nowNanos);
         return pull;
     }
 
-    void relay(MapOutput output, int partition, int host) {
+    public void relay(MapOutput output, int partition, int host) {
         Reducer.Builder reducer = Reducer.newBuilder()
                 .setShuffle(output.shuffle().key())
                 .setFirstPartition(partition)
@@ -105,7 +105,7 @@ final class TestHost implements HostScheduler.Actions, Reports {
     }
 
     /** Sends a standing plan with these shuffles in this order, in classes 1, 2 and so on. */
-    void order(MapOutput... outputs) {
+    public void order(MapOutput... outputs) {
         StandingPlan.Builder plan = StandingPlan.newBuilder();
         List<MapOutput> order = List.of(outputs);
         order.stream()
@@ -116,12 +116,12 @@ final class TestHost implements HostScheduler.Actions, Reports {
         advise(Advice.newBuilder().setPlan(plan));
     }
 
-    void advise(Advice.Builder advice) {
+    public void advise(Advice.Builder advice) {
         scheduler.advised(advice.build(), nowNanos);
         scheduler.advance(nowNanos);
     }
 
-    void run(double seconds) {
+    public void run(double seconds) {
         for (long step = 0; step < Math.round(seconds * 1e9 / STEP_NANOS); step++) {
             nowNanos += STEP_NANOS;
             List<Pull> pulls = new ArrayList<>(running);
@@ -149,7 +149,7 @@ final class TestHost implements HostScheduler.Actions, Reports {
         }
     }
 
-    DiskStatus disk() {
+    public DiskStatus disk() {
         return scheduler.disks().get(0);
     }
 

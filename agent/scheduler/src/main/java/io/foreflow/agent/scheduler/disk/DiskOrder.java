@@ -1,6 +1,5 @@
 package io.foreflow.agent.scheduler.disk;
 
-import io.foreflow.agent.scheduler.KernelQueue;
 import io.foreflow.agent.scheduler.Load;
 import java.util.NavigableSet;
 import java.util.TreeSet;

@@ -1,0 +1,135 @@
+package io.foreflow.agent.scheduler.order;
+
+import io.foreflow.agent.scheduler.HostScheduler;
+import io.foreflow.agent.scheduler.budget.Chore;
+import io.foreflow.agent.scheduler.budget.Chores;
+import io.foreflow.agent.scheduler.budget.Chores.Kind;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.gate.Gates;
+import io.foreflow.agent.scheduler.gate.Pacing;
+import io.foreflow.common.model.Steering;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Tells the caller each released fetch's path and class, whenever either changes. */
+public final class Steerer {
+    private static final int REVISION_STEPS = 2;
+
+    private final HostScheduler.Actions actions;
+    private final Gates gates;
+    private final Guide guide;
+    private final Chores chores;
+
+    /** Large fetches that are being sent from the cache, and so are at no gate. */
+    private final Set<Read> sending = new ReferenceLinkedOpenHashSet<>();
+
+    /** The open fetches that are transfers. Several may be pieces of one. */
+    private final Long2ObjectMap<List<Read>> bySequence = new Long2ObjectOpenHashMap<>();
+
+    private final NavigableSet<Read> misses = new TreeSet<>(Read.BY_ARRIVAL);
+
+    public long moves;
+
+    public Steerer(HostScheduler.Actions actions, Gates gates, Guide guide, Chores chores) {
+        this.guide = guide;
+        this.chores = chores;
+        this.actions = actions;
+        this.gates = gates;
+    }
+
+    public void sendingFromCache(Read read) {
+        if (read.large) {
+            sending.add(read);
+            adjust(read);
+        }
+    }
+
+    /** It has been given its sequence number, if it is to have one. */
+    public void announced(Read read) {
+        if (read.sequence != Read.UNANNOUNCED) {
+            bySequence
+                    .computeIfAbsent(read.sequence, sequence -> new ArrayList<>(1))
+                    .add(read);
+        }
+    }
+
+    public void ended(Read read) {
+        sending.remove(read);
+        List<Read> pieces = bySequence.get(read.sequence);
+        if (pieces != null && pieces.remove(read) && pieces.isEmpty()) {
+            bySequence.remove(read.sequence);
+        }
+    }
+
+    public void tick(long nowNanos) {
+        if (guide.isAlone()) {
+            guide.rankAgain();
+            reviseAll(nowNanos);
+        }
+        for (Read read : sending) {
+            Pacing.liftIfSilent(read, nowNanos);
+            adjust(read);
+        }
+    }
+
+    public void assigned(long sequence) {
+        bySequence.getOrDefault(sequence, List.of()).forEach(this::revise);
+    }
+
+    /**
+     * There is a new plan, or none any more. Released fetches are revised at once, because the caller may send a chunk
+     * before it next calls advance. Of those that wait there can be any number.
+     */
+    public void reviseAll(long nowNanos) {
+        gates.forEachReleased(this::revise);
+        sending.forEach(this::revise);
+        if (chores.begin(reviseMisses(), nowNanos)) {
+            chores.add(Kind.REVISE_FETCHES, this, reviseMisses());
+        }
+    }
+
+    private Chore reviseMisses() {
+        return Chore.over(misses, (read, nowNanos) -> {
+            chores.budget.spend(REVISION_STEPS);
+            revise(read);
+        });
+    }
+
+    /** It has begun, or ceased, to wait for its disk or its connection. */
+    public void setWaiting(Read read, boolean waits) {
+        if (waits) {
+            misses.add(read);
+        } else {
+            misses.remove(read);
+        }
+    }
+
+    private void revise(Read read) {
+        guide.apply(read);
+        if (read.stage == Read.Stage.WAITING) {
+            gates.touch(read.output.disk).queue.reorder(read);
+        } else if (read.stage == Read.Stage.RUNNING) {
+            gates.touch(read.output.disk);
+        }
+        if (read.stage == Read.Stage.CACHED || (read.stage == Read.Stage.RUNNING && guide.isAlone())) {
+            adjust(read);
+        }
+    }
+
+    public void adjust(Read read) {
+        Steering told = read.steering;
+        int priority = read.basis == Steering.Basis.DEFAULT ? 0 : Math.min(read.priority, read.liftedPriority);
+        if (told.basis() == read.basis && told.label() == read.label && told.priority() == priority) {
+            return;
+        }
+        moves += told.label() != read.label && read.sentBytes > 0 ? 1 : 0;
+        read.steering = new Steering(read.basis, read.label, priority);
+        actions.steer(read.fetch, read.steering);
+    }
+}

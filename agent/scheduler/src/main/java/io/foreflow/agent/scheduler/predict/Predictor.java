@@ -1,0 +1,456 @@
+package io.foreflow.agent.scheduler.predict;
+
+import io.foreflow.agent.scheduler.Fetch;
+import io.foreflow.agent.scheduler.LeadTimes;
+import io.foreflow.agent.scheduler.SchedulerCounts;
+import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.agent.scheduler.SchedulerSettings.Announce;
+import io.foreflow.agent.scheduler.budget.Chore;
+import io.foreflow.agent.scheduler.budget.Chores;
+import io.foreflow.agent.scheduler.budget.Chores.Kind;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import io.foreflow.agent.scheduler.inventory.LocalShuffle;
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.Block;
+import io.foreflow.common.plan.Reducers;
+import io.foreflow.wire.Accuracy;
+import io.foreflow.wire.Cause;
+import io.foreflow.wire.Reducer;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Joins map outputs, which give sizes, with reducers, which give destinations, into announced transfers. Reducers are
+ * hints and requests are the truth: a request cancels whatever was predicted otherwise for its partitions.
+ */
+public final class Predictor {
+    /** A host that has had large blocks this lately may have more. */
+    private static final long LARGE_MEMORY_NANOS = 60_000_000_000L;
+
+    /** About 20 MB of heap, and hours of work for a host's disks. Further fetches are announced when they arrive. */
+    private static final int LIVE_MAX = 250_000;
+
+    private static final int ANNOUNCEMENT_STEPS = 4;
+
+    /** A transfer that is being asked for in pieces, or twice at once. It ends with the last of its fetches. */
+    private static final class Pieces {
+        long unaskedBytes;
+        int running;
+        Cause cause = Cause.COMPLETED;
+    }
+
+    private final Chores chores;
+    private final Readers readers;
+    private final Long2ObjectMap<Pieces> piecesBySequence = new Long2ObjectOpenHashMap<>();
+
+    /** The latest open fetch of each block that a reducer may give up and ask for again. */
+    private final Map<Block, Read> repeatable = new HashMap<>();
+
+    private final Announcements announcements;
+    private final History history;
+    private final Announce announce;
+    private final long largeBytes;
+    private final int host;
+    /** Spark reads its own host's blocks straight from the disk, so they are predicted only once one is fetched. */
+    private boolean servesOwnHost;
+
+    private boolean hadLarge;
+    private long largeNanos;
+
+    private long arrivedBytes;
+    private long predictedBytes;
+    private long announcedBytes;
+    private long fetchedBytes;
+    private long cancelledBytes;
+    private final long[] fetchesByLead = new long[LeadTimes.BUCKETS];
+    private double leadNanos;
+
+    public Predictor(
+            SchedulerSettings settings, int host, Announcements announcements, History history, Chores chores) {
+        this.chores = chores;
+        this.readers = new Readers(chores, this::predict, this::hasRoom);
+        this.history = history;
+        this.announcements = announcements;
+        this.announce = settings.announce();
+        this.largeBytes = settings.largeFetch().bytes();
+        this.host = host;
+    }
+
+    public void outputWritten(LocalOutput output, long nowNanos) {
+        if (announce != Announce.PREDICTIONS) {
+            return;
+        }
+        servesOwnHost |= output.file.isFetchedByOwnHost();
+        LocalShuffle shuffle = output.shuffle;
+        long partitionMaxBytes = partitionMaxBytes(output);
+        shuffle.partitionMaxBytes = Math.max(shuffle.partitionMaxBytes, partitionMaxBytes);
+        // The ledger would give an old file's blocks to reducers that are long done.
+        if (partitionMaxBytes >= largeBytes && !output.file.isOlderThanWatch()) {
+            announcements.announceBlocks(output, largeBytes);
+        }
+        if (shuffle.partitionMaxBytes >= largeBytes) {
+            sawLarge(nowNanos);
+        }
+        readers.outputWritten(output);
+    }
+
+    public void outputRemoved(LocalOutput output) {
+        announcements.dropUnbound(output, 0, Integer.MAX_VALUE, Cause.OUTPUT_REMOVED);
+        if (output.lastAwaitedUpTo(Integer.MAX_VALUE) != LocalOutput.NONE) {
+            chores.add(
+                    Kind.CANCEL_OUTPUT,
+                    output.shuffle,
+                    output,
+                    nowNanos -> cancelLast(output, 0, Integer.MAX_VALUE, Cause.OUTPUT_REMOVED));
+        }
+    }
+
+    /** A reducer reads these partitions, by the planner's word. */
+    public void reducerKnown(LocalShuffle shuffle, Reducer reducer, long nowNanos) {
+        readAgain(shuffle, reducer.getEarlierReads());
+        if (isWorthPredicting(shuffle, reducer.getFirstPartition(), reducer.getEndPartition())) {
+            if (Reducers.bindsBlocks(reducer)) {
+                // The planner keeps to the first attempt, whose news a new leader may repeat.
+                shuffle.logged.merge(
+                        reducer.getFirstPartition(),
+                        reducer,
+                        (first, next) -> first.getHost() == next.getHost() ? next : first);
+            }
+            readers.sighted(shuffle, reducer, nowNanos);
+        }
+    }
+
+    /** If this read is news, every block may be fetched once more, by other reducers. */
+    public void readAgain(LocalShuffle shuffle, int earlierReads) {
+        if (earlierReads <= shuffle.earlierReads) {
+            return;
+        }
+        shuffle.earlierReads = earlierReads;
+        shuffle.reducers.clear();
+        shuffle.split.clear();
+        shuffle.contradictions.clear();
+    }
+
+    public void reducerGone(LocalShuffle shuffle, int firstPartition) {
+        shuffle.reducers.remove(firstPartition);
+        shuffle.split.remove(firstPartition);
+        Chore walk = Chore.over(
+                shuffle.outputs,
+                (output, nowNanos) -> giveUp(output, firstPartition, firstPartition + 1, Cause.REDUCER_GONE));
+        chores.add(
+                Kind.CANCEL_REDUCER,
+                shuffle,
+                firstPartition,
+                walk.asLongAs(
+                        () -> shuffle.awaited + shuffle.unbound > 0 && !Readers.isKnown(shuffle, firstPartition)));
+    }
+
+    /**
+     * Gives a large read its transfer, announcing one if it was not predicted. Returns whether the other hosts should hear
+     * of the request, because it shows how a partition is split.
+     */
+    public boolean requested(Read read, long nowNanos) {
+        Block block = read.block();
+        int destination = read.fetch.destination();
+        if (read.large) {
+            arrivedBytes += read.sizeBytes;
+            sawLarge(nowNanos);
+        }
+        askedBy(destination, read.output);
+        if (announce == Announce.NOTHING || destination == Fetch.UNKNOWN_HOST) {
+            announcements.dropUnbound(read.output, block.firstPartition(), block.endPartition(), Cause.MISPREDICTED);
+            return false;
+        }
+        int first = block.firstPartition();
+        int end = block.endPartition();
+        boolean matters = isWorthPredicting(read.output.shuffle, first, end);
+        if (!(read.output.shuffle.isAdaptive() && claimPiece(read, nowNanos))) {
+            if (read.large && !claimAgain(read, nowNanos)) {
+                claim(read, nowNanos);
+            }
+            cancel(read.output, first, end, Cause.MISPREDICTED);
+        }
+        if (read.large || read.output.shuffle.rangeMaxPartitions > 1) {
+            read.output.markFetched(first, end);
+        }
+        return matters && readers.requested(read.output, first, end, destination, nowNanos);
+    }
+
+    public void ended(Read read, boolean complete, long nowNanos) {
+        if (read.sequence == Read.UNANNOUNCED) {
+            return;
+        }
+        boolean isReplaced = read.output.file.isAskedAgainIfAbandoned() && !repeatable.remove(read.block(), read);
+        Pieces pieces = piecesBySequence.get(read.sequence);
+        if (!complete && !isReplaced && isExpectedBack(read) && (pieces == null || pieces.running == 1)) {
+            // It may be back before a new announcement could leave.
+            piecesBySequence.remove(read.sequence);
+            read.output.await(read.firstPartition, read.sequence);
+            fetchedBytes -= read.sizeBytes;
+        } else if (pieces == null) {
+            announcements.end(read.sequence, complete ? Cause.COMPLETED : Cause.REDUCER_GONE);
+        } else {
+            pieces.running--;
+            pieces.cause = complete || isReplaced ? pieces.cause : Cause.REDUCER_GONE;
+            endIfDone(read.sequence, pieces);
+        }
+        if (history.isKept()) {
+            history.record(
+                    "served",
+                    "shuffle",
+                    read.output.shuffle.id.name(),
+                    "first_partition",
+                    read.firstPartition,
+                    "end_partition",
+                    read.endPartition,
+                    "destination",
+                    read.fetch.destination(),
+                    "size_bytes",
+                    read.sizeBytes,
+                    "sent_bytes",
+                    read.sentBytes,
+                    "complete",
+                    complete,
+                    "predicted",
+                    read.predicted,
+                    "lasted_us",
+                    (nowNanos - read.arrivedNanos) / 1000);
+        }
+    }
+
+    public void sentEarlier(LocalOutput output, Block block) {
+        if (mayConcern(output, block)) {
+            giveUp(output, block.firstPartition(), block.endPartition(), Cause.COMPLETED);
+            output.markFetched(block.firstPartition(), block.endPartition());
+        }
+    }
+
+    /** Its reducer has given the fetch up, and is expected back for it. */
+    public void abandoned(Read read, long nowNanos) {
+        Block block = read.block();
+        if (announce == Announce.PREDICTIONS && read.sequence != Read.UNANNOUNCED && !repeatable.containsKey(block)) {
+            read.output.markUnfetched(block.firstPartition(), block.endPartition());
+            predict(read.output, block.firstPartition(), block.endPartition(), read.fetch.destination(), nowNanos);
+        }
+    }
+
+    public boolean expectsTransfers(long nowNanos) {
+        return hadLarge && nowNanos - largeNanos < LARGE_MEMORY_NANOS;
+    }
+
+    public void askedBy(int destination, LocalOutput output) {
+        servesOwnHost |= destination == host && !output.file.isPrivateToItsWriter();
+    }
+
+    /** Whether a fetch of this block could be a transfer, or a piece of one, or contradict a prediction. */
+    public boolean mayConcern(LocalOutput output, Block block) {
+        int partitions = Math.max(output.shuffle.rangeMaxPartitions, block.endPartition() - block.firstPartition());
+        // The bound spares most blocks a look at their index, which is seldom in the processor's cache.
+        boolean mayBeLarge = output.file.partitionMaxBytes() * partitions >= largeBytes;
+        return (mayBeLarge && block.sizeBytes() >= largeBytes) || isWorthPredicting(output.shuffle, 0, partitions);
+    }
+
+    public boolean servesOwnHost() {
+        return servesOwnHost;
+    }
+
+    Accuracy accuracy() {
+        return Accuracy.newBuilder()
+                .setArrivedBytes(arrivedBytes)
+                .setPredictedBytes(predictedBytes)
+                .setCancelledBytes(cancelledBytes)
+                .build();
+    }
+
+    public SchedulerCounts counts(long moves, long holdMaxNanos, long deadlinesExpired) {
+        return new SchedulerCounts(
+                arrivedBytes,
+                predictedBytes,
+                announcedBytes,
+                announcedBytes - fetchedBytes,
+                new LeadTimes(Arrays.stream(fetchesByLead).boxed().toList(), leadNanos),
+                moves,
+                holdMaxNanos,
+                deadlinesExpired);
+    }
+
+    /** A shuffle may take half of what the others have left, so that there is always room for one more. */
+    private boolean hasRoom(LocalShuffle shuffle) {
+        return shuffle.awaited < LIVE_MAX - announcements.liveCount();
+    }
+
+    private void sawLarge(long nowNanos) {
+        hadLarge = true;
+        largeNanos = nowNanos;
+    }
+
+    private boolean isWorthPredicting(LocalShuffle shuffle, int first, int end) {
+        return announce == Announce.PREDICTIONS
+                && first >= 0
+                && (double) shuffle.partitionMaxBytes * (end - first) >= largeBytes;
+    }
+
+    private void claim(Read read, long nowNanos) {
+        int first = read.firstPartition;
+        int end = read.endPartition;
+        long sequence = read.output.awaitedAt(first);
+        if (sequence == Read.UNANNOUNCED
+                || !announcements.matches(sequence, end - first, read.fetch.destination())
+                || piecesBySequence.containsKey(sequence)) {
+            announcedBytes += read.sizeBytes;
+            sequence = announcements.announce(read.output, first, end, read.fetch.destination(), nowNanos);
+        } else {
+            read.output.stopAwaiting(first);
+        }
+        fetchedBytes += read.sizeBytes;
+        assign(read, sequence, nowNanos);
+    }
+
+    private boolean isExpectedBack(Read read) {
+        return announce == Announce.PREDICTIONS
+                && read.output.file.isAskedAgainIfAbandoned()
+                && !read.output.removed
+                && read.output.awaitedAt(read.firstPartition) == Read.UNANNOUNCED;
+    }
+
+    /** A server that waits for its disk hears a reducer's new request before it finds the old connection closed. */
+    private boolean claimAgain(Read read, long nowNanos) {
+        Read earlier = read.output.file.isAskedAgainIfAbandoned() ? repeatable.put(read.block(), read) : null;
+        if (earlier == null || earlier.fetch.destination() != read.fetch.destination()) {
+            return false;
+        }
+        Pieces pieces = piecesBySequence.computeIfAbsent(earlier.sequence, sequence -> new Pieces());
+        pieces.running = Math.max(1, pieces.running) + 1;
+        assign(read, earlier.sequence, nowNanos);
+        return true;
+    }
+
+    /** Spark cuts a task's blocks into requests by size, often in the middle of one map's range. */
+    private boolean claimPiece(Read read, long nowNanos) {
+        LocalOutput output = read.output;
+        int first = read.firstPartition;
+        int end = read.endPartition;
+        int start = output.lastAwaitedUpTo(first);
+        long sequence = output.awaitedAt(start);
+        if (sequence == Read.UNANNOUNCED || output.wasFetched(first)) {
+            return false;
+        }
+        int partitions = announcements.partitions(sequence);
+        if (end - first >= partitions
+                || end > start + partitions
+                || !announcements.matches(sequence, partitions, read.fetch.destination())) {
+            return false;
+        }
+        Pieces pieces = piecesBySequence.get(sequence);
+        if (pieces == null) {
+            pieces = new Pieces();
+            pieces.unaskedBytes = output.file.sizeBytes(start, start + partitions);
+            piecesBySequence.put(sequence, pieces);
+        }
+        pieces.unaskedBytes -= read.sizeBytes;
+        fetchedBytes += read.sizeBytes;
+        if (read.large) {
+            pieces.running++;
+            assign(read, sequence, nowNanos);
+        }
+        if (pieces.unaskedBytes <= 0) {
+            output.stopAwaiting(start);
+            endIfDone(sequence, pieces);
+        }
+        return true;
+    }
+
+    private void assign(Read read, long sequence, long nowNanos) {
+        read.sequence = sequence;
+        if (announcements.isSent(sequence)) {
+            read.predicted = true;
+            predictedBytes += read.sizeBytes;
+            long lead = nowNanos - announcements.announcedNanos(sequence);
+            fetchesByLead[LeadTimes.bucketOf(lead)]++;
+            leadNanos += (double) lead;
+        }
+    }
+
+    private void endIfDone(long sequence, Pieces pieces) {
+        if (pieces.running == 0 && pieces.unaskedBytes <= 0) {
+            piecesBySequence.remove(sequence);
+            announcements.end(sequence, pieces.cause);
+        }
+    }
+
+    private void predict(LocalOutput output, int firstPartition, int endPartition, int destination, long nowNanos) {
+        if (destination == Fetch.UNKNOWN_HOST) {
+            giveUp(output, firstPartition, endPartition, Cause.MISPREDICTED);
+            return;
+        } else if (endPartition > output.file.partitions() || (destination == host && !servesOwnHost)) {
+            announcements.dropUnbound(output, firstPartition, endPartition, Cause.REDUCER_GONE);
+            return;
+        }
+        // A request for several partitions leaves out the empty ones at either end.
+        int first = firstPartition;
+        int end = endPartition;
+        while (end - first > 1 && output.hasNothingLeftAt(first)) {
+            first++;
+        }
+        while (end - first > 1 && output.hasNothingLeftAt(end - 1)) {
+            end--;
+        }
+        chores.budget.spend(1L + endPartition - firstPartition - (end - first));
+        if (output.wasFetched(first)) {
+            return;
+        }
+        long sizeBytes = output.file.sizeBytes(first, end);
+        long earlier = output.awaitedAt(first);
+        if (sizeBytes < largeBytes
+                || (earlier != Read.UNANNOUNCED && announcements.matches(earlier, end - first, destination))) {
+            return;
+        }
+        cancel(output, first, end, Cause.MISPREDICTED);
+        if (hasRoom(output.shuffle)) {
+            chores.budget.spend(ANNOUNCEMENT_STEPS);
+            output.await(first, announcements.announce(output, first, end, destination, nowNanos));
+            announcedBytes += sizeBytes;
+        }
+    }
+
+    private void giveUp(LocalOutput output, int first, int end, Cause cause) {
+        cancel(output, first, end, cause);
+        announcements.dropUnbound(output, first, end, cause);
+    }
+
+    private void cancel(LocalOutput output, int first, int end, Cause cause) {
+        boolean found = true;
+        while (found) {
+            found = cancelLast(output, first, end, cause);
+        }
+    }
+
+    /** Returns false if no prediction starts among these partitions. */
+    private boolean cancelLast(LocalOutput output, int first, int end, Cause cause) {
+        int partition = output.lastAwaitedUpTo(end - 1);
+        if (partition == LocalOutput.NONE || partition < first) {
+            return false;
+        }
+        chores.budget.spend(ANNOUNCEMENT_STEPS);
+        long sequence = output.stopAwaiting(partition);
+        Pieces pieces = piecesBySequence.get(sequence);
+        if (pieces != null) {
+            cancelledBytes += pieces.unaskedBytes;
+            pieces.unaskedBytes = 0;
+            pieces.cause = cause;
+            endIfDone(sequence, pieces);
+        } else {
+            cancelledBytes += output.file.sizeBytes(partition, partition + announcements.partitions(sequence));
+            announcements.end(sequence, cause);
+        }
+        return true;
+    }
+
+    private long partitionMaxBytes(LocalOutput output) {
+        return output.remainingBytes >= largeBytes ? output.file.partitionMaxBytes() : 0;
+    }
+}

@@ -1,0 +1,227 @@
+package io.foreflow.agent.scheduler.readahead;
+
+import io.foreflow.agent.scheduler.Load;
+import io.foreflow.agent.scheduler.ReadOn;
+import io.foreflow.agent.scheduler.cache.BlockCache;
+import io.foreflow.agent.scheduler.cache.Evictions;
+import io.foreflow.agent.scheduler.cache.Loads;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.gate.DiskGate;
+import io.foreflow.agent.scheduler.gate.Gates;
+
+/**
+ * Reads long blocks into the page cache while the server sends them. Left to itself the server would read {@code
+ * read_ahead_kb} at a time, and loading a block whole before its release would keep its reducer waiting twice.
+ *
+ * <p>A released block cannot be held again, and a server that runs out of pages reads on by itself, past the gate. So a
+ * block takes one turn at the gate, and is then promised its memory and its further runs. journal/one-mode.md has the
+ * figures.
+ */
+public final class LongReads {
+    /** The fetch is released when this much has arrived. */
+    private static final int FIRST_RUN_SEEKS = 8;
+
+    private static final int RUN_SEEKS = 32;
+
+    /** One is being sent, one is being read, and one is queued. */
+    private static final int RUNS_IN_WINDOW = 3;
+
+    /** All that a reader which takes nothing is given. */
+    private static final int FIRST_WINDOW_SEEKS = 48;
+
+    /** One window takes at most this part of what is left, so that many slow readers leave room for another. */
+    private static final int ROOM_DIVISOR = 4;
+
+    /** The same for one of the crowd that the last limit lets go. */
+    private static final int ADOPTED_DIVISOR = 128;
+
+    /** With less memory its runs would lose more to seeks than a stream of the server's does. */
+    private static final int WINDOW_MIN_SEEKS = 24;
+
+    /** Windows may take this part of the memory from blocks that nobody has asked for. */
+    private static final double OWN_SHARE = 0.125;
+
+    /** And this part if it is free. */
+    private static final double SHARE_MAX = 0.8;
+
+    /** The part of one long block that is read ahead of its reader. */
+    public static final class Window {
+        /** Otherwise its fetch has gone already, and it does not grow. */
+        private final boolean hadTurn;
+
+        private long sizeBytes;
+        private long queuedBytes;
+        private int runsInFlight;
+        private boolean hasFirstRun;
+
+        private Window(boolean hadTurn) {
+            this.hadTurn = hadTurn;
+        }
+
+        public BlockCache.State state() {
+            return hasFirstRun || !hadTurn ? BlockCache.State.LOADED : BlockCache.State.LOADING;
+        }
+    }
+
+    private final Loads loads;
+    private final BlockCache cache;
+    private final Evictions evictions;
+    private final Gates gates;
+    private final long seekBytes;
+
+    public LongReads(Loads loads, BlockCache cache, Evictions evictions, Gates gates, long seekBytes) {
+        this.loads = loads;
+        this.cache = cache;
+        this.evictions = evictions;
+        this.gates = gates;
+        this.seekBytes = seekBytes;
+    }
+
+    /** Begins to read a held fetch's block, and returns false if the memory or the disk's queue has no room for it. */
+    public boolean begin(Read read, long nowNanos) {
+        if (read.sizeBytes > RUNS_IN_WINDOW * gates.of(read.output.disk).runBytes()
+                && !gates.of(read.output.disk).takesAnotherLoad()) {
+            return false;
+        }
+        long leastBytes = Math.min(read.sizeBytes, WINDOW_MIN_SEEKS * seekBytes);
+        boolean hasTurn = read.stage == Read.Stage.WAITING;
+        long ownBytes =
+                Math.max((long) (OWN_SHARE * cache.capacityBytes()), Math.min(leastBytes, cache.capacityBytes() / 2));
+        if (hasTurn && cache.windowBytes() + leastBytes <= ownBytes) {
+            evictions.makeRoomForAsked(leastBytes, nowNanos);
+        }
+        // One that waits for its connection may keep its window for long.
+        long roomBytes = roomBytes(hasTurn ? SHARE_MAX : SHARE_MAX / 2);
+        if (roomBytes < leastBytes) {
+            return false;
+        }
+        open(
+                read,
+                new Window(true),
+                Math.max(leastBytes, Math.min(wantedBytes(read), roomBytes / ROOM_DIVISOR)),
+                nowNanos);
+        return true;
+    }
+
+    /** The last limit on holds has let the fetch go. Dozens tend to follow, whose own streams would collapse the disk. */
+    public void adopt(Read read, long nowNanos) {
+        long bytes =
+                Math.max(RUNS_IN_WINDOW * seekBytes, Math.min(wantedBytes(read), cache.freeBytes() / ADOPTED_DIVISOR));
+        if (bytes <= cache.freeBytes()) {
+            open(read, new Window(false), bytes, nowNanos);
+        }
+    }
+
+    private void open(Read read, Window window, long windowBytes, long nowNanos) {
+        read.window = window;
+        cache.leaveAlone(read.output, read.firstPartition, read.endPartition);
+        resize(window, Math.min(read.sizeBytes, windowBytes));
+        gates.of(read.output.disk).unfinishedLongReads++;
+        queue(read, window, Math.min(runBytes(read, window), FIRST_RUN_SEEKS * seekBytes), nowNanos);
+        readOn(read, nowNanos);
+    }
+
+    /** Queues the runs that the fetch's window has room for, if it has one. */
+    public void readOn(Read read, long nowNanos) {
+        Window window = read.window;
+        if (window == null) {
+            return;
+        }
+        while (window.queuedBytes < read.sizeBytes && window.runsInFlight < 2) {
+            long aheadBytes = Math.max(0, window.queuedBytes - read.sentBytes);
+            long grownBytes = Math.min(wantedBytes(read), (window.sizeBytes + roomBytes(SHARE_MAX)) / ROOM_DIVISOR);
+            resize(window, Math.max(window.sizeBytes, window.hadTurn ? grownBytes : 0));
+            long runBytes = runBytes(read, window);
+            if (Math.min(read.remainingBytes(), aheadBytes + runBytes) > window.sizeBytes) {
+                break;
+            }
+            queue(read, window, runBytes, nowNanos);
+        }
+        resize(window, Math.min(window.sizeBytes, read.remainingBytes()));
+    }
+
+    private void runEnded(Read read, Window window, Load.Outcome outcome, long nowNanos) {
+        window.runsInFlight--;
+        if (read.window != window) {
+            dropIfGivenUp(read);
+        } else if (outcome == Load.Outcome.FAILED) {
+            close(read);
+        } else {
+            window.hasFirstRun = true;
+            readOn(read, nowNanos);
+        }
+    }
+
+    /** Nothing more is read for the fetch. */
+    public void close(Read read) {
+        Window window = read.window;
+        if (window != null) {
+            read.window = null;
+            cache.setDone(read.output, read.firstPartition, read.endPartition, false);
+            resize(window, 0);
+            advance(read, window, read.sizeBytes);
+            dropIfGivenUp(read);
+        }
+    }
+
+    /** A reader earns a longer window by taking bytes. */
+    private long wantedBytes(Read read) {
+        return Math.min(
+                read.remainingBytes(),
+                Math.min(RUNS_IN_WINDOW * RUN_SEEKS * seekBytes, FIRST_WINDOW_SEEKS * seekBytes + read.sentBytes));
+    }
+
+    private long roomBytes(double share) {
+        return Math.min(cache.freeBytes(), (long) (share * cache.capacityBytes()) - cache.windowBytes());
+    }
+
+    private long runBytes(Read read, Window window) {
+        return read.remainingBytes() <= window.sizeBytes ? RUN_SEEKS * seekBytes : window.sizeBytes / RUNS_IN_WINDOW;
+    }
+
+    private void dropIfGivenUp(Read read) {
+        if (read.stage == Read.Stage.ENDED
+                && read.remainingBytes() > 0
+                && !read.output.isAskedFor(read.firstPartition)) {
+            cache.drops.drop(read.output, read.firstPartition, read.endPartition);
+        }
+    }
+
+    private void queue(Read read, Window window, long maxBytes, long nowNanos) {
+        DiskGate gate = gates.of(read.output.disk);
+        long fromBytes = Math.min(read.sizeBytes, Math.max(window.queuedBytes, read.sentBytes));
+        long runBytes = Math.min(maxBytes, gate.runBytes());
+        long restBytes = read.sizeBytes - fromBytes;
+        // A short last run could cost a seek of its own.
+        long bytes = read.remainingBytes() <= window.sizeBytes && 4 * restBytes <= 5 * runBytes
+                ? restBytes
+                : Math.min(runBytes, restBytes);
+        advance(read, window, fromBytes + bytes);
+        if (bytes > 0) {
+            // A huge block that went out of turn must not keep out the next fetch that does.
+            long rank = fromBytes < RUNS_IN_WINDOW * gate.runBytes() ? DiskGate.urgencyOf(read) : read.rank;
+            window.runsInFlight++;
+            loads.readOn(
+                    new ReadOn(
+                            read.output,
+                            read.block().offset() + fromBytes,
+                            bytes,
+                            read,
+                            (outcome, endNanos) -> runEnded(read, window, outcome, endNanos)),
+                    rank,
+                    nowNanos);
+        }
+    }
+
+    private void advance(Read read, Window window, long queuedBytes) {
+        if (window.queuedBytes < read.sizeBytes) {
+            gates.touch(read.output.disk).unfinishedLongReads -= queuedBytes == read.sizeBytes ? 1 : 0;
+            window.queuedBytes = queuedBytes;
+        }
+    }
+
+    private void resize(Window window, long sizeBytes) {
+        cache.addWindowBytes(sizeBytes - window.sizeBytes);
+        window.sizeBytes = sizeBytes;
+    }
+}

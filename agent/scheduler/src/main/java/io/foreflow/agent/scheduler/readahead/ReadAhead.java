@@ -1,0 +1,355 @@
+package io.foreflow.agent.scheduler.readahead;
+
+import io.foreflow.agent.scheduler.SchedulerSettings;
+import io.foreflow.agent.scheduler.budget.Chore;
+import io.foreflow.agent.scheduler.budget.Chores.Kind;
+import io.foreflow.agent.scheduler.cache.BlockCache;
+import io.foreflow.agent.scheduler.cache.Evictions;
+import io.foreflow.agent.scheduler.fetch.Read;
+import io.foreflow.agent.scheduler.gate.Gates;
+import io.foreflow.agent.scheduler.inventory.Inventory;
+import io.foreflow.agent.scheduler.inventory.Launches;
+import io.foreflow.agent.scheduler.inventory.LocalOutput;
+import io.foreflow.agent.scheduler.inventory.LocalShuffle;
+import io.foreflow.agent.scheduler.order.Guide;
+import io.foreflow.common.model.Block;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the policies what is known of files and reducers, and asks them in order what a disk should read next. */
+public final class ReadAhead {
+    /** So many requests in a row for blocks that were served, by several reducers, mean that all is being read again. */
+    private static final int REPEATS_MIN = 8;
+
+    /** A read is not over before its reducers have come this far. */
+    private static final double READ_SHARE = 0.85;
+    /** A shuffle that has been read and then left alone for this long is over, though its files may stay. */
+    private static final long IDLE_NANOS = 60_000_000_000L;
+
+    /** One whose reducers have not started may be waiting for their slots. */
+    private static final long UNREAD_IDLE_NANOS = 600_000_000_000L;
+
+    /** With memory for fewer seeks' worth of bytes, runs are too short to pay. */
+    private static final int MEMORY_SEEKS_MIN = 4;
+
+    /** Of one shuffle on this host. The cache's book takes up to six bits for each, so this many take 48 MB of heap. */
+    private static final long BLOCKS_MAX = 64_000_000;
+
+    private final BlockCache cache;
+    private final Inventory inventory;
+    private final Gates gates;
+    private final Runs runs;
+    private final SpareRuns spareRuns;
+    public final boolean enabled;
+    private final boolean toldLimit;
+    private final long memoryMinBytes;
+    public final Evictions evictions;
+    public final CriticalReducers critical;
+    public final GangReads gangs;
+    public final QueuedFetches queued;
+    private final WorkAhead workAhead;
+    public final LocalReducers localReducers;
+    private final List<ReadPolicy> policies;
+    /** The shuffles that are being read ahead. */
+    private final ReferenceLinkedOpenHashSet<LocalShuffle> followed = new ReferenceLinkedOpenHashSet<>();
+
+    public ReadAhead(SchedulerSettings settings, BlockCache cache, Inventory inventory, Guide guide, Gates gates) {
+        this.cache = cache;
+        this.inventory = inventory;
+        this.gates = gates;
+        enabled = settings.readAhead();
+        toldLimit = settings.streamsPerDisk().isPresent();
+        memoryMinBytes = MEMORY_SEEKS_MIN * settings.largeFetch().bytes();
+        runs = new Runs(cache, gates, settings.largeFetch().bytes());
+        spareRuns = new SpareRuns(cache, runs);
+        evictions = new Evictions(cache, inventory, spareRuns);
+        critical = new CriticalReducers(cache, guide);
+        gangs = new GangReads(cache, inventory, runs, spareRuns, evictions, guide);
+        workAhead = new WorkAhead(cache, runs, spareRuns, gangs, guide, gates);
+        localReducers = new LocalReducers(cache, gangs, guide);
+        Neighbours neighbours = new Neighbours(cache, runs, gates);
+        queued = new QueuedFetches(cache, neighbours, this::isLong);
+        policies = List.of(localReducers, gangs, critical, neighbours, queued, workAhead);
+    }
+
+    public @Nullable Block propose(int disk, @Nullable Read waiter, long nowNanos) {
+        boolean pays = pays(disk) && !goesFirst(waiter);
+        for (int i = 0; pays && i < policies.size(); i++) {
+            Block range = policies.get(i).propose(disk, waiter, nowNanos);
+            // Only a critical reducer's block is worth its memory however long it is.
+            range = policies.get(i) == critical ? range : gates.of(disk).cut(range);
+            if (range != null) {
+                // On flash a fetch loses nothing by waiting for its own block alone.
+                return gates.of(disk).profile.seeks() || inventory.isReadByTasks(range.output()) ? range : null;
+            }
+        }
+        return null;
+    }
+
+    /**
+     * The same for a disk that has reads in the kernel's queue, and so can wait until a whole run fits. Only reducers
+     * that are running may make that queue long.
+     */
+    public @Nullable Block proposeMore(int disk, @Nullable Read waiter, boolean isQueueShort, long nowNanos) {
+        if (!pays(disk) || goesFirst(waiter)) {
+            return null;
+        }
+        Block range = gates.of(disk).cut(localReducers.propose(disk, waiter, nowNanos));
+        range = range != null ? range : gangs.proposeMore(disk, waiter, nowNanos);
+        range = range == null && isQueueShort ? queued.propose(disk, waiter, nowNanos) : range;
+        return gates.of(disk).cut(range == null && isQueueShort ? workAhead.propose(disk, waiter, nowNanos) : range);
+    }
+
+    /** Fetches wait behind runs to save seeks. While loads find their pages there, they would only wait for the loop. */
+    private boolean goesFirst(@Nullable Read waiter) {
+        return waiter != null && cache.haveLoadsBeenCached() && loadsFirst(waiter);
+    }
+
+    /** Even on flash, the kernel's own read-ahead would bring far more than a small block. */
+    public boolean pays(int disk) {
+        return enabled && !cache.seemsAllCached() && cache.capacityBytes() >= memoryMinBytes;
+    }
+
+    public void outputWritten(LocalOutput output, long nowNanos) {
+        LocalShuffle shuffle = output.shuffle;
+        if (hasTooManyBlocks(shuffle)) {
+            if (followed.contains(shuffle)) {
+                unfollow(shuffle);
+            }
+        } else if (followed.contains(shuffle)) {
+            shuffle.activeNanos = nowNanos;
+            workAheadOn(output);
+            if (!shuffle.seen.isEmpty()) {
+                gangs.wantAllOf(output);
+            } else {
+                cache.heads.written(output);
+            }
+        } else if (output.file.isFetchedThroughAgent() && !output.file.isOlderThanWatch()) {
+            follow(shuffle, nowNanos);
+            if (enabled && shuffle.seen.isEmpty()) {
+                cache.heads.written(output);
+            }
+        }
+    }
+
+    /** Call it once the inventory no longer has the output. */
+    public void outputRemoved(LocalOutput output, long nowNanos) {
+        cache.forget(output, nowNanos);
+        if (output.shuffle.outputs.isEmpty()) {
+            unfollow(output.shuffle);
+        }
+    }
+
+    /** A reducer is about to read these partitions, by a log or by the planner's word. */
+    public void reducerSeen(LocalShuffle shuffle, int first, int end, boolean readsFilesItself, long nowNanos) {
+        boolean ours =
+                followed.contains(shuffle) || shuffle.outputs.first().file.isFetchedThroughAgent();
+        if (enabled && ours && !hasTooManyBlocks(shuffle) && first >= 0 && first < end && end <= shuffle.partitions()) {
+            see(shuffle, first, end, nowNanos);
+            // No request will show when such a reducer has had its blocks.
+            if (readsFilesItself) {
+                localReducers.started(shuffle, first, end, nowNanos);
+            }
+        }
+    }
+
+    public void reducerEnded(LocalShuffle shuffle, int first, int end) {
+        if (followed.contains(shuffle) && first >= 0 && first < end) {
+            localReducers.ended(shuffle, first, end);
+        }
+    }
+
+    /** A log says that another stage has begun to read it. Requests may have said so already. */
+    public void readAgain(LocalShuffle shuffle) {
+        if (followed.contains(shuffle) && isMostlyRead(shuffle)) {
+            startOver(shuffle);
+        }
+    }
+
+    private static boolean isMostlyRead(LocalShuffle shuffle) {
+        Launches launches = shuffle.launches;
+        return !shuffle.isStartingOver
+                && 2 * shuffle.remainingBytes < shuffle.sizeBytes
+                && (!launches.areUnderWay() || launches.front() >= READ_SHARE * shuffle.partitions());
+    }
+
+    public void requested(LocalOutput output, Block block, long nowNanos) {
+        if (!enabled || output.removed || hasTooManyBlocks(output.shuffle)) {
+            return;
+        }
+        int first = block.firstPartition();
+        int end = block.endPartition();
+        if (isReadAgain(output.shuffle, first, cache.wasSent(output, first))) {
+            startOver(output.shuffle);
+        }
+        cache.setDone(output, first, end, false);
+        see(output.shuffle, first, end, nowNanos);
+        // Its gang may have been read without it, or its block given up since.
+        gangs.want(output, first, end, nowNanos);
+    }
+
+    /** Its reducer is not marked as started, since it may have ended. One that still runs shows itself again. */
+    public void sentEarlier(LocalOutput output, Block block) {
+        if (enabled && !hasTooManyBlocks(output.shuffle)) {
+            output.shuffle.sentEarlier.set(block.firstPartition(), block.endPartition());
+            cache.sent(output, block.firstPartition(), block.endPartition());
+        }
+    }
+
+    /** Call it about once a second. */
+    public void sweep(long nowNanos) {
+        gangs.sweep(nowNanos);
+        cache.chores.add(
+                Kind.AGE_SHUFFLES,
+                this,
+                Chore.round(followed::size, this::ageNext).then(Chore.once(stepNanos -> evictions.sweep())));
+    }
+
+    private void ageNext(long nowNanos) {
+        LocalShuffle shuffle = followed.first();
+        followed.addAndMoveToLast(shuffle);
+        localReducers.sweep(shuffle);
+        if (shuffle.hasStragglers) {
+            forgetStragglers(shuffle);
+        } else {
+            shuffle.launches.age();
+        }
+        spareRuns.sweep(shuffle, nowNanos);
+        if (nowNanos - shuffle.activeNanos > (shuffle.seen.isEmpty() ? UNREAD_IDLE_NANOS : IDLE_NANOS)) {
+            unfollow(shuffle);
+        }
+    }
+
+    public boolean isIdle() {
+        return followed.isEmpty() && localReducers.isIdle() && cache.heldBytes() == 0;
+    }
+
+    private void see(LocalShuffle shuffle, int first, int end, long nowNanos) {
+        follow(shuffle, nowNanos);
+        if (shuffle.seen.isEmpty()) {
+            begin(shuffle, nowNanos);
+        }
+        for (int from = shuffle.seen.nextClearBit(first); from < end; from = shuffle.seen.nextClearBit(from)) {
+            int next = shuffle.seen.nextSetBit(from);
+            int to = next < 0 ? end : Math.min(next, end);
+            cache.see(shuffle, from, to);
+            if (shuffle.launches.started(from, to)) {
+                workAheadOn(shuffle);
+            }
+            spareRuns.reducerSeen(shuffle);
+            gangs.want(shuffle, from, to, nowNanos);
+        }
+    }
+
+    /** A reader that missed an index would wait behind the disk's whole queue, once for each file. */
+    private void begin(LocalShuffle shuffle, long nowNanos) {
+        cache.heads.reducersStarted(shuffle);
+        shuffle.launches = new Launches(shuffle.seen, shuffle.sentEarlier, nowNanos);
+        cache.loadIndexes(shuffle);
+    }
+
+    /** Whether a fetch that misses is to be loaded before it is released, since the server would read it in pieces. */
+    public boolean loadsFirst(Read read) {
+        return read.output.shuffle.live
+                && !read.output.removed
+                && cache.capacityBytes() >= memoryMinBytes
+                && read.sizeBytes <= Math.min(cache.capacityBytes() / 4, runs.usualBytes / 2)
+                && read.sizeBytes <= gates.of(read.output.disk).kernel.blockMaxBytes();
+    }
+
+    /** A run that is shorter than the kernel's own would cost more seeks than if nothing were read ahead. */
+    public Block notTooShort(LocalOutput output, Block range) {
+        long maxBytes = Math.min(Math.min(Runs.KERNEL_BYTES, runs.seekBytes), cache.freeBytes());
+        return output.shuffle.live && range.sizeBytes() < maxBytes
+                ? runs.extend(output, range.firstPartition(), range.endPartition(), maxBytes, partition -> true)
+                : range;
+    }
+
+    /** Whether a fetch that misses is read by {@link LongReads} while it is being sent. */
+    public boolean isLong(Read read) {
+        return !toldLimit && read.large && enabled && !read.output.removed && !loadsFirst(read);
+    }
+
+    private void follow(LocalShuffle shuffle, long nowNanos) {
+        shuffle.activeNanos = nowNanos;
+        if (enabled && followed.add(shuffle)) {
+            inventory.setLive(shuffle, true);
+            workAheadOn(shuffle);
+        }
+    }
+
+    private static boolean hasTooManyBlocks(LocalShuffle shuffle) {
+        return shuffle.blocks > BLOCKS_MAX;
+    }
+
+    private void unfollow(LocalShuffle shuffle) {
+        followed.remove(shuffle);
+        cache.heads.forget(shuffle);
+        inventory.setLive(shuffle, false);
+        workAhead.forget(shuffle);
+        localReducers.forget(shuffle);
+        spareRuns.forget(shuffle);
+        cache.chores.forEachOutput(Kind.FORGET_SHUFFLE, shuffle, shuffle, cache::forget);
+    }
+
+    /** A sort reads its whole input twice: first to sample the keys. A retried task reads only its own partition. */
+    private static boolean isReadAgain(LocalShuffle shuffle, int partition, boolean wasServed) {
+        if (!wasServed) {
+            shuffle.repeats = 0;
+        } else if (shuffle.repeats++ == 0) {
+            shuffle.firstRepeated = partition;
+        }
+        return shuffle.repeats >= REPEATS_MIN && partition != shuffle.firstRepeated && isMostlyRead(shuffle);
+    }
+
+    private void startOver(LocalShuffle shuffle) {
+        localReducers.forget(shuffle);
+        shuffle.repeats = 0;
+        shuffle.hasStragglers = true;
+        shuffle.sentEarlier.clear();
+        shuffle.launches = new Launches(shuffle.seen, shuffle.sentEarlier, 0);
+        cache.unseeAll(shuffle);
+        shuffle.isStartingOver = true;
+        Chore walk = Chore.over(shuffle.outputs, (output, nowNanos) -> {
+            inventory.unserve(output);
+            cache.startOver(output, 0);
+        });
+        cache.chores.add(Kind.START_OVER, shuffle, shuffle, walk.then(Chore.once(nowNanos -> {
+            shuffle.isStartingOver = false;
+            workAheadAfresh(shuffle);
+        })));
+    }
+
+    /** The last reducers of one read overlap the first of the next, which will need their blocks too. */
+    private void forgetStragglers(LocalShuffle shuffle) {
+        int half = shuffle.partitions() / 2;
+        if (shuffle.askedInLatterHalf == 0) {
+            shuffle.hasStragglers = false;
+            Chore unsee = Chore.round(
+                    () -> shuffle.seen.length() - half, nowNanos -> cache.unsee(shuffle, shuffle.seen.length() - 1));
+            Chore walk = Chore.over(shuffle.outputs, (output, nowNanos) -> cache.startOver(output, half));
+            Chore again = Chore.once(nowNanos -> workAheadAfresh(shuffle));
+            cache.chores.add(
+                    Kind.FORGET_STRAGGLERS, shuffle, shuffle, unsee.then(walk).then(again));
+        } else if (2 * shuffle.seen.get(0, half).cardinality() > half) {
+            shuffle.hasStragglers = false;
+        }
+    }
+
+    private void workAheadAfresh(LocalShuffle shuffle) {
+        workAhead.forget(shuffle);
+        workAheadOn(shuffle);
+    }
+
+    private void workAheadOn(LocalShuffle shuffle) {
+        cache.chores.forEachOutput(Kind.QUEUE_WORK_AHEAD, shuffle, shuffle, (output, nowNanos) -> workAheadOn(output));
+    }
+
+    /** What maps write next would push an earlier load out of the page cache. */
+    private void workAheadOn(LocalOutput output) {
+        if (output.shuffle.live && (output.file.hasSlowStartingReducers() || output.shuffle.launches.areUnderWay())) {
+            workAhead.want(output);
+        }
+    }
+}
