@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one decision: the problem, the options with their numbers, what failed, and why the choice was made. Entries
-are not kept up to date, so their figures and class names are those of their day. [The manual](../README.md#documentation)
+are not kept up to date, so their figures and class names are those of their day. [The manual](../README.md#the-manual)
 describes today's product, and [experiments](../experiments/README.md) keeps the designs that lost.
 
 Gains below are the entry's own, and are simulated unless they name real processes or machines. They come from different commits

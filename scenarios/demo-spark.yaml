@@ -2,7 +2,7 @@
 #
 # Spark reads one block at a time on each connection, so a disk passes its knee of four streams only if more than
 # four other executors fetch from it: hence eight hosts. Each executor has reduce_slots cores.
-# A job's name says what it is: a sort, a SQL join, or else a grouping. See docs/spark.md.
+# A job's name says what it is: a sort, a SQL join, or else a grouping. See docs/lab/demos.md.
 name: demo
 scale: 48
 cluster: {racks: 2, hosts_per_rack: 4, spines: 2, disks_per_host: 1, reduce_slots: 4}

@@ -1,4 +1,4 @@
-# Real Hadoop, with the client settings of docs/hadoop.md, while Foreflow's nodes fail during its shuffle:
+# Real Hadoop, with the client settings of docs/lab/demos.md, while Foreflow's nodes fail during its shuffle:
 #   ./foreflow demo scenarios/hadoop-faults.yaml --framework hadoop --policy foreflow
 name: hadoop-faults
 scale: 96

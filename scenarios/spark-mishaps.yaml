@@ -1,4 +1,4 @@
-# Spark's own troubles, one after another. Words in a job's name cause them: see docs/spark.md.
+# Spark's own troubles, one after another. Words in a job's name cause them: see docs/lab/demos.md.
 #   ./foreflow demo scenarios/spark-mishaps.yaml --conf spark.speculation=true
 name: spark-mishaps
 scale: 48

@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug that was known at commit 9b87c53a or found afterwards: who found it, how it showed, its cause, the fix, the cost and the test.
-The [README](../../README.md#known-issues) lists those that are still open, and [one entry](../cost-of-the-fixes.md) has what the fixes cost together.
+The [README](../../docs/known-issues.md) lists those that are still open, and [one entry](../cost-of-the-fixes.md) has what the fixes cost together.
 Those of the proxy, its supervisor and its drains [ended with that code](../deleting-the-proxy.md).
 
 ## Replication

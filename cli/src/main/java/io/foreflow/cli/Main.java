@@ -47,10 +47,10 @@ public final class Main {
     private static final Map<String, String> RETIRED = Map.of(
             "supervisor",
             "there is no supervisor since 0.3.0, and no proxy. Once no job uses the proxy's port, install this release's"
-                    + " systemd/foreflow-agent.service, or run 'foreflow agent'. See \"Upgrading from 0.2.0\" in docs/operations.md",
+                    + " systemd/foreflow-agent.service, or run 'foreflow agent'. See \"Upgrading from 0.2.0\" in docs/upgrading.md",
             "drain",
             "there is no drain since 0.3.0. An agent carries no connections, so restart it at any time:"
-                    + " 'systemctl restart foreflow-agent'. For an agent of 0.2.0, first see \"Upgrading from 0.2.0\" in docs/operations.md");
+                    + " 'systemctl restart foreflow-agent'. For an agent of 0.2.0, first see \"Upgrading from 0.2.0\" in docs/upgrading.md");
 
     private static final List<Class<?>> COMMANDS = List.of(
             EstimateCommand.class,

@@ -11,7 +11,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** The steps of docs/certificates.md, under a real Spark application that may retry no fetch. */
+/** The steps of docs/topology.md, under a real Spark application that may retry no fetch. */
 @Tag("long")
 class CertificateChangeIT {
     @Test

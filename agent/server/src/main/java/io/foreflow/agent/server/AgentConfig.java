@@ -78,7 +78,7 @@ public record AgentConfig(
             "'gateway' is ignored, since the agent is no proxy any more, so a job that still fetches from its port fails";
 
     public static final String GATEWAY_FIX =
-            "send jobs to the shuffle service's own port, and then delete 'gateway'. See \"Upgrading from 0.2.0\" in docs/operations.md";
+            "send jobs to the shuffle service's own port, and then delete 'gateway'. See \"Upgrading from 0.2.0\" in docs/upgrading.md";
 
     public AgentConfig {
         if (join.isPresent() ? topology.isPresent() || givenTls.isPresent() : topology.isEmpty() || number.isEmpty()) {

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An agent's connection to the cache of its emulated disks. docs/fabric.md has the protocol.
+ * An agent's connection to the cache of its emulated disks. docs/lab/fabric.md has the protocol.
  */
 public final class RemoteCache implements Cache {
     private static final int ANSWER_MAX_BYTES = 64;
