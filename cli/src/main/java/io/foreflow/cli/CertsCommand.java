@@ -3,10 +3,10 @@ package io.foreflow.cli;
 import static java.util.stream.Collectors.joining;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Authority;
 import io.foreflow.common.settings.SettingsFile;
 import java.io.Closeable;
 import java.io.IOException;

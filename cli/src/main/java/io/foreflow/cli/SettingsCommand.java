@@ -3,7 +3,7 @@ package io.foreflow.cli;
 import io.foreflow.agent.server.AgentConfig;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Reference;
-import io.foreflow.controller.server.ControllerConfig;
+import io.foreflow.controller.node.ControllerConfig;
 import io.foreflow.controller.switches.ReporterConfig;
 import picocli.CommandLine.Command;
 

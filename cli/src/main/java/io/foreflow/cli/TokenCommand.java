@@ -1,7 +1,7 @@
 package io.foreflow.cli;
 
 import io.foreflow.common.BadInputException;
-import io.foreflow.common.net.Authority;
+import io.foreflow.common.authority.Authority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,9 +3,10 @@ package io.foreflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.Certificates;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.lab.FileTrees;
 import java.io.IOException;
 import java.io.InputStream;
@@ -207,7 +208,7 @@ class CertsIT {
     }
 
     private Optional<String> faultOf(String node) {
-        return Certificates.read(Authority.filesOf(certs, node)).findFault(Instant.now());
+        return Certificates.read(TlsFiles.in(certs, node)).findFault(Instant.now());
     }
 
     private static List<String> killedAtRename(int number) {

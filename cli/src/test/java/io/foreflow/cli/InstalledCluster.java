@@ -7,14 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.foreflow.common.Json;
 import io.foreflow.common.Processes;
 import io.foreflow.common.history.History;
-import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
 import io.foreflow.common.settings.Size;
 import io.foreflow.common.status.StatusClient;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.lab.FileTrees;
 import io.foreflow.lab.emulator.admin.FabricAdmin;
 import io.foreflow.lab.emulator.disk.DiskConfig;
@@ -161,12 +160,12 @@ final class InstalledCluster implements AutoCloseable {
     }
 
     void deliverAuthority(String node) throws IOException {
-        copy(Authority.filesOf(certificates, node).authority(), filesOf(node).authority());
+        copy(TlsFiles.in(certificates, node).authority(), filesOf(node).authority());
     }
 
     void deliverOwn(String node) throws IOException {
-        copy(Authority.filesOf(certificates, node).certificate(), filesOf(node).certificate());
-        copy(Authority.filesOf(certificates, node).key(), filesOf(node).key());
+        copy(TlsFiles.in(certificates, node).certificate(), filesOf(node).certificate());
+        copy(TlsFiles.in(certificates, node).key(), filesOf(node).key());
     }
 
     /** Runs the command, which must succeed, and returns what it printed. */
@@ -317,7 +316,7 @@ final class InstalledCluster implements AutoCloseable {
     }
 
     private TlsFiles filesOf(String node) {
-        return Authority.filesOf(sandbox.directory(node), node);
+        return TlsFiles.in(sandbox.directory(node), node);
     }
 
     private static void copy(Path from, Path to) throws IOException {

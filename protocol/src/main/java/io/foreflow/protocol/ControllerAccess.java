@@ -90,7 +90,7 @@ public record ControllerAccess(
                 ciphers);
     }
 
-    List<Address> allowed(List<Address> addresses) {
+    public List<Address> allowed(List<Address> addresses) {
         return addresses.stream().filter(network::allows).toList();
     }
 }

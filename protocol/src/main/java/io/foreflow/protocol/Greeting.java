@@ -25,7 +25,7 @@ public final class Greeting {
 
     private Greeting() {}
 
-    static ToController of(NodeId self, TopologySummary topology) {
+    public static ToController of(NodeId self, TopologySummary topology) {
         return ToController.newBuilder()
                 .setHello(Hello.newBuilder()
                         .setVersion(Protocol.VERSION)
@@ -35,7 +35,7 @@ public final class Greeting {
     }
 
     /** What is wrong with the settings of a node that lists this many controllers. Empty if nothing is. */
-    static String objectionIn(Standing standing, int listed) {
+    public static String objectionIn(Standing standing, int listed) {
         if (standing.getVersion() != Protocol.VERSION) {
             return "the controller speaks protocol version " + standing.getVersion() + ", and this node "
                     + Protocol.VERSION + ", so this node works alone. Upgrade both to the same release";

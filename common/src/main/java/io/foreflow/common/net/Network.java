@@ -3,6 +3,10 @@ package io.foreflow.common.net;
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.Gate;
+import io.foreflow.common.tls.Tls;
+import io.foreflow.common.tls.TlsFiles;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -75,7 +79,7 @@ public final class Network {
 
     /** A renewed certificate must have the name of the first. */
     public static Network of(Optional<TlsFiles> files) {
-        return new Network(files.map(present -> new Tls(present, Optional.empty(), Optional.empty())), false);
+        return new Network(files.map(Tls::of), false);
     }
 
     /**
@@ -88,12 +92,11 @@ public final class Network {
 
     /** The same for a node with a directory of its own, which then holds the record. */
     public static Network of(Optional<TlsFiles> files, NodeId node, Optional<Path> directory) {
-        return files.map(present -> of(present, node, AcceptedTrust.of(present, node, directory)))
-                .orElseGet(() -> of(Optional.empty()));
+        return new Network(files.map(present -> Tls.of(present, node, directory)), false);
     }
 
-    static Network of(TlsFiles files, NodeId node, AcceptedTrust record) {
-        return new Network(Optional.of(new Tls(files, Optional.of(node), Optional.of(record))), false);
+    public static Network of(Tls tls) {
+        return new Network(Optional.of(tls), false);
     }
 
     /**
@@ -106,7 +109,7 @@ public final class Network {
 
     /** With the operator's certificate from a directory that {@code foreflow certs} wrote, or without TLS. */
     public static Network asOperator(Optional<Path> certificates) {
-        return of(certificates.map(directory -> Authority.filesOf(directory, NodeId.OPERATOR.toString())));
+        return of(certificates.map(directory -> TlsFiles.in(directory, NodeId.OPERATOR.toString())));
     }
 
     /** Daemon threads, named for what they serve. */
@@ -321,15 +324,12 @@ public final class Network {
 
     /** Takes up for good the shut-outs and dropped authorities that {@link #findTrustBeyond} gave on any node. It blocks. */
     public void learnTrust(String shared) {
-        tls.ifPresent(present -> AcceptedTrust.parse(shared).ifPresent(present::learn));
+        tls.ifPresent(present -> present.learnTrust(shared));
     }
 
     /** The shared shut-outs and dropped authorities together with this node's, if it knows of more. */
     public Optional<String> findTrustBeyond(String shared) {
-        Optional<AcceptedTrust.Memory> known = AcceptedTrust.parse(shared);
-        return tls.map(Tls::memory)
-                .filter(own -> known.filter(all -> all.covers(own)).isEmpty())
-                .map(own -> AcceptedTrust.format(known.map(own::and).orElse(own)));
+        return tls.flatMap(present -> present.findTrustBeyond(shared));
     }
 
     /** Whether Foreflow's own connections may use an address: any with certificates, and otherwise only loopback. */

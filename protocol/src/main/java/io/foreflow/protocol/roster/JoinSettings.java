@@ -1,11 +1,11 @@
 package io.foreflow.protocol.roster;
 
 import io.foreflow.common.BadInputException;
-import io.foreflow.common.net.Certificates;
 import io.foreflow.common.net.ThisMachine;
-import io.foreflow.common.net.TlsFiles;
-import io.foreflow.common.net.Token;
 import io.foreflow.common.settings.Setting;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.common.tls.Token;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

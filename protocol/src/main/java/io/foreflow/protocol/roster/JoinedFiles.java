@@ -4,11 +4,10 @@ import io.foreflow.common.BadInputException;
 import io.foreflow.common.DurableFile;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.Certificates;
-import io.foreflow.common.net.NodeKey;
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.NodeKey;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
 import java.io.IOException;
@@ -23,7 +22,7 @@ import java.util.Optional;
  */
 public record JoinedFiles(Path directory, String name) {
     public TlsFiles tls() {
-        return Authority.filesOf(directory, "host-" + name);
+        return TlsFiles.in(directory, "host-" + name);
     }
 
     public int number() {

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.Certificates;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.protocol.Protocol;
 import io.foreflow.wire.roster.Order;
 import io.foreflow.wire.roster.RosterAnswer;
@@ -64,7 +64,7 @@ public final class RosterClient implements AutoCloseable {
     public static Roster askAsOperator(List<Address> controllers, Path certificates, Order order) {
         try (RosterClient client = new RosterClient(controllers, Roster.EMPTY)) {
             client.ask(
-                    Certificates.read(Authority.filesOf(certificates, NodeId.OPERATOR.toString())),
+                    Certificates.read(TlsFiles.in(certificates, NodeId.OPERATOR.toString())),
                     RosterQuestion.newBuilder().setOrder(order));
             return client.roster;
         } catch (IOException e) {

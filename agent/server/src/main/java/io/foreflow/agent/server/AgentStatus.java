@@ -8,7 +8,7 @@ import io.foreflow.agent.scheduler.DiskStatus;
 import io.foreflow.agent.scheduler.SchedulerCounts;
 import io.foreflow.common.status.Traffic;
 import io.foreflow.common.status.Waits;
-import io.foreflow.protocol.AgentClient;
+import io.foreflow.protocol.client.AgentClient;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

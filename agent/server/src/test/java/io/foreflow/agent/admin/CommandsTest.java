@@ -3,8 +3,8 @@ package io.foreflow.agent.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foreflow.agent.server.HostFiles;
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Reply;

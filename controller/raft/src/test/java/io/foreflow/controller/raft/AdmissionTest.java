@@ -2,8 +2,8 @@ package io.foreflow.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.raft.net.OperatorClient;

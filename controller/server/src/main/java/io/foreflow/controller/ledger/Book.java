@@ -1,7 +1,7 @@
 package io.foreflow.controller.ledger;
 
-import io.foreflow.protocol.Packing;
-import io.foreflow.protocol.TransferTable;
+import io.foreflow.protocol.transfers.Packing;
+import io.foreflow.protocol.transfers.TransferTable;
 import io.foreflow.wire.StoredBook;
 import java.util.Map;
 

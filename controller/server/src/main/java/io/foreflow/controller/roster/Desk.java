@@ -4,10 +4,10 @@ import static io.foreflow.controller.roster.RosterRules.require;
 
 import io.foreflow.common.BadInputException;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Certificates;
 import io.foreflow.common.net.Network;
-import io.foreflow.common.net.Token;
 import io.foreflow.common.settings.Scalars;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.Token;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Order;

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.Certificates;
-import io.foreflow.common.net.NodeKey;
-import io.foreflow.common.net.Token;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.NodeKey;
+import io.foreflow.common.tls.Token;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;

@@ -1,12 +1,11 @@
 package io.foreflow.controller.roster;
 
 import io.foreflow.common.DurableFile;
+import io.foreflow.common.authority.Signer;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.Certificates;
-import io.foreflow.common.net.NodeKey;
-import io.foreflow.common.net.Signer;
-import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.NodeKey;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.controller.raft.ReplicaConfig;
 import io.foreflow.protocol.roster.Roster;
 import io.foreflow.wire.roster.Claim;
@@ -41,7 +40,7 @@ final class Signing {
     }
 
     TlsFiles ownFiles() {
-        TlsFiles pair = Authority.filesOf(replica.directory(), self.toString());
+        TlsFiles pair = TlsFiles.in(replica.directory(), self.toString());
         return new TlsFiles(settings.authority(), pair.certificate(), pair.key());
     }
 

@@ -2,9 +2,10 @@ package io.foreflow.controller.server;
 
 import io.foreflow.common.history.History;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Handshakes;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
+import io.foreflow.common.tls.Handshakes;
+import io.foreflow.controller.core.Controller;
 import io.foreflow.controller.planner.Planner;
 import io.foreflow.controller.raft.ReplicatedLog;
 import io.foreflow.protocol.relay.TrunkAcceptor;
@@ -50,7 +51,7 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     /** Its threads are as many as suit {@code expected}. */
-    ControllerServer(
+    public ControllerServer(
             Topology topology,
             Topology expected,
             Supplier<Planner> planners,
@@ -90,7 +91,7 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     /** Runs a short task between two cycles. Throws if many are waiting. */
-    void onPlanningThread(Runnable errand) {
+    public void onPlanningThread(Runnable errand) {
         errands.add(errand);
         planning.wake();
     }
@@ -101,7 +102,7 @@ public final class ControllerServer implements AutoCloseable {
     }
 
     /** The same, and hands over the connections that ask for the roster. */
-    Channel listen(Network network, Address address, Consumer<Channel> roster) {
+    public Channel listen(Network network, Address address, Consumer<Channel> roster) {
         network.requireAllowed(address);
         TrunkAcceptor acceptor = new TrunkAcceptor(
                 channel -> {

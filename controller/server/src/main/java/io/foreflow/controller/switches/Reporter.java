@@ -9,7 +9,7 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.status.StatusServer;
 import io.foreflow.controller.switches.PortSource.Port;
 import io.foreflow.protocol.ControllerAccess;
-import io.foreflow.protocol.SwitchClient;
+import io.foreflow.protocol.client.SwitchClient;
 import io.foreflow.protocol.roster.RosterWatch;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.TopologySummary;

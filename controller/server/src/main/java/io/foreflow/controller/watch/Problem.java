@@ -3,7 +3,7 @@ package io.foreflow.controller.watch;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.foreflow.common.net.Certificates;
+import io.foreflow.common.tls.Certificates;
 import io.foreflow.controller.planner.PlanView;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.NodeKey;
-import io.foreflow.common.net.Token;
+import io.foreflow.common.tls.NodeKey;
+import io.foreflow.common.tls.TlsFiles;
+import io.foreflow.common.tls.Token;
 import io.foreflow.wire.roster.Charter;
 import io.foreflow.wire.roster.Claim;
 import io.foreflow.wire.roster.Member;
@@ -75,8 +76,7 @@ class RosterRulesTest {
     @Test
     void theNameThatAllNodesCertificatesShareIsNoRightToJoin() throws Exception {
         Authority.in(directory).issue(new NodeId(NodeId.Role.AGENT, 3), List.of());
-        try (var file =
-                Files.newInputStream(Authority.filesOf(directory, "agent3").certificate())) {
+        try (var file = Files.newInputStream(TlsFiles.in(directory, "agent3").certificate())) {
             token = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(file);
         }
 

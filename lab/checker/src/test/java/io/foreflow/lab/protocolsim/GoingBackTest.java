@@ -4,8 +4,8 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foreflow.controller.ledger.Completeness;
 import io.foreflow.controller.raft.Terms;
-import io.foreflow.controller.server.Completeness;
 import io.foreflow.lab.protocolsim.Violation.Promise;
 import java.time.Instant;
 import java.util.ArrayList;

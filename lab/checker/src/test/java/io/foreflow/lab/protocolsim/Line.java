@@ -1,9 +1,9 @@
 package io.foreflow.lab.protocolsim;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.controller.server.BadMessageException;
-import io.foreflow.controller.server.Peer;
-import io.foreflow.controller.server.PeerChannel;
+import io.foreflow.controller.core.Peer;
+import io.foreflow.controller.core.PeerChannel;
+import io.foreflow.controller.intake.BadMessageException;
 import io.foreflow.wire.FromController;
 import io.foreflow.wire.ToController;
 import java.util.function.Consumer;

@@ -4,7 +4,7 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 
 import io.foreflow.common.model.Epoch;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.controller.server.Ledger;
+import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.lab.protocolsim.Chronicle.Event;
 import io.foreflow.lab.protocolsim.Violation.Promise;
 import java.util.ArrayList;

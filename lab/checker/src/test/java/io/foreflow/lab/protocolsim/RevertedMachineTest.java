@@ -4,8 +4,8 @@ import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.controller.server.Completeness;
-import io.foreflow.controller.server.Ledger;
+import io.foreflow.controller.ledger.Completeness;
+import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.lab.protocolsim.Weather.Spell;
 import io.foreflow.wire.Transfers;
 import io.foreflow.wire.replica.Appended;

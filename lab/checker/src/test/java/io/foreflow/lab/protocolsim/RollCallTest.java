@@ -1,13 +1,13 @@
 package io.foreflow.lab.protocolsim;
 
-import static io.foreflow.controller.server.Completeness.COMPLETE;
-import static io.foreflow.controller.server.Completeness.RECOVERING;
+import static io.foreflow.controller.ledger.Completeness.COMPLETE;
+import static io.foreflow.controller.ledger.Completeness.RECOVERING;
 import static io.foreflow.lab.protocolsim.Timeline.MS;
 import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foreflow.controller.server.Completeness;
-import io.foreflow.controller.server.Ledger;
+import io.foreflow.controller.ledger.Completeness;
+import io.foreflow.controller.ledger.Ledger;
 import io.foreflow.lab.protocolsim.Violation.Promise;
 import io.foreflow.lab.protocolsim.Weather.Spell;
 import java.time.Instant;

@@ -6,7 +6,7 @@ import static io.foreflow.lab.protocolsim.Timeline.SECOND;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
 import io.foreflow.common.settings.Rate;
-import io.foreflow.controller.server.Completeness;
+import io.foreflow.controller.ledger.Completeness;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.foreflow.lab.emulator.host;
 
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.lab.emulator.disk.DiskConfig;
 import io.foreflow.lab.emulator.forwarder.ForwarderConfig;
 import java.nio.file.Path;

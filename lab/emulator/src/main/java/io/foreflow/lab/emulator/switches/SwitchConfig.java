@@ -1,10 +1,10 @@
 package io.foreflow.lab.emulator.switches;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
 import io.foreflow.common.settings.Size;
+import io.foreflow.common.tls.TlsFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

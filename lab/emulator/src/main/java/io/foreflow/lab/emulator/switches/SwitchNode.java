@@ -14,7 +14,7 @@ import io.foreflow.lab.emulator.admin.Reading.Usage;
 import io.foreflow.lab.emulator.tunnel.Deferred;
 import io.foreflow.lab.emulator.tunnel.Packet;
 import io.foreflow.protocol.ControllerAccess;
-import io.foreflow.protocol.SwitchClient;
+import io.foreflow.protocol.client.SwitchClient;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.Rules;
 import io.netty.buffer.ByteBuf;

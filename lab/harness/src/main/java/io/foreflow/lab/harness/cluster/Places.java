@@ -1,7 +1,7 @@
 package io.foreflow.lab.harness.cluster;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.lab.harness.launch.Sandbox;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.foreflow.lab.harness.scatter;
 
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.lab.harness.cluster.Node;
 import io.foreflow.lab.harness.cluster.ServerOptions;
 import io.foreflow.lab.scenario.Policy;

@@ -1,8 +1,7 @@
 package io.foreflow.lab.harness.scatter;
 
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.TlsFiles;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.lab.harness.cluster.Places;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,6 +65,6 @@ final class Machines implements Places {
 
     @Override
     public Optional<TlsFiles> tls(NodeId node) {
-        return Optional.of(Authority.filesOf(Path.of("certs"), node.toString()));
+        return Optional.of(TlsFiles.in(Path.of("certs"), node.toString()));
     }
 }

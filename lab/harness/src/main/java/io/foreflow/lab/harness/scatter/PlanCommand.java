@@ -1,12 +1,12 @@
 package io.foreflow.lab.harness.scatter;
 
 import io.foreflow.common.BadInputException;
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Scalars;
 import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.lab.contract.Message;
 import io.foreflow.lab.harness.cluster.Blueprint;
 import io.foreflow.lab.harness.cluster.HostLayout;

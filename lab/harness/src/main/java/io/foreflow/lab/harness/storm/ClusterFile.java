@@ -1,8 +1,8 @@
 package io.foreflow.lab.harness.storm;
 
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Setting;
+import io.foreflow.common.tls.TlsFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

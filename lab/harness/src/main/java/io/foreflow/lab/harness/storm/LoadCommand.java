@@ -2,13 +2,13 @@ package io.foreflow.lab.harness.storm;
 
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Authority;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.SettingsFile;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusServer;
+import io.foreflow.common.tls.TlsFiles;
 import io.foreflow.controller.planner.PlannerSettings;
-import io.foreflow.controller.server.WarmUpController;
+import io.foreflow.controller.warmup.WarmUpController;
 import io.netty.channel.EventLoopGroup;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -59,7 +59,7 @@ public final class LoadCommand implements Callable<Integer> {
         Network own = Network.of(config.tls());
         warmUp(config, topology, own.forWarmUp());
         Function<NodeId, Network> networks = node -> Network.of(
-                config.tls().map(files -> Authority.filesOf(files.certificate().resolveSibling(""), node.toString())));
+                config.tls().map(files -> TlsFiles.in(files.certificate().resolveSibling(""), node.toString())));
         connect(Network.crowdedLoops("load", threadsOf(config)), config, topology, networks);
 
         Executor requests = Executors.newSingleThreadExecutor();

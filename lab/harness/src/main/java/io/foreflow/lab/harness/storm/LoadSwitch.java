@@ -1,7 +1,7 @@
 package io.foreflow.lab.harness.storm;
 
 import io.foreflow.lab.emulator.switches.RuleTable;
-import io.foreflow.protocol.SwitchClient;
+import io.foreflow.protocol.client.SwitchClient;
 import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
 import io.foreflow.wire.Rules;

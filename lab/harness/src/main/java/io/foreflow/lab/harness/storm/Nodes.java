@@ -6,7 +6,7 @@ import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.status.Reply;
 import io.foreflow.common.status.StatusClient;
-import io.foreflow.controller.server.ControllerStatus;
+import io.foreflow.controller.node.ControllerStatus;
 import io.foreflow.lab.harness.launch.LabFailure;
 import java.time.Duration;
 import java.util.List;

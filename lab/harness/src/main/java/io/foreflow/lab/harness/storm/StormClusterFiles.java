@@ -1,13 +1,13 @@
 package io.foreflow.lab.harness.storm;
 
+import io.foreflow.common.authority.Authority;
 import io.foreflow.common.model.NodeId;
 import io.foreflow.common.model.NodeId.Role;
 import io.foreflow.common.model.Topology;
-import io.foreflow.common.net.Authority;
-import io.foreflow.common.net.TlsFiles;
 import io.foreflow.common.settings.Address;
 import io.foreflow.common.settings.Rate;
 import io.foreflow.common.settings.SettingsWriter;
+import io.foreflow.common.tls.TlsFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

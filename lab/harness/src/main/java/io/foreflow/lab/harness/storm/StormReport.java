@@ -1,6 +1,6 @@
 package io.foreflow.lab.harness.storm;
 
-import io.foreflow.controller.server.ControllerStatus;
+import io.foreflow.controller.node.ControllerStatus;
 import io.foreflow.lab.harness.storm.Delays.Stage;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.foreflow.common.model.Topology;
 import io.foreflow.common.net.Network;
 import io.foreflow.common.settings.Address;
 import io.foreflow.controller.planner.PlannerSettings;
-import io.foreflow.controller.server.WarmUpController;
+import io.foreflow.controller.warmup.WarmUpController;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -6,7 +6,7 @@ import io.foreflow.common.model.Shuffle;
 import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.Reports;
 import io.foreflow.lab.emulator.switches.RuleTable;
-import io.foreflow.protocol.BatchWriter;
+import io.foreflow.protocol.transfers.BatchWriter;
 import io.foreflow.wire.Rule;
 import io.foreflow.wire.Rules;
 import it.unimi.dsi.fastutil.ints.IntList;

@@ -1,0 +1,135 @@
+package io.foreflow.common.authority;
+
+import io.foreflow.common.BadInputException;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.tls.Certificates;
+import io.foreflow.common.tls.NodeKey;
+import io.foreflow.common.tls.Pem;
+import io.foreflow.common.tls.ShutOuts;
+import io.foreflow.common.tls.Token;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CRLHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.ContentSigner;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** An authority with its key. */
+public record Signer(X509Certificate authority, PrivateKey key) {
+    /** Well beyond {@link Certificates#NOTICE} even when renewal is due, so a warning means that renewal has long failed. */
+    private static final Duration RENEWED_LIFE = Duration.ofDays(90);
+
+    private static final Duration RENEW_WITH_LEFT = Duration.ofDays(60);
+    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** While the authority is being changed its file lists several, and the key says which one signs. */
+    public static Signer read(Path authorities, Path keyFile) throws IOException {
+        PrivateKey key = Pem.read(keyFile).key();
+        return Pem.read(authorities).certificates().stream()
+                .filter(authority -> Certificates.fits(key, authority))
+                .map(authority -> new Signer(authority, key))
+                .findFirst()
+                .orElseThrow(() -> new BadInputException(keyFile + " is not the key of " + authorities));
+    }
+
+    /** Whether a certificate that renews itself should be signed again now. */
+    public boolean isDue(X509Certificate certificate, Instant now) {
+        return certificate.getNotAfter().toInstant().isBefore(now.plus(RENEW_WITH_LEFT))
+                || !Certificates.isSignedBy(certificate, authority);
+    }
+
+    /** A certificate that renews itself, in PEM. */
+    public String sign(NodeId node, PublicKey holder, List<String> hostNames) throws IOException {
+        return sign(node, holder, hostNames, RENEWED_LIFE);
+    }
+
+    /** The text of a {@link Token}. It is not dated back, since its date decides whether it has been made void. */
+    public String token(Duration life) throws IOException {
+        NodeKey holder = NodeKey.create();
+        Instant now = Instant.now();
+        return sign(Token.SUBJECT, holder.publicKey(), List.of(), now, now.plus(life))
+                + holder.privatePem()
+                + Pem.format(List.of(authority));
+    }
+
+    public String sign(NodeId node, PublicKey holder, List<String> names, Duration life) throws IOException {
+        Instant now = Instant.now();
+        return sign("CN=" + node, holder, names, now.minus(CLOCK_SKEW), now.plus(life));
+    }
+
+    X509CRLHolder sign(RevocationList list) {
+        return list.sign(name(), signer(key));
+    }
+
+    /** Each authority has a name of its own, so that a client which trusts two knows which one signed. */
+    static Object found(NodeKey own, Duration life) throws IOException {
+        X500Name name = new X500Name("CN=Foreflow authority " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
+        Instant now = Instant.now();
+        return draft(name, name, own.publicKey(), now.minus(CLOCK_SKEW), now.plus(life))
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
+                .build(signer(own.privateKey()));
+    }
+
+    private String sign(String subject, PublicKey holder, List<String> names, Instant from, Instant until)
+            throws IOException {
+        GeneralName[] alternatives = Stream.concat(Stream.of(Authority.SERVER_NAME), names.stream())
+                .distinct()
+                .map(name -> new GeneralName(kindOf(name), name))
+                .toArray(GeneralName[]::new);
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        return Pem.format(List.of(draft(name(), new X500Name(subject), holder, from, until)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(alternatives))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .build(signer(key))));
+    }
+
+    private static int kindOf(String name) {
+        if (ShutOuts.isPardon(name)) {
+            return GeneralName.uniformResourceIdentifier;
+        }
+        return Network.isNumeric(name) ? GeneralName.iPAddress : GeneralName.dNSName;
+    }
+
+    private X500Name name() {
+        return X500Name.getInstance(authority.getSubjectX500Principal().getEncoded());
+    }
+
+    private static X509v3CertificateBuilder draft(
+            X500Name issuer, X500Name subject, PublicKey holder, Instant from, Instant until) {
+        return new JcaX509v3CertificateBuilder(
+                issuer, new BigInteger(127, RANDOM), Date.from(from), Date.from(until), subject, holder);
+    }
+
+    private static ContentSigner signer(PrivateKey key) {
+        try {
+            return new JcaContentSignerBuilder(NodeKey.signatureFor(key.getAlgorithm())).build(key);
+        } catch (OperatorCreationException | IllegalArgumentException e) {
+            throw new BadInputException("the authority's key must be an EC or an RSA key", e);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.foreflow.common.tls;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+
+/**
+ * What an authority's file holds.
+ *
+ * @param authorities the one that signs first, and more while the authority is being changed
+ */
+public record Trust(List<X509Certificate> authorities, ShutOuts shutOuts) {
+    public static Trust read(Path file) throws IOException {
+        Pem pem = Pem.read(file);
+        return new Trust(pem.certificates(), ShutOuts.read(pem));
+    }
+
+    /** {@code certs} lists an authority that it drops among the shut-outs. */
+    boolean hasDropped(X509Certificate authority) {
+        return shutOuts.serials().contains(authority.getSerialNumber());
+    }
+
+    /** Whether it is of that authority's cluster, and not from before that authority. */
+    boolean knows(X509Certificate authority) {
+        return authorities.contains(authority) || hasDropped(authority);
+    }
+}

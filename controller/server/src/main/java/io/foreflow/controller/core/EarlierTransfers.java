@@ -1,0 +1,85 @@
+package io.foreflow.controller.core;
+
+import io.foreflow.controller.planner.Planner;
+import io.foreflow.protocol.transfers.TransferTable;
+import io.foreflow.wire.StoredReducers;
+import io.foreflow.wire.Transfers;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger's reducers, and the transfers that agents had when their sessions began, of which the planner has yet to hear. After a failover there
+ * may be millions. Their agents place them by the plan meanwhile, so they take only the planning thread's spare time.
+ */
+final class EarlierTransfers {
+    private static final int PIECE_ROWS = 4096;
+
+    private final Map<Session, TransferTable> waiting = new LinkedHashMap<>();
+
+    private final Supplier<Iterator<StoredReducers>> ledger;
+
+    /** Null until the planning thread has asked the ledger for them. */
+    private @Nullable Iterator<StoredReducers> readers;
+
+    EarlierTransfers(Supplier<Iterator<StoredReducers>> ledger) {
+        this.ledger = ledger;
+    }
+
+    /** For a new planner. */
+    void startAgain() {
+        readers = null;
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    void add(Session session, TransferTable live) {
+        if (live.size() > 0) {
+            waiting.put(session, live);
+        }
+    }
+
+    void remove(Session session) {
+        waiting.remove(session);
+    }
+
+    /** The planner takes a host's transfers in order, so new ones queue behind those that wait. Returns whether any do. */
+    boolean absorb(PeerEvent.Reported report) {
+        TransferTable live = waiting.isEmpty() ? null : waiting.get(report.session());
+        if (live != null) {
+            report.batches().forEach(live::add);
+            live.bind(report.report().getDestinations());
+            report.report()
+                    .getEndingsList()
+                    .forEach(endings -> live.remove(endings.getSequenceCount(), endings::getSequence));
+        }
+        return live != null;
+    }
+
+    /** Only if some wait. */
+    void tellPiece(Planner planner, long nowNanos) {
+        readers = readers == null ? ledger.get() : readers;
+        for (int rows = 0; readers.hasNext(); rows++) {
+            if (rows >= PIECE_ROWS) {
+                return;
+            }
+            StoredReducers batch = readers.next();
+            for (int i = 0; i < batch.getShuffleCount(); i++, rows++) {
+                planner.readBy(batch.getShuffle(i), batch.getPartition(i), batch.getHost(i), nowNanos);
+            }
+        }
+        Map.Entry<Session, TransferTable> first = waiting.entrySet().iterator().next();
+        TransferTable live = first.getValue();
+        for (Transfers batch : live.oldest(PIECE_ROWS)) {
+            planner.announcedEarlier(first.getKey().host(), batch, nowNanos);
+            live.removeBelow(batch.getFirstSequence() + batch.getSizeBytesCount());
+        }
+        if (live.size() == 0) {
+            remove(first.getKey());
+        }
+    }
+}

@@ -1,0 +1,272 @@
+package io.foreflow.controller.core;
+
+import io.foreflow.common.history.History;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.plan.Reducers;
+import io.foreflow.controller.health.Watchdog;
+import io.foreflow.controller.intake.Receivers;
+import io.foreflow.controller.ledger.Book;
+import io.foreflow.controller.ledger.Ledger;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.Advice;
+import io.foreflow.wire.Change;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Reducer;
+import io.foreflow.wire.Transfers;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's promises for one term: who may speak for each host, what goes into the log, and what is acknowledged. It
+ * touches no transfer, so its thread is always free.
+ */
+final class LeaderLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderLoop.class);
+
+    /** A lease, and a hundredth more for clocks that run at different rates. */
+    private static final long HANDOVER_NANOS = Protocol.LEASE_NANOS * 101 / 100;
+
+    /** Asking the quorum also keeps followers from an election, which is the only way out if the log's thread is stuck. */
+    private static final long LOG_STUCK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Owed(PeerEvent.Reported report, long takenNanos) {}
+
+    private final Term term;
+    private final Ledger ledger;
+    private final Proposals proposals;
+    private final Planning planning;
+    private final InstantSource wallClock;
+    private final History history;
+    private final Meters meters;
+    private final Watchdog watchdog;
+    private final SessionTable sessionTable;
+    private final SilenceWatch silence;
+    private final RollCall rollCall;
+    private final long electedNanos;
+    private final ShardOutbox outbox = new ShardOutbox();
+    private final Queue<Owed> owed = new ArrayDeque<>();
+    private final Queue<PeerEvent.Joined> joiners = new ArrayDeque<>();
+    private final List<PeerEvent> forPlanner = new ArrayList<>();
+    private Receivers receivers;
+    private boolean active;
+
+    LeaderLoop(
+            Term term,
+            Ledger ledger,
+            Proposals proposals,
+            Planning planning,
+            Meters meters,
+            Watchdog watchdog,
+            Controller.Parts parts) {
+        this.receivers = Receivers.of(parts.topology());
+        this.term = term;
+        this.ledger = ledger;
+        this.proposals = proposals;
+        this.planning = planning;
+        this.wallClock = parts.wallClock();
+        this.history = parts.history();
+        this.meters = meters;
+        this.watchdog = watchdog;
+
+        this.sessionTable = new SessionTable();
+        this.electedNanos = parts.clockNanos().getAsLong();
+        // A host may have left the topology and not the ledger.
+        this.silence = new SilenceWatch(Math.max(receivers.hosts(), ledger.hostsEnd()), electedNanos);
+        this.rollCall = new RollCall(parts.topology().serving(), ledger, proposals);
+    }
+
+    /** @param quietNanos every lease of an earlier leader is at least this old */
+    void runCycle(long nowNanos, long quietNanos) {
+        proposals.runCommitted(nowNanos);
+        for (PeerEvent request = term.inbox.poll(); request != null; request = term.inbox.poll()) {
+            take(request, nowNanos);
+        }
+        // A leader that cannot serve would take its own trouble for the silence of every host.
+        if (maySteer(nowNanos) && !watchdog.isStalled()) {
+            silence.check(nowNanos, this::isPresent, host -> giveUpOn(host, nowNanos));
+        }
+        rollCall.advance(nowNanos);
+        proposals.proposeIfIdle(nowNanos);
+        outbox.flush();
+        boolean allFenced = sessionTable.countFenced() == receivers.size();
+        if (!active && (allFenced || Math.max(quietNanos, nowNanos - electedNanos) >= HANDOVER_NANOS)) {
+            active = true;
+            history.record("took_office", "term", term.number, "all_fenced", allFenced);
+        }
+        // No lease begins without a book, so this is what keeps two leaders apart.
+        while (active && !joiners.isEmpty()) {
+            term.awaitingBook.add(joiners.remove());
+        }
+        // After the outbox, because guidance must follow Resume.
+        if (!forPlanner.isEmpty()) {
+            planning.add(List.copyOf(forPlanner), nowNanos);
+            forPlanner.clear();
+        }
+    }
+
+    /** Call before any shard hears of the change. */
+    void topologyChanged(Controller.Parts next, long nowNanos) {
+        receivers = Receivers.of(next.topology());
+        silence.growTo(receivers.hosts());
+        planning.topologyChanged(next, nowNanos);
+    }
+
+    boolean isActive() {
+        return active;
+    }
+
+    RollCall rollCall() {
+        return rollCall;
+    }
+
+    /** Whether leases may be renewed. Only this thread renews them, so a stuck leader loop, disk or planner renews none. */
+    boolean maySteer(long nowNanos) {
+        return delayNanos(nowNanos) < Protocol.LEASE_NANOS
+                && proposals.delayNanos(nowNanos) < LOG_STUCK_NANOS
+                && term.punctuality.lateNanos(nowNanos) < Protocol.LEASE_NANOS;
+    }
+
+    /** How long the oldest unanswered report has waited. */
+    private long delayNanos(long nowNanos) {
+        return owed.isEmpty() ? 0 : nowNanos - owed.element().takenNanos();
+    }
+
+    private void take(PeerEvent request, long nowNanos) {
+        Session session = request.session();
+        if (request instanceof PeerEvent.Joined joined) {
+            join(joined, nowNanos);
+        } else if (request instanceof PeerEvent.Resumed resumed) {
+            resume(resumed, nowNanos);
+        } else if (request instanceof PeerEvent.ConfirmedLedger) {
+            if (sessionTable.isCurrent(session)) {
+                rollCall.answered(session.host());
+            }
+        } else if (!(request instanceof PeerEvent.Admitted admitted)) {
+            end(session);
+        } else if (!sessionTable.isCurrent(session)) {
+            if (admitted instanceof PeerEvent.Reported report) {
+                term.admission.dropped(report.bytes(), report.transfers());
+            } else {
+                term.admission.planned(admitted.bytes());
+            }
+        } else if (admitted instanceof PeerEvent.Reported report) {
+            owed.add(new Owed(report, nowNanos));
+            proposals.add(changeOf(session).setReport(report.encoded()), this::acknowledgeOldest, nowNanos);
+        } else {
+            if (admitted instanceof PeerEvent.Observed observed
+                    && observed.observation().getReducersCount() > 0) {
+                tell(term.planner.news(observed.observation()), nowNanos);
+            }
+            forPlanner.add(admitted);
+        }
+    }
+
+    /** Holders wait for news of reducers, so it waits neither for the planning thread nor for its own commit. */
+    private void tell(Advice news, long nowNanos) {
+        Advice.Builder told = Advice.newBuilder();
+        for (Reducer reducer : news.getReducersList()) {
+            if (term.inheritance.isOldNews(reducer, nowNanos)) {
+                continue;
+            }
+            boolean isLogged = Reducers.bindsBlocks(reducer) && ledger.hasRoomForReducers();
+            told.addReducers(reducer.toBuilder().setLoggedAt(isLogged ? proposals.add(reducer, nowNanos) : 0));
+        }
+        term.publish(told.build(), nowNanos);
+    }
+
+    /**
+     * An agent's join goes through the log even if it changes nothing. Once it is applied, so is every report of the
+     * agent's earlier sessions, and the book that it resumes with is whole.
+     */
+    private void join(PeerEvent.Joined joined, long nowNanos) {
+        Session session = joined.session();
+        if (!sessionTable.isLatest(session, joined.join())) {
+            outbox.close(session);
+            return;
+        }
+        sessionTable.currentOf(session.node).ifPresent(earlier -> {
+            outbox.close(earlier);
+            end(earlier);
+        });
+        sessionTable.enter(session, joined.join());
+        if (session.isAgent()) {
+            silence.heard(session.host());
+            rollCall.joined(session.host());
+            Change.Builder change = changeOf(session)
+                    .setJoined(true)
+                    .setJoin(joined.join().toByteString())
+                    .setAtSeconds(wallClock.instant().getEpochSecond());
+            proposals.add(change, committed -> joiners.add(joined), nowNanos);
+        } else {
+            joiners.add(joined);
+        }
+    }
+
+    private void resume(PeerEvent.Resumed resumed, long nowNanos) {
+        if (sessionTable.isCurrent(resumed.session())) {
+            outbox.send(
+                    resumed.session(),
+                    FromController.newBuilder()
+                            .setResume(resumed.live()
+                                    .toResume(resumed.goneBack())
+                                    .setCommitted(term.feed.committed())
+                                    .setDemandDelayNanos(term.inheritance.demandDelayNanos(
+                                            resumed.session().host(), nowNanos))));
+            forPlanner.add(resumed);
+        }
+    }
+
+    private void end(Session session) {
+        if (sessionTable.isCurrent(session)) {
+
+            sessionTable.end(session);
+            forPlanner.add(new PeerEvent.Left(session));
+        }
+    }
+
+    private boolean isPresent(int host) {
+        return watchdog.isReached(host)
+                || sessionTable.currentOf(new NodeId(NodeId.Role.AGENT, host)).isPresent();
+    }
+
+    private void giveUpOn(int host, long nowNanos) {
+        if (host < receivers.hosts()) {
+            planning.gaveUpOn(host, nowNanos);
+        }
+        Book book = ledger.bookOf(host);
+        history.record("agent_silent", "term", term.number, "host", host, "incarnation", book.incarnation());
+        if (book.transfers().size() > 0) {
+            LOG.warn(
+                    "Cancelling {} transfers of agent{}, which has been silent",
+                    book.transfers().size(),
+                    host);
+            Change.Builder change = Change.newBuilder().setHost(host).setIncarnation(book.incarnation());
+            proposals.add(change.setSilent(true), committed -> {}, nowNanos);
+        }
+        rollCall.givenUp(host);
+    }
+
+    /** Reports commit in the order that they were taken. */
+    private void acknowledgeOldest(long nowNanos) {
+        Owed paid = owed.remove();
+        paid.report().session().subscriber.acknowledge();
+        term.wantBeat();
+        term.admission.answered(paid.report().bytes());
+        term.admission.room.committed(paid.report().transfers());
+        forPlanner.add(paid.report());
+        meters.answer.record(nowNanos - paid.takenNanos(), TimeUnit.NANOSECONDS);
+        for (Transfers batch : paid.report().batches()) {
+            meters.transfersAcknowledged.increment(batch.getSizeBytesCount());
+        }
+    }
+
+    private Change.Builder changeOf(Session session) {
+        return Change.newBuilder().setHost(session.host()).setIncarnation(sessionTable.incarnationOf(session));
+    }
+}

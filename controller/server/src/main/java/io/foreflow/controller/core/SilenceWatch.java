@@ -1,0 +1,46 @@
+package io.foreflow.controller.core;
+
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * Finds the hosts that no replica has heard from for {@link #LIMIT_SECONDS}. It counts its own checks and not the
+ * clock, so a leader's pause is not held against any agent.
+ */
+final class SilenceWatch {
+    static final int LIMIT_SECONDS = 120;
+
+    private int[] silentChecks;
+    private long checkedNanos;
+
+    SilenceWatch(int hosts, long nowNanos) {
+        this.silentChecks = new int[hosts];
+        this.checkedNanos = nowNanos;
+    }
+
+    void growTo(int hosts) {
+        silentChecks = Arrays.copyOf(silentChecks, Math.max(hosts, silentChecks.length));
+    }
+
+    void heard(int host) {
+        silentChecks[host] = 0;
+    }
+
+    /** Names a host once for each silence. */
+    void check(long nowNanos, IntPredicate isPresent, IntConsumer silent) {
+        if (nowNanos - checkedNanos < TimeUnit.SECONDS.toNanos(1)) {
+            return;
+        }
+        checkedNanos = nowNanos;
+        for (int host = 0; host < silentChecks.length; host++) {
+            if (isPresent.test(host)) {
+                heard(host);
+            } else if (++silentChecks[host] == LIMIT_SECONDS + 1) {
+                // The first check may come just after the silence began.
+                silent.accept(host);
+            }
+        }
+    }
+}

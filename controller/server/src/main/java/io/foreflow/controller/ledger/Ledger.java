@@ -1,0 +1,239 @@
+package io.foreflow.controller.ledger;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.foreflow.common.history.History;
+import io.foreflow.controller.planner.jobs.RunLog;
+import io.foreflow.controller.raft.StateMachine.Snapshot;
+import io.foreflow.controller.roster.RosterLog;
+import io.foreflow.wire.Change;
+import io.foreflow.wire.Join;
+import io.foreflow.wire.LedgerEntry;
+import io.foreflow.wire.RunLogChange;
+import io.foreflow.wire.SnapshotHeader;
+import io.foreflow.wire.StandingPlan;
+import io.foreflow.wire.StoredReducers;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * The replicated state. It changes only by committed entries, and hands each kind of record to the class that keeps it.
+ *
+ * <p>Decoding a storm takes as long as committing it, and an acknowledgement needs only the commit. So entries are
+ * posted at once and entered later, by {@link #catchUp} or by whoever next reads a book.
+ */
+public final class Ledger {
+
+    /** Beyond this the log's thread enters them itself, which slows commits and so admission. */
+    private static final long POSTED_MAX_BYTES = 16L << 20;
+
+    /**
+     * The last time that an agent showed the ledger to have gone back.
+     *
+     * @param atSeconds since 1970, or 0 if none has
+     * @param recovering whether no leader has finished a {@code RollCall} since
+     */
+    public record Loss(long atSeconds, boolean recovering) {}
+
+    // Guarded by this.
+    private final Books books;
+    private final LoggedReducers reducers;
+    private final Positions positions = new Positions();
+
+    private final Queue<byte[]> posted = new ConcurrentLinkedQueue<>();
+    private final AtomicLong postedBytes = new AtomicLong();
+
+    private final FeatureLevel level = new FeatureLevel();
+    private final RunLog runs = new RunLog();
+    private final RosterLog roster = new RosterLog();
+    private final History history;
+
+    private volatile StandingPlan plan = StandingPlan.getDefaultInstance();
+    private volatile Loss loss = new Loss(0, false);
+
+    public Ledger(History history) {
+        this.history = history;
+        this.books = new Books(history);
+        this.reducers = new LoggedReducers(books.shuffles()::contains);
+    }
+
+    /** How many transfers are live, but for the entries of the last few milliseconds. It never waits. */
+    public long size() {
+        return books.size();
+    }
+
+    /** A copy. A host that has never joined has an empty book of incarnation 0. */
+    public synchronized Book bookOf(int host) {
+        catchUp();
+        return books.of(host);
+    }
+
+    /** Whether the ledger lacks something that leaders have told this agent is committed. */
+    public synchronized boolean hasGoneBack(int host, Join join) {
+        return books.isBehind(host, join) || (join.getCommitted() != 0 && !positions.has(join.getCommitted()));
+    }
+
+    /** The reducers of the shuffles that have transfers, oldest first. Each batch is made as it is read. */
+    public synchronized Iterator<StoredReducers> readers() {
+        LongSet shuffles = new LongOpenHashSet(books.shuffles());
+        return reducers.snapshot().stream()
+                .map(batch -> LoggedReducers.select(batch.get(), shuffles::contains))
+                .iterator();
+    }
+
+    /** It never waits. */
+    public boolean hasRoomForReducers() {
+        return reducers.hasRoom();
+    }
+
+    /** As of the entries that have been entered. */
+    public RunLog runs() {
+        return runs;
+    }
+
+    /** As of the entries that have been entered. */
+    public RosterLog roster() {
+        return roster;
+    }
+
+    /** No host from this number on has a book. It never waits. */
+    public int hostsEnd() {
+        return books.hostsEnd();
+    }
+
+    /** As of the entries that have been entered. It never waits. */
+    public Loss loss() {
+        return loss;
+    }
+
+    /** As of the entries that have been entered. It never waits. */
+    public int featureLevel() {
+        return level.committed();
+    }
+
+    /** The same. */
+    public StandingPlan lastPlan() {
+        return plan;
+    }
+
+    /** See {@link LoggedReducers#recent}. */
+    public synchronized LongSet recentReducers(int skipped, int count) {
+        return reducers.recent(skipped, count);
+    }
+
+    public void post(byte[] entry) {
+        posted.add(entry);
+        if (postedBytes.addAndGet(entry.length) > POSTED_MAX_BYTES) {
+            catchUp();
+        }
+    }
+
+    /** Enters every entry that was posted before this call. An unreadable one throws, now and on every later call. */
+    public synchronized void catchUp() {
+        for (int left = posted.size(); left > 0; left--) {
+            enter(posted.element());
+            postedBytes.addAndGet(-posted.remove().length);
+        }
+    }
+
+    private void enter(byte[] bytes) {
+        try {
+            LedgerEntry entry = LedgerEntry.parseFrom(bytes);
+            level.admit(entry.getFormat());
+            if (entry.hasPlan()) {
+                plan = StandingPlan.parseFrom(entry.getPlan());
+            }
+            for (Change change : entry.getChangesList()) {
+                apply(change);
+            }
+            roster.apply(entry.getRoster());
+            if (entry.getWentBackSeconds() != 0) {
+                loss = new Loss(entry.getWentBackSeconds(), loss.recovering());
+            }
+            if (entry.getPosition() != 0) {
+                positions.apply(entry.getPosition());
+                reducers.apply(entry.getReducers());
+                reducers.age();
+            }
+            if (!entry.getRuns().isEmpty()) {
+                runs.apply(RunLogChange.parseFrom(entry.getRuns()));
+            }
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("a committed entry cannot be read", e);
+        }
+    }
+
+    /** Copies no transfer: the books share their pages with the snapshot. */
+    public synchronized Snapshot snapshot() {
+        catchUp();
+        Map<Integer, Book> frozenBooks = books.snapshot();
+        List<Supplier<StoredReducers>> frozenReducers = reducers.snapshot();
+        RunLogChange frozenRuns = runs.snapshot();
+        SnapshotHeader header = SnapshotHeader.newBuilder()
+                .setFormat(level.ofSnapshots())
+                .setPlan(plan.toByteString())
+                .setBooks(frozenBooks.size())
+                .setReducerBatches(frozenReducers.size())
+                .setRoster(roster.snapshot())
+                .addAllPositions(positions.snapshot())
+                .setWentBackSeconds(loss.atSeconds())
+                .setRecovering(loss.recovering())
+                .build();
+        return out -> {
+            header.toBuilder().setRuns(frozenRuns.toByteString()).build().writeDelimitedTo(out);
+            for (Map.Entry<Integer, Book> book : frozenBooks.entrySet()) {
+                book.getValue().toStored(book.getKey()).writeDelimitedTo(out);
+            }
+            for (Supplier<StoredReducers> batch : frozenReducers) {
+                batch.get().writeDelimitedTo(out);
+            }
+        };
+    }
+
+    public synchronized void restore(InputStream in) throws IOException {
+        catchUp();
+        // Not parseDelimitedFrom, which takes a message that is cut off between two fields for a whole one.
+        CodedInputStream messages = CodedInputStream.newInstance(in);
+        SnapshotHeader header = SnapshotHeader.parseFrom(messages.readByteArray());
+        level.admit(header.getFormat());
+        plan = StandingPlan.parseFrom(header.getPlan());
+        runs.restore(RunLogChange.parseFrom(header.getRuns()));
+        roster.restore(header.getRoster());
+        loss = new Loss(header.getWentBackSeconds(), header.getRecovering());
+        positions.restore(header.getPositionsList());
+        books.restore(messages, header.getBooks());
+        reducers.restore(messages, header.getReducerBatches());
+    }
+
+    /** Writes down what a new leader starts from, before any agent can have told it anything. */
+    public void recordKnown(long term) {
+        catchUp();
+        if (history.isKept()) {
+            history.record("leader_knows", "term", term, "books", describe());
+        }
+    }
+
+    /** Every transfer with its destinations, as histories have them. */
+    public synchronized List<Map<String, Object>> describe() {
+        catchUp();
+        return Product.describe(books.snapshot(), reducers.snapshot());
+    }
+
+    private void apply(Change change) throws InvalidProtocolBufferException {
+        if (change.hasComplete()) {
+            loss = new Loss(loss.atSeconds(), false);
+        } else if (change.hasJoined() && hasGoneBack(change.getHost(), Join.parseFrom(change.getJoin()))) {
+            loss = new Loss(change.getAtSeconds(), true);
+        }
+        books.apply(change);
+    }
+}

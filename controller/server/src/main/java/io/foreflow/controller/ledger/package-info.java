@@ -1,0 +1,2 @@
+/** The replicated state, which only committed entries change. */
+package io.foreflow.controller.ledger;

@@ -1,0 +1,31 @@
+package io.foreflow.controller.node;
+
+import io.foreflow.common.Spool;
+import io.foreflow.common.settings.SettingsFile;
+import io.foreflow.controller.raft.Replica;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "controller", description = "Run one replica of the controller.")
+public final class ControllerCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The controller's settings.")
+    private Path file;
+
+    /** A replica that cannot go on exits, so that the others elect a leader and its supervisor may start it again. */
+    @Override
+    public Integer call() throws InterruptedException {
+        Spool.installForLog();
+        ControllerConfig config =
+                SettingsFile.read(file, ControllerConfig.class).value();
+        ReloadedJobRules rules = new ReloadedJobRules(file, config.planner().jobs());
+        rules.start();
+        Throwable cause = new ControllerNode(config, Replica::start, rules, new HeapGrowth()::expect)
+                .failure()
+                .join();
+        LoggerFactory.getLogger(ControllerCommand.class).error("This replica cannot go on", cause);
+        return 1;
+    }
+}

@@ -1,0 +1,106 @@
+package io.foreflow.controller.node;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.foreflow.controller.core.Controller;
+import io.foreflow.controller.jobs.SourceFailure;
+import io.foreflow.controller.ledger.Completeness;
+import io.foreflow.controller.raft.ReplicaStatus;
+import io.foreflow.controller.raft.ReplicatedLog;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a controller's {@code /api/status} says.
+ *
+ * @param role {@code leader}, {@code follower}, {@code candidate}, {@code recovering} or {@code failed}
+ * @param leader the replica that leads, if it is this one or has been heard within an election timeout
+ * @param ready whether it has warmed up, has not stalled, and is the active leader or has caught up with a leader that it hears
+ * @param ledger its {@link Completeness}: {@code complete}, {@code unconfirmed} or {@code recovering}
+ * @param hostsAwaited on a leader, the hosts whose agents have yet to confirm the ledger
+ * @param ledgerWentBack when an agent last showed that the ledger had gone back, in seconds since 1970, or 0
+ * @param featureLevel which releases can read its state: the highest that has been committed
+ * @param awaited the replicas that a recovering one waits for
+ * @param unreachable on a leader, the replicas that have not answered it lately
+ * @param certificateExpiry in seconds since 1970, or 0 without TLS
+ * @param failingJobSources on a leader, those that it cannot read
+ */
+@JsonIgnoreProperties(ignoreUnknown = true)
+public record ControllerStatus(
+        int id,
+        String role,
+        long term,
+        @Nullable Integer leader,
+        boolean ready,
+        int agentsLeased,
+        int switchesLeased,
+        long liveTransfers,
+        String ledger,
+        int hostsAwaited,
+        long ledgerWentBack,
+        int featureLevel,
+        long lastIndex,
+        long appliedIndex,
+        long snapshotIndex,
+        long storedBytes,
+        long heapAfterGcBytes,
+        List<Integer> awaited,
+        List<Integer> unreachable,
+        long certificateExpiry,
+        List<SourceFailure> failingJobSources) {
+
+    static ControllerStatus of(
+            int id,
+            Controller controller,
+            ReplicatedLog log,
+            boolean warmedUp,
+            long certificateExpiry,
+            List<SourceFailure> failingJobSources) {
+        ReplicaStatus replica = log.status();
+        Controller.Leadership leadership = controller.leadership();
+        Integer leader = replica.leader().stream().boxed().findFirst().orElse(null);
+        boolean serving = !controller.isStalled()
+                && replica.caughtUp()
+                && (replica.role() != ReplicaStatus.Role.LEADER || leadership.active());
+        // Before the count of transfers, which would otherwise be from before the last of them came back.
+        Completeness completeness = controller.completeness();
+        return new ControllerStatus(
+                id,
+                replica.role().name().toLowerCase(Locale.ROOT),
+                replica.term(),
+                leader,
+                warmedUp && serving,
+                leadership.agentsLeased(),
+                leadership.switchesLeased(),
+                controller.ledger().size(),
+                completeness.name().toLowerCase(Locale.ROOT),
+                leadership.hostsAwaited(),
+                controller.ledger().loss().atSeconds(),
+                controller.ledger().featureLevel(),
+                replica.lastIndex(),
+                replica.appliedIndex(),
+                replica.snapshotIndex(),
+                replica.storedBytes(),
+                measureHeap(),
+                replica.awaited(),
+                replica.unreachable(),
+                certificateExpiry,
+                failingJobSources);
+    }
+
+    public boolean leads() {
+        return ready && role.equals("leader");
+    }
+
+    static long measureHeap() {
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .map(MemoryPoolMXBean::getCollectionUsage)
+                .filter(Objects::nonNull)
+                .mapToLong(MemoryUsage::getUsed)
+                .sum();
+    }
+}

@@ -1,0 +1,54 @@
+package io.foreflow.controller.node;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.foreflow.common.Chores;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Grows the process's heap ahead of need, so that a small cluster's controller is small and a large one's never touches
+ * memory for the first time in a storm. Nobody need say how large the cluster will become. See journal/joining.md.
+ */
+final class HeapGrowth {
+    private static final long BYTES_PER_HOST = 1200 << 10;
+    private static final long GROWN_MAX_BYTES = 3L << 30;
+    private static final int TIMES_LIVE = 3;
+    private static final int PIECE_BYTES = 64 << 10;
+    private static final String AIM = "SoftMaxHeapSize";
+
+    private final Runtime runtime = Runtime.getRuntime();
+    private final long firstBytes =
+            ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
+    private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    private final AtomicInteger hosts = new AtomicInteger(-1);
+
+    /** The first call blocks until the heap suits so many hosts. After that it grows on a thread of its own. */
+    void expect(int count) {
+        if (hosts.getAndSet(count) < 0) {
+            grow();
+            Chores.repeat(Chores.thread("heap"), 1000, 1000, "Growing the heap", this::grow);
+        }
+    }
+
+    private void grow() {
+        long forLiveBytes = TIMES_LIVE * ControllerStatus.measureHeap();
+        long neededBytes = Math.max(firstBytes + hosts.get() * BYTES_PER_HOST, forLiveBytes);
+        long wantedBytes = Math.min(neededBytes, Math.min(GROWN_MAX_BYTES, runtime.maxMemory() * 3 / 4));
+        // Collections aim well below that, since they overshoot, unless so much is live that they would never rest.
+        long aimBytes = Math.min(wantedBytes, Math.max(wantedBytes, forLiveBytes) * 2 / 3);
+        if (aimBytes > Long.parseLong(options.getVMOption(AIM).getValue())) {
+            options.setVMOption(AIM, Long.toString(aimBytes));
+        }
+        if (runtime.totalMemory() < wantedBytes) {
+            List<byte[]> ballast = new ArrayList<>();
+            while (runtime.totalMemory() < wantedBytes && (long) ballast.size() * PIECE_BYTES < wantedBytes) {
+                ballast.add(new byte[PIECE_BYTES]);
+            }
+            // The next look would otherwise take the ballast for live data.
+            ballast.clear();
+            System.gc();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.foreflow.controller.node;
+
+import io.foreflow.controller.core.Controller;
+import io.foreflow.controller.jobs.JobWatch;
+import io.foreflow.controller.ledger.FeatureLevel;
+import io.foreflow.controller.raft.ReplicatedLog;
+import io.foreflow.wire.LedgerEntry;
+import io.foreflow.wire.RunLogChange;
+
+/** Puts changes to the log of runs in entries of their own, since they are rare and nothing waits for them. */
+record RunLogWriter(Controller controller, ReplicatedLog log) implements JobWatch.Leader {
+    @Override
+    public boolean leads() {
+        return controller.leadership().active();
+    }
+
+    @Override
+    public void commit(RunLogChange change) {
+        LedgerEntry entry = LedgerEntry.newBuilder()
+                .setFormat(FeatureLevel.NEWEST)
+                .setRuns(change.toByteString())
+                .build();
+        log.append(controller.leadership().term(), entry.toByteArray()).join();
+        controller.ledger().catchUp();
+    }
+}

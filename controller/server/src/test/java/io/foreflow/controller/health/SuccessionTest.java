@@ -1,0 +1,51 @@
+package io.foreflow.controller.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SuccessionTest {
+    private final Succession succession = new Succession();
+
+    @Test
+    void aTroubleThatEveryLeaderHasMovesOfficeLessAndLessOften() {
+        assertThat(handoverSeconds(new Succession.Service(true, 9, 9, false), 9, 1200))
+                .containsExactly(2, 6, 14, 30, 62, 126, 254, 510, 810, 1110);
+    }
+
+    @Test
+    void oneHostOfThousandsIsWorthAnElectionOnlyAfterAMinute() {
+        assertThat(handoverSeconds(new Succession.Service(false, 2399, 2399, false), 2400, 60))
+                .containsExactly(60);
+    }
+
+    @Test
+    void aLeaderThatReachesAsManyStays() {
+        assertThat(handoverSeconds(new Succession.Service(false, 10, 5, false), 10, 600))
+                .isEmpty();
+        assertThat(handoverSeconds(new Succession.Service(false, 0, 0, false), 0, 600))
+                .isEmpty();
+    }
+
+    @Test
+    void aPeerThatIsFitOnlyNowAndThenGetsNoOffice() {
+        for (int look = 0; look < 100; look++) {
+            assertThat(succession.look(
+                            new Succession.Service(true, 9, 9, false), look % 5 == 0 ? Map.of() : Map.of(1, 9)))
+                    .isEmpty();
+        }
+    }
+
+    private List<Integer> handoverSeconds(Succession.Service own, int peerReached, int seconds) {
+        List<Integer> found = new ArrayList<>();
+        for (int look = 1; look <= seconds * Watchdog.LOOKS_PER_SECOND; look++) {
+            if (succession.look(own, Map.of(1, peerReached)).isPresent()) {
+                found.add(look / Watchdog.LOOKS_PER_SECOND);
+            }
+        }
+        return found;
+    }
+}

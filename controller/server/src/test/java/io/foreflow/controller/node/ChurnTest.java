@@ -1,0 +1,54 @@
+package io.foreflow.controller.node;
+
+import static io.foreflow.controller.node.JoinedCluster.patiently;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foreflow.controller.node.JoinedCluster.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("timed")
+class ChurnTest {
+    private static final int FIRST_HOSTS = 10;
+    private static final int NEW_HOSTS = 100;
+
+    @Test
+    void aHundredHostsJoinAndAThirdOfThemVanishAndNoOtherLosesItsLease() throws Exception {
+        ScheduledExecutorService night = Executors.newSingleThreadScheduledExecutor();
+        try (JoinedCluster cluster = new JoinedCluster(3).start("retire_after: 8s")) {
+            List<Host> serving = new CopyOnWriteArrayList<>();
+            for (int i = 0; i < FIRST_HOSTS; i++) {
+                serving.add(cluster.join("first" + i).leased());
+            }
+            night.scheduleWithFixedDelay(() -> serving.forEach(Host::work), 0, 500, TimeUnit.MILLISECONDS);
+            for (int i = 0; i < NEW_HOSTS; i++) {
+                serving.add(cluster.join("new" + i, "token: token.pem, name: new%d, rack: r%d".formatted(i, i / 20))
+                        .leased());
+                if (i % 3 == 2) {
+                    serving.remove(serving.size() - 3).vanish();
+                }
+            }
+
+            assertThat(serving).hasSize(FIRST_HOSTS + NEW_HOSTS - NEW_HOSTS / 3);
+            List<Integer> numbers = serving.stream().map(host -> host.number).toList();
+            for (Host host : serving) {
+                patiently()
+                        .pollDelay(Duration.ZERO)
+                        .until(() -> host.topology.serving().boxed().toList(), numbers::equals);
+            }
+            assertThat(serving).allSatisfy(host -> {
+                assertThat(host.client.status().transfers().acknowledged()).isPositive();
+                assertThat(host.sessions).as("sessions").hasValue(1);
+                assertThat(host.client.status().session().lapses()).as("lapses").isZero();
+            });
+        } finally {
+            night.shutdownNow();
+        }
+    }
+}

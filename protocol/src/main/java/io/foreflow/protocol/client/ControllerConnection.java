@@ -1,0 +1,370 @@
+package io.foreflow.protocol.client;
+
+import io.foreflow.common.model.NodeId;
+import io.foreflow.common.net.CloseOnError;
+import io.foreflow.common.net.MessageReader;
+import io.foreflow.common.net.MessageWriter;
+import io.foreflow.common.net.Network;
+import io.foreflow.common.settings.Address;
+import io.foreflow.common.tls.Handshakes;
+import io.foreflow.protocol.ControllerAccess;
+import io.foreflow.protocol.Greeting;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.protocol.receiver.Receiver;
+import io.foreflow.protocol.relay.RelayLink;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Keeps up a receiver's connection to one controller, through a relay if one will carry it. Its event loop owns it. */
+final class ControllerConnection {
+    private static final long RETRY_MIN_MILLIS = 50;
+    private static final long RETRY_MAX_MILLIS = 800;
+
+    /** Going back to a relay ends the session, so one that keeps failing is tried less and less often. */
+    private static final long RETURN_MIN_MILLIS = 2000;
+
+    private static final long RETURN_MAX_MILLIS = 60_000;
+
+    /** Each try costs the controller a handshake, and during an upgrade every node is trying. */
+    private static final long OTHER_VERSION_MILLIS = 20_000;
+
+    private static final Handshakes HANDSHAKES =
+            new Handshakes(Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
+
+    private final EventLoop loop;
+    private final ControllerAccess access;
+    private final int controller;
+    private final Receiver receiver;
+    private List<Address> relays;
+    private Routes routes;
+    private @Nullable Attempt current;
+
+    /** Beside a current connection only if that is direct, and a relay is being tried again. */
+    private @Nullable Attempt dialling;
+
+    private @Nullable Future<?> nextDial;
+    private long retryMillis;
+    private long returnMillis;
+
+    /** From leaving a slow relay until a quick one is found, or going straight proves slow too. */
+    private boolean wary;
+
+    private boolean heard;
+    private boolean closed;
+
+    ControllerConnection(EventLoop loop, ControllerAccess access, int controller, Receiver receiver) {
+        this.loop = loop;
+        this.access = access;
+        this.controller = controller;
+        this.receiver = receiver;
+        this.relays = access.relays();
+        this.routes = new Routes(relays.size());
+    }
+
+    void start() {
+        dial();
+    }
+
+    boolean isRelayed() {
+        return current != null && current.link != null;
+    }
+
+    /** Holds the message until {@link #flush}, or drops it if there is no connection. */
+    void send(ToController message) {
+        if (current != null) {
+            if (message.hasHello()) {
+                current.roundTrips.probed(System.nanoTime());
+            }
+            current.writer().add(message);
+        }
+    }
+
+    void flush() {
+        if (current != null) {
+            current.writer().flush();
+        }
+    }
+
+    /** A connection through a former relay is kept for as long as that relay runs. */
+    void relaysChanged(List<Address> next) {
+        if (!next.equals(relays)) {
+            relays = next;
+            routes = new Routes(next.size());
+            returnMillis = 0;
+            if (current != null && current.link == null && dialling == null && !next.isEmpty()) {
+                dialLater(nextReturnMillis());
+            }
+        }
+    }
+
+    /** Whether a message has come since the last call. */
+    boolean takeHeard() {
+        boolean was = heard;
+        heard = false;
+        return was;
+    }
+
+    /** Dials through the next relay, and keeps whichever way speaks first. So a short cut of the network moves nobody. */
+    void tryStandby() {
+        if (isRelayed() && dialling == null && relays.size() > 1) {
+            routes.relay().ifPresent(relay -> dial(OptionalInt.of((relay + 1) % relays.size())));
+        }
+    }
+
+    void reconnect() {
+        if (current != null) {
+            current.hangUp();
+        }
+    }
+
+    void close() {
+        closed = true;
+        reconnect();
+    }
+
+    private void dial() {
+        if (closed) {
+            return;
+        }
+        OptionalInt relay = routes.relay();
+        if (relay.isEmpty() && current != null) {
+            // The direct connection that it has will do for now.
+            routes.failed();
+            dialLater(nextReturnMillis());
+            return;
+        }
+        dial(relay);
+    }
+
+    private void dial(OptionalInt relay) {
+        Network network = access.network();
+        Attempt attempt = new Attempt();
+        ChannelFuture connecting = relay.isEmpty()
+                ? network.connectUnsecured(loop, access.controllers().get(controller), channel -> {
+                    Network.giveUpSoon(channel);
+                    attempt.install(channel);
+                })
+                : access.toRelays()
+                        .dial(
+                                loop,
+                                relays.get(relay.getAsInt()),
+                                channel -> RelayLink.install(
+                                        channel,
+                                        controller,
+                                        access.controllers().get(controller),
+                                        () -> attempt.install(channel)));
+        dialling = attempt;
+        attempt.abandon = () -> connecting.channel().close();
+        connecting.channel().closeFuture().addListener(ended -> {
+            attempt.timedOut = connecting.cause() instanceof ConnectTimeoutException;
+            lost(attempt);
+        });
+    }
+
+    /** TLS has come through from end to end. This connection takes the place of a direct or a silent one, if there was one. */
+    private void adopt(Attempt attempt) {
+        Attempt former = current;
+        if (isRelayed()) {
+            routes.lost();
+        }
+        if (former != null && former.roundTrips.areSlowLately(System.nanoTime())) {
+            // So the relay was not at fault, and a slow controller gets slower with every agent that goes straight to
+            // it.
+            returnMillis = 0;
+        } else if (former != null && wary && System.nanoTime() - attempt.beganNanos > Protocol.LEASE_NANOS) {
+            attempt.hangUp();
+            return;
+        }
+        if (former != null) {
+            wary = false;
+            former.hangUp();
+            lost(former);
+        }
+        current = attempt;
+        dialling = null;
+        receiver.connected(controller, System.nanoTime());
+        if (closed) {
+            attempt.hangUp();
+        }
+    }
+
+    private void trusted(Attempt attempt, boolean welcome) {
+        retryMillis = welcome ? 0 : retryMillis;
+        if (attempt.link == null && !relays.isEmpty()) {
+            routes.lost();
+            dialLater(nextReturnMillis());
+        }
+    }
+
+    private void lost(Attempt attempt) {
+        if (attempt == current) {
+            current = null;
+            receiver.disconnected(controller, System.nanoTime());
+        } else if (attempt == dialling) {
+            dialling = null;
+        } else {
+            return;
+        }
+        if (dialling != null || isRelayed()) {
+            return;
+        }
+        if (attempt.metOtherVersion) {
+            dialLater(OTHER_VERSION_MILLIS);
+            return;
+        }
+        if (attempt.trusted && !attempt.isSlowRelay()) {
+            if (attempt.link != null) {
+                routes.lost();
+                returnMillis = attempt.hasLasted() ? 0 : returnMillis;
+            }
+        } else if (routes.failed()) {
+            dialLater(0);
+            return;
+        }
+        retryMillis = Math.min(RETRY_MAX_MILLIS, Math.max(RETRY_MIN_MILLIS, 2 * retryMillis));
+        // It has waited already, and a controller that is cut off now may lead in a moment.
+        dialLater(attempt.timedOut ? 0 : retryMillis);
+    }
+
+    private long nextReturnMillis() {
+        returnMillis = Math.min(RETURN_MAX_MILLIS, Math.max(RETURN_MIN_MILLIS, 2 * returnMillis));
+        return returnMillis;
+    }
+
+    /** Takes the place of any earlier plan to dial. */
+    private void dialLater(long aboutMillis) {
+        if (nextDial != null) {
+            nextDial.cancel(false);
+        }
+        if (!closed && !loop.isShuttingDown()) {
+            long millis = ThreadLocalRandom.current().nextLong(aboutMillis / 2, aboutMillis + 1);
+            nextDial = loop.schedule(() -> dial(), millis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** One connection, from dialling to its end. */
+    private final class Attempt extends SimpleChannelInboundHandler<FromController> {
+        private final long beganNanos = System.nanoTime();
+        private final RoundTrips roundTrips = new RoundTrips();
+        private @Nullable MessageWriter writer;
+        private @Nullable RelayLink link;
+
+        private Runnable abandon = () -> {};
+        private boolean trusted;
+        private boolean timedOut;
+        private boolean metOtherVersion;
+
+        void install(Channel channel) {
+            access.network().secure(channel, false, HANDSHAKES.of(channel));
+            writer = new MessageWriter(channel);
+            link = channel.pipeline().get(RelayLink.class);
+            channel.pipeline()
+                    .addLast(
+                            new MessageReader(FromController.parser(), Protocol.FROM_CONTROLLER_MAX_BYTES),
+                            this,
+                            CloseOnError.INSTANCE);
+            if (channel.isActive()) {
+                adoptUnlessEncrypted(channel);
+            }
+        }
+
+        MessageWriter writer() {
+            return Objects.requireNonNull(writer);
+        }
+
+        boolean isSlowRelay() {
+            return link != null && roundTrips.areTooSlow();
+        }
+
+        boolean hasLasted() {
+            return System.nanoTime() - beganNanos > TimeUnit.MILLISECONDS.toNanos(RETURN_MAX_MILLIS);
+        }
+
+        /** From the pipeline's head, because TLS would first wait to say goodbye to a peer that is not listening. */
+        void hangUp() {
+            writer().channel().pipeline().firstContext().close();
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            adoptUnlessEncrypted(context.channel());
+        }
+
+        /** Probing waits for TLS. A controller that thousands reach at once is slow, and starting over makes it slower. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess() && this == dialling) {
+                adopt(this);
+            }
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FromController message) {
+            if (this != current) {
+                return;
+            }
+            if (!trusted && !trust(context.channel(), message.getStanding())) {
+                hangUp();
+                return;
+            }
+            heard = true;
+            if (link != null && dialling != null) {
+                Attempt detour = dialling;
+                dialling = null;
+                detour.abandon.run();
+            }
+            receiver.received(controller, message, System.nanoTime());
+            if (message.hasStanding()) {
+                roundTrips.answered(System.nanoTime());
+                if (isSlowRelay()) {
+                    LoggerFactory.getLogger(ControllerConnection.class)
+                            .warn("Leaving a relay through which controller{} answers too slowly", controller);
+                    wary = true;
+                    hangUp();
+                }
+            }
+        }
+
+        private void adoptUnlessEncrypted(Channel channel) {
+            if (channel.pipeline().get(SslHandler.class) == null) {
+                adopt(this);
+            }
+        }
+
+        private boolean trust(Channel channel, Standing first) {
+            NodeId expected = new NodeId(NodeId.Role.CONTROLLER, controller);
+            if (!Network.isFrom(channel, expected)) {
+                throw new SecurityException(channel.remoteAddress() + " has no certificate for " + expected);
+            }
+            if (first.getVersion() != Protocol.VERSION) {
+                LoggerFactory.getLogger(ControllerConnection.class)
+                        .warn(
+                                "{}: {}",
+                                expected,
+                                Greeting.objectionIn(first, access.controllers().size()));
+                metOtherVersion = true;
+                return false;
+            }
+            trusted = true;
+            trusted(this, first.getObjection().isEmpty());
+            return true;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Gives a receiver its sockets and its timer. */
+package io.foreflow.protocol.client;

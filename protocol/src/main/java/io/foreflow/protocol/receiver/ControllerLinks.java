@@ -1,0 +1,12 @@
+package io.foreflow.protocol.receiver;
+
+import io.foreflow.wire.ToController;
+
+/** A receiver's connections, one to each controller. Neither method may call back into the receiver. */
+public interface ControllerLinks {
+    /** The message may be lost, delayed, repeated or overtaken. That costs the session, and never a promise. */
+    void send(int controller, ToController message);
+
+    /** Gives up a connection that has gone quiet, and makes another. */
+    void reconnect(int controller);
+}

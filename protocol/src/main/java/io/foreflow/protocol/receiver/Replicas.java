@@ -1,0 +1,165 @@
+package io.foreflow.protocol.receiver;
+
+import io.foreflow.common.model.Epoch;
+import io.foreflow.common.model.NodeId;
+import io.foreflow.protocol.Greeting;
+import io.foreflow.protocol.Protocol;
+import io.foreflow.wire.FromController;
+import io.foreflow.wire.Standing;
+import io.foreflow.wire.ToController;
+import io.foreflow.wire.TopologySummary;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a receiver has heard of who leads. It stays connected to every replica, and a new leader speaks first, so a
+ * failover costs no polling, no connecting and no TLS handshake.
+ */
+final class Replicas {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+    private static final int UNANSWERED_PROBES_MAX = 2;
+
+    private static final class Replica {
+        boolean connected;
+        long leadingTerm;
+        /** What it last said that it leads, whether or not that is believed. */
+        OptionalLong toldTerm = OptionalLong.empty();
+
+        long probeDueNanos;
+        int unansweredProbes;
+    }
+
+    private final Replica[] replicas;
+    private final ControllerLinks wire;
+    private final String[] complaints;
+    private final Supplier<Epoch> held;
+    private ToController hello;
+
+    Replicas(NodeId self, int count, TopologySummary topology, ControllerLinks wire, Supplier<Epoch> held) {
+        this.held = held;
+        this.complaints = new String[count];
+        this.replicas = new Replica[count];
+        this.wire = wire;
+        this.hello = Greeting.of(self, topology);
+        for (int controller = 0; controller < count; controller++) {
+            disconnected(controller);
+        }
+    }
+
+    /** Every replica is told at once, since a leader is otherwise not greeted again. The node's own entry is as it was. */
+    void topologyChanged(TopologySummary summary) {
+        ToController.Builder next = hello.toBuilder();
+        next.getHelloBuilder()
+                .getTopologyBuilder()
+                .setHosts(summary.getHosts())
+                .setDigest(summary.getDigest())
+                .setDetailsDigest(summary.getDetailsDigest());
+        hello = next.build();
+        for (int controller = 0; controller < replicas.length; controller++) {
+            if (replicas[controller].connected) {
+                wire.send(controller, hello);
+            }
+        }
+    }
+
+    void connected(int controller, long nowNanos) {
+        replicas[controller].connected = true;
+        probe(controller, nowNanos);
+    }
+
+    void disconnected(int controller) {
+        replicas[controller] = new Replica();
+    }
+
+    void reconnect(int controller) {
+        if (replicas[controller].connected) {
+            disconnected(controller);
+            wire.reconnect(controller);
+        }
+    }
+
+    /** A replica tells of a new term unasked, so that does not show that it hears this node. */
+    void heard(int controller, FromController message) {
+        Replica replica = replicas[controller];
+        boolean unasked = false;
+        if (message.hasStanding()) {
+            long term = message.getStanding().getLeadingTerm();
+            unasked = replica.toldTerm.orElse(term) != term;
+            replica.toldTerm = OptionalLong.of(term);
+        }
+        if (!unasked) {
+            replica.unansweredProbes = 0;
+        }
+    }
+
+    /** A lease says more of a connection than a probe could. */
+    void postponeProbe(int controller, long nowNanos) {
+        replicas[controller].unansweredProbes = 0;
+        replicas[controller].probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
+    }
+
+    /** Returns the term that the controller is believed to lead, or 0. */
+    long claims(int controller, Standing standing) {
+        // What a minority acknowledges is unknown to the rest, who may have a leader of their own.
+        boolean minority = standing.getReplicas() > 0 && 2 * standing.getReplicas() <= replicas.length;
+        String complaint = minority
+                ? "it leads a cluster of " + standing.getReplicas() + ", and 'controllers' lists " + replicas.length
+                        + ", so it is not followed"
+                : Greeting.objectionIn(standing, replicas.length);
+        if (!complaint.isEmpty() && !complaint.equals(complaints[controller])) {
+            LOG.warn("controller{}: {}", controller, complaint);
+        }
+        complaints[controller] = complaint;
+        replicas[controller].leadingTerm = minority ? 0 : standing.getLeadingTerm();
+        return termOf(controller);
+    }
+
+    /** 0 if it does not claim to lead. */
+    long termOf(int controller) {
+        return replicas[controller].leadingTerm;
+    }
+
+    /** The replica that claims the highest term. */
+    int likeliestLeader() {
+        int best = 0;
+        for (int controller = 1; controller < replicas.length; controller++) {
+            if (termOf(controller) > termOf(best)) {
+                best = controller;
+            }
+        }
+        return best;
+    }
+
+    /** Each is probed at the next tick. */
+    void hastenProbes(long nowNanos) {
+        for (Replica replica : replicas) {
+            replica.probeDueNanos = nowNanos;
+        }
+    }
+
+    /** Counts probes and not time, so that waking from a pause does not condemn every connection. */
+    void tick(long nowNanos) {
+        for (int controller = 0; controller < replicas.length; controller++) {
+            Replica replica = replicas[controller];
+            if (!replica.connected || nowNanos - replica.probeDueNanos < 0) {
+                continue;
+            }
+            if (replica.unansweredProbes < UNANSWERED_PROBES_MAX) {
+                probe(controller, nowNanos);
+            } else {
+                reconnect(controller);
+            }
+        }
+    }
+
+    private void probe(int controller, long nowNanos) {
+        replicas[controller].unansweredProbes++;
+        replicas[controller].probeDueNanos = nowNanos + Protocol.PROBE_NANOS;
+        Epoch epoch = held.get();
+        ToController.Builder greeting = hello.toBuilder();
+        greeting.getHelloBuilder().setHeldTerm(epoch.term()).setHeldSequence(epoch.sequence());
+        wire.send(controller, greeting.build());
+    }
+}
