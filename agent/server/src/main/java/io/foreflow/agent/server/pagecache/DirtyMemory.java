@@ -1,10 +1,6 @@
 package io.foreflow.agent.server.pagecache;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -17,23 +13,14 @@ record DirtyMemory(long dirtyBytes, long thresholdBytes) {
     private static final int HEAD_BYTES = 4000;
 
     static DirtyMemory read(Path vmstat) throws IOException {
-        try (InputStream in = Files.newInputStream(vmstat)) {
-            String text = new String(in.readNBytes(HEAD_BYTES), US_ASCII);
-            return new DirtyMemory(bytesOf(text, "\nnr_dirty "), bytesOf(text, "\nnr_dirty_background_threshold "));
-        }
+        KernelTable pages = new KernelTable(vmstat, HEAD_BYTES);
+        long threshold = pages.find("nr_dirty_background_threshold")
+                .orElseThrow(() -> new IOException(vmstat + " has no nr_dirty_background_threshold"));
+        return new DirtyMemory(pages.sum("nr_dirty") * Kernel.PAGE_BYTES, threshold * Kernel.PAGE_BYTES);
     }
 
     /** How far it is above this part of the threshold, which is negative if it is below. */
     long bytesAbove(double share) {
         return dirtyBytes - (long) (share * thresholdBytes);
-    }
-
-    private static long bytesOf(String text, String key) throws IOException {
-        int at = text.indexOf(key);
-        if (at < 0) {
-            throw new IOException("The kernel does not give" + key.replace('\n', ' '));
-        }
-        at += key.length();
-        return Long.parseLong(text, at, text.indexOf('\n', at), 10) * Kernel.PAGE_BYTES;
     }
 }

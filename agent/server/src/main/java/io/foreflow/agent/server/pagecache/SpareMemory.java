@@ -3,9 +3,7 @@ package io.foreflow.agent.server.pagecache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * How much the agent can keep in the page cache without the kernel taking it away again. That is Linux's {@code
@@ -48,7 +46,8 @@ public final class SpareMemory {
             String active,
             String mapped,
             String shared,
-            List<String> unclean) {}
+            String dirty,
+            String writeback) {}
 
     private static final Version V1 = new Version(
             "sys/fs/cgroup/memory",
@@ -58,7 +57,8 @@ public final class SpareMemory {
             "total_active_file",
             "total_mapped_file",
             "total_shmem",
-            List.of("total_dirty", "total_writeback"));
+            "total_dirty",
+            "total_writeback");
     private static final Version V2 = new Version(
             "sys/fs/cgroup",
             List.of("memory.max", "memory.high"),
@@ -67,7 +67,8 @@ public final class SpareMemory {
             "active_file",
             "file_mapped",
             "shmem",
-            List.of("file_dirty", "file_writeback"));
+            "file_dirty",
+            "file_writeback");
 
     private final Path root;
     private long reclaimedPages = Long.MAX_VALUE;
@@ -113,16 +114,16 @@ public final class SpareMemory {
 
     /** The agent's share, now. Call it a few times a second, from one thread. */
     public long readShareBytes() throws IOException {
-        Map<String, Long> host = table(root.resolve("proc/meminfo"));
-        Map<String, Long> counts = table(root.resolve("proc/vmstat"));
-        areWritesBehind = sum(counts, List.of("nr_dirty", "nr_writeback"))
-                > counts.getOrDefault("nr_dirty_threshold", Long.MAX_VALUE);
-        long freeKibibytes = sum(host, List.of("MemFree:"));
+        KernelTable host = new KernelTable(root.resolve("proc/meminfo"));
+        KernelTable counts = new KernelTable(root.resolve("proc/vmstat"));
+        areWritesBehind = counts.sum("nr_dirty", "nr_writeback")
+                > counts.find("nr_dirty_threshold").orElse(Long.MAX_VALUE);
+        long freeKibibytes = host.sum("MemFree:");
         long allKibibytes = freeKibibytes
-                + sum(host, List.of("Inactive(file):"))
+                + host.sum("Inactive(file):")
                 + spareOfActive(host, "Active(file):", "Mapped:", "Shmem:")
-                - reserveKibibytes(freeKibibytes, sum(counts, List.of("pgsteal_kswapd")));
-        long dirtyKibibytes = Math.min(sum(host, List.of("Dirty:", "Writeback:")), allKibibytes / DIRTY_DIVISOR);
+                - reserveKibibytes(freeKibibytes, counts.sum("pgsteal_kswapd"));
+        long dirtyKibibytes = Math.min(host.sum("Dirty:", "Writeback:"), allKibibytes / DIRTY_DIVISOR);
         long spareBytes = (allKibibytes - dirtyKibibytes) << 10;
         // Many of the dirty pages are the very outputs that are to stay.
         hostBytes = (allKibibytes - dirtyKibibytes / 2) << 10;
@@ -161,11 +162,11 @@ public final class SpareMemory {
             }
             // Version 1 gives "no limit" as a number near the largest.
             if (limitBytes < Long.MAX_VALUE / 2) {
-                Map<String, Long> stat = table(group.resolve("memory.stat"));
+                KernelTable stat = new KernelTable(group.resolve("memory.stat"));
                 long keptBytes = number(group.resolve(version.usage))
-                        - sum(stat, List.of(version.inactive))
+                        - stat.sum(version.inactive)
                         - spareOfActive(stat, version.active, version.mapped, version.shared)
-                        + sum(stat, version.unclean);
+                        + stat.sum(version.dirty, version.writeback);
                 roomBytes = Math.min(roomBytes, (long) (GROUP_SHARE * limitBytes) - keptBytes);
             }
         }
@@ -173,22 +174,9 @@ public final class SpareMemory {
     }
 
     /** Mapped files are mostly running programs. Mapped shared memory is counted with them, but is on no list of files. */
-    private static long spareOfActive(Map<String, Long> table, String active, String mapped, String shared) {
-        long mappedFiles = Math.max(0, sum(table, List.of(mapped)) - sum(table, List.of(shared)));
-        return Math.max(0, sum(table, List.of(active)) - mappedFiles);
-    }
-
-    private static long sum(Map<String, Long> table, List<String> keys) {
-        return keys.stream().mapToLong(key -> table.getOrDefault(key, 0L)).sum();
-    }
-
-    private static Map<String, Long> table(Path file) throws IOException {
-        Map<String, Long> table = new HashMap<>();
-        for (String line : Files.readAllLines(file)) {
-            String[] fields = line.split(" +", -1);
-            table.put(fields[0], Long.parseUnsignedLong(fields[1]));
-        }
-        return table;
+    private static long spareOfActive(KernelTable table, String active, String mapped, String shared) {
+        long mappedFiles = Math.max(0, table.sum(mapped) - table.sum(shared));
+        return Math.max(0, table.sum(active) - mappedFiles);
     }
 
     private static long number(Path file) throws IOException {
