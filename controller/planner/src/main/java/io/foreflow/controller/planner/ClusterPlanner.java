@@ -9,14 +9,13 @@ import io.foreflow.controller.planner.demand.Shuffles;
 import io.foreflow.controller.planner.jobs.Foresight;
 import io.foreflow.controller.planner.order.Backlog;
 import io.foreflow.controller.planner.order.Ordering;
-import io.foreflow.controller.planner.order.PlanWriter;
 import io.foreflow.controller.planner.order.Precedence;
+import io.foreflow.controller.planner.order.Ranks;
 import io.foreflow.controller.planner.order.RunOrder;
 import io.foreflow.controller.planner.order.Urgency;
 import io.foreflow.controller.planner.paths.FlatTopology;
 import io.foreflow.controller.planner.paths.Routing;
 import io.foreflow.controller.planner.paths.Sampling;
-import io.foreflow.controller.planner.paths.TransferLoad;
 import io.foreflow.wire.Accuracy;
 import io.foreflow.wire.Advice;
 import io.foreflow.wire.Counters;
@@ -27,6 +26,7 @@ import io.foreflow.wire.Reducer;
 import io.foreflow.wire.StandingPlan;
 import io.foreflow.wire.Transfers;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,6 @@ public final class ClusterPlanner implements Planner {
     private final FlatTopology layout;
     private final Shuffles shuffles;
     private final Routing routing;
-    private final TransferLoad ledger;
     private final Sampling sampling = new Sampling();
     private final DiskReadings disks;
     private final Urgency urgency;
@@ -75,7 +74,6 @@ public final class ClusterPlanner implements Planner {
         this.settings = settings;
         layout = new FlatTopology(topology);
         routing = new Routing(layout, settings.paths());
-        ledger = routing.ledger;
         disks = new DiskReadings(layout.nicBytesPerSecond);
         shuffles = new Shuffles(disks);
         urgency = new Urgency(foresight);
@@ -137,7 +135,7 @@ public final class ClusterPlanner implements Planner {
 
     private void forget(int host, long nowNanos) {
         shuffles.forget(host);
-        ledger.forget(host, nowNanos, pulse);
+        routing.ledger.forget(host, nowNanos, pulse);
         routing.fastFlows.forget(host);
     }
 
@@ -187,7 +185,7 @@ public final class ClusterPlanner implements Planner {
         for (int i = 0; i < transfers.getSizeBytesCount(); i++) {
             long sequence = transfers.getFirstSequence() + i;
             long sizeBytes = transfers.getSizeBytes(i) * weights.applyAsInt(sequence);
-            if (sizeBytes > 0 && ledger.row(host, sequence) == 0) {
+            if (sizeBytes > 0 && routing.ledger.row(host, sequence) == 0) {
                 routing.matching.add(
                         host,
                         sequence,
@@ -217,7 +215,7 @@ public final class ClusterPlanner implements Planner {
 
     @Override
     public void ended(int host, Endings endings, long nowNanos) {
-        ledger.end(host, endings, nowNanos);
+        routing.ledger.end(host, endings, nowNanos);
     }
 
     @Override
@@ -266,7 +264,9 @@ public final class ClusterPlanner implements Planner {
             Shuffles.stage(active, output::publish);
             RunOrder.update(active, disks);
             backlogSeconds = backlog.longestSeconds();
-            PlanWriter.addOrder(plan, active);
+            Ranks ranks = Ranks.of(active);
+            active.sort(Comparator.comparingLong(shuffle -> shuffle.key));
+            active.forEach(shuffle -> ranks.write(shuffle, plan));
         }
         pulse.run();
         StandingPlan next = plan.build();

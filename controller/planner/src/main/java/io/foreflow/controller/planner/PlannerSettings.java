@@ -28,8 +28,4 @@ public record PlannerSettings(
                 max = 1000)
         List<JobRule> jobs) {
     public static final PlannerSettings DEFAULT = new PlannerSettings(true, true, Optional.empty(), true, List.of());
-
-    public PlannerSettings withJobs(List<JobRule> rules) {
-        return new PlannerSettings(paths, order, rateCaps, brakes, rules);
-    }
 }

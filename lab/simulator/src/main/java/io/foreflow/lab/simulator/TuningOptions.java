@@ -49,7 +49,7 @@ final class TuningOptions {
                 : SettingsFile.read(jobRules, JobRules.class).value().jobs();
         return new Tuning(
                 controllerLatency,
-                planner.withJobs(rules),
+                new PlannerSettings(planner.paths(), planner.order(), planner.rateCaps(), planner.brakes(), rules),
                 memory -> changes.scheduler(SchedulerSettings.class, memory));
     }
 }

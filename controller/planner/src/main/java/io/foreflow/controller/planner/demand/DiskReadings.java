@@ -18,9 +18,8 @@ public final class DiskReadings {
     private final List<IntArrayList> numbersByHost = new ArrayList<>();
     private final List<DiskState> states = new ArrayList<>(List.of(DiskState.getDefaultInstance()));
 
-    // By number. Every round reads these for each shuffle on the disk.
+    /** By number. Every round reads these several times. */
     private long[] rates = new long[1];
-    private long[] runBytes = new long[1];
 
     private int mostOfOneHost = 1;
     private double rateSum;
@@ -37,7 +36,6 @@ public final class DiskReadings {
             numbers.add(states.size());
             states.add(DiskState.getDefaultInstance());
             rates = LongArrays.grow(rates, states.size());
-            runBytes = LongArrays.grow(runBytes, states.size());
         }
         return numbers.getInt(disk);
     }
@@ -64,7 +62,6 @@ public final class DiskReadings {
             measured += Long.signum(rate) - Long.signum(rates[number]);
             states.set(number, state);
             rates[number] = rate;
-            runBytes[number] = state.getRunBytes();
         }
         if (measured > 0) {
             typicalRate = Math.max(1, rateSum / measured);
@@ -81,7 +78,7 @@ public final class DiskReadings {
     }
 
     public double runSeconds(int number) {
-        return (double) runBytes[number] / rate(number);
+        return (double) state(number).getRunBytes() / rate(number);
     }
 
     public double typicalRate() {

@@ -1,5 +1,6 @@
 package io.foreflow.controller.planner.demand;
 
+import io.foreflow.wire.Reducer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +32,6 @@ public final class ReducerState {
 
     boolean staged;
 
-    public int ownRank;
-
-    public int ownPriority;
-
     public ReducerState(ShuffleState shuffle, int partition, int host, int index) {
         this.shuffle = shuffle;
         this.partition = partition;
@@ -44,5 +41,12 @@ public final class ReducerState {
 
     public static long idOf(int partition, int host) {
         return (long) partition << 32 | host;
+    }
+
+    Reducer.Builder toWire() {
+        return Reducer.newBuilder()
+                .setShuffle(shuffle.key)
+                .setFirstPartition(partition)
+                .setHost(host);
     }
 }

@@ -7,9 +7,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -23,14 +25,11 @@ public final class Shuffles {
 
     private static final int HINTS_MAX = 1 << 20;
 
-    /** @param shuffles how many of its shuffles are known */
-    private record Job(long startNanos, int shuffles) {}
-
     private final Long2ObjectLinkedOpenHashMap<ShuffleState> byKey = new Long2ObjectLinkedOpenHashMap<>();
     /** The same, for the threads that make news. */
     private final Map<Long, ShuffleState> shared = new ConcurrentHashMap<>();
 
-    private final Map<String, Job> jobs = new HashMap<>();
+    private final Map<String, Long> startNanosByJob = new HashMap<>();
 
     /** Those that have ever told of demand. A new planner has nothing to forget of the thousands that join it. */
     private final BitSet holders = new BitSet();
@@ -56,7 +55,9 @@ public final class Shuffles {
     public void demanded(int host, Demand demand, long nowNanos) {
         ShuffleState shuffle = touch(demand.getShuffle(), nowNanos);
         if (shuffle.name.isEmpty() && !demand.getName().isEmpty()) {
-            name(shuffle, demand.getName(), nowNanos);
+            shuffle.name = demand.getName();
+            shuffle.job = shuffle.name.substring(0, Math.max(0, shuffle.name.lastIndexOf('/')));
+            shuffle.jobStartNanos = startNanosByJob.computeIfAbsent(shuffle.job, job -> nowNanos);
         }
         holders.set(host);
         shuffle.gangWidth.proposed(host, demand.getGangWidth());
@@ -94,6 +95,7 @@ public final class Shuffles {
 
     /** Drops finished shuffles, and has the predictions for idle reducers cancelled. */
     public void sweep(long nowNanos, Consumer<Advice> feed, Runnable pulse) {
+        Set<String> liveJobs = new HashSet<>();
         for (Iterator<ShuffleState> all = byKey.values().iterator(); all.hasNext(); ) {
             ShuffleState shuffle = all.next();
             pulse.run();
@@ -103,7 +105,8 @@ public final class Shuffles {
                     && nowNanos - shuffle.activeNanos > IDLE_MAX_NANOS) {
                 all.remove();
                 shared.remove(shuffle.key);
-                unname(shuffle);
+            } else if (!shuffle.name.isEmpty()) {
+                liveJobs.add(shuffle.job);
             }
             Advice.Builder gone = Advice.newBuilder();
             for (ReducerState reducer : shuffle.reducers.values()) {
@@ -111,16 +114,14 @@ public final class Shuffles {
                     reducer.activeNanos = nowNanos;
                     shuffle.hints.remove(reducer.partition);
                     shuffle.readers.remove(reducer.partition);
-                    gone.addGone(Reducer.newBuilder()
-                            .setShuffle(shuffle.key)
-                            .setFirstPartition(reducer.partition)
-                            .setHost(reducer.host));
+                    gone.addGone(reducer.toWire());
                 }
             }
             if (gone.getGoneCount() > 0) {
                 feed.accept(gone.build());
             }
         }
+        startNanosByJob.keySet().retainAll(liveJobs);
     }
 
     /** Has the blocks of reducers that have just become critical read ahead. */
@@ -130,10 +131,7 @@ public final class Shuffles {
             for (ReducerState reducer : shuffle.reducers.values()) {
                 if (reducer.critical && !reducer.staged) {
                     reducer.staged = true;
-                    advice.addStage(Reducer.newBuilder()
-                            .setShuffle(shuffle.key)
-                            .setFirstPartition(reducer.partition)
-                            .setHost(reducer.host));
+                    advice.addStage(reducer.toWire());
                 }
             }
             if (advice.getStageCount() > 0) {
@@ -152,22 +150,5 @@ public final class Shuffles {
             }
         }
         return active;
-    }
-
-    private void name(ShuffleState shuffle, String name, long nowNanos) {
-        String job = name.substring(0, Math.max(0, name.lastIndexOf('/')));
-        shuffle.jobStartNanos = jobs.merge(
-                        job, new Job(nowNanos, 1), (known, first) -> new Job(known.startNanos(), known.shuffles() + 1))
-                .startNanos();
-        shuffle.name = name;
-        shuffle.job = job;
-    }
-
-    private void unname(ShuffleState shuffle) {
-        if (!shuffle.name.isEmpty()) {
-            jobs.computeIfPresent(
-                    shuffle.job,
-                    (name, job) -> job.shuffles() == 1 ? null : new Job(job.startNanos(), job.shuffles() - 1));
-        }
     }
 }

@@ -100,7 +100,7 @@ public record Forecast(
         });
         return new Forecast(
                 tonight.routine.nightCount,
-                tonight.resemblesRoutine(),
+                tonight.resemblesRoutine,
                 tonight.millisAt(end.earliest()),
                 tonight.millisAt(end.expected()),
                 tonight.millisAt(end.latest()),

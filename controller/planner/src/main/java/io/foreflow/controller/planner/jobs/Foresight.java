@@ -55,7 +55,7 @@ public final class Foresight {
         this.wallMillis = wallMillis;
         times = new ShuffleTimes(wallMillis.getAsLong());
         savings = new Savings(nights, wallMillis.getAsLong());
-        listings = new Listings(log, nights, this::completed);
+        listings = new Listings(log, nights, run -> savings.completed(times.completed(run)));
         survey = new Survey(log, nights, rules, wallMillis.getAsLong());
     }
 
@@ -83,10 +83,6 @@ public final class Foresight {
     /** The same for a log that was saved at some time. */
     public Optional<RunLogChange> newsInSaved(RunLogChange saved) {
         return listings.newsInSaved(saved, wallMillis.getAsLong());
-    }
-
-    private JobRun completed(JobRun run) {
-        return savings.completed(times.completed(run));
     }
 
     public Savings savings() {
@@ -120,7 +116,7 @@ public final class Foresight {
                 active.stream()
                         .map(shuffle -> prospectOf(shuffle, tonight, nowMillis))
                         .toList(),
-                tonight.resemblesRoutine(),
+                tonight.resemblesRoutine,
                 tonight.chainSeconds,
                 tonight.comingBytes);
     }

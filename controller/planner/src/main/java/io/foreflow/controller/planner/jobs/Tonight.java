@@ -103,6 +103,9 @@ final class Tonight {
     /** Of the shuffles that have not been seen yet. */
     long comingBytes;
 
+    /** False with no history, and while many of tonight's jobs are unknown, out of their order or far from their size. */
+    final boolean resemblesRoutine;
+
     final Routine routine;
     final long nowMillis;
     private final Nights nights;
@@ -110,7 +113,6 @@ final class Tonight {
     private final Map<String, Part> byJobId = new HashMap<>();
     private final Map<String, ShuffleProgress> newestByJobId = new HashMap<>();
     private final ShuffleTimes times;
-    private final boolean resemblesRoutine;
 
     Tonight(
             Routine routine,
@@ -153,11 +155,6 @@ final class Tonight {
             addUpChain(parts.get(i));
         }
         resemblesRoutine = !parts.isEmpty() && isFaithful(Math.max(0, unknown.size() - routine.oneOffCount));
-    }
-
-    /** False with no history, and while many of tonight's jobs are unknown, out of their order or far from their size. */
-    boolean resemblesRoutine() {
-        return resemblesRoutine;
     }
 
     Optional<Part> partOf(String jobId) {

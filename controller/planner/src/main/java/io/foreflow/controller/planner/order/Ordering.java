@@ -90,8 +90,6 @@ public final class Ordering {
                 reducer.lifted = reducer.slackSeconds < LIFT_MIN * shuffle.slackSeconds;
             }
         }
-        Ranks ranks = Ranks.of(order);
-        order.forEach(ranks::apply);
     }
 
     private static void hurry(ReducerState reducer, Backlog backlog, boolean isStopped) {

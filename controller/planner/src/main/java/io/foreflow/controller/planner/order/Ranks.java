@@ -4,6 +4,9 @@ import io.foreflow.common.model.Steering;
 import io.foreflow.common.plan.StandingPlans;
 import io.foreflow.controller.planner.demand.ReducerState;
 import io.foreflow.controller.planner.demand.ShuffleState;
+import io.foreflow.wire.StandingPlan;
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
@@ -12,7 +15,7 @@ import java.util.List;
  *
  * @param classLimits the last rank of each class but the lowest
  */
-record Ranks(int[] classLimits) {
+public record Ranks(int[] classLimits) {
 
     /** Class 0 is left to control messages, small fetches and those that have waited too long. */
     private static final int FIRST_CLASS = 1;
@@ -24,7 +27,7 @@ record Ranks(int[] classLimits) {
     private static final double CLASS_GROWTH = 2;
 
     /** Each class holds twice the reducers of the one above, since links fill up long before the last is served. */
-    static Ranks of(List<ShuffleState> shuffles) {
+    public static Ranks of(List<ShuffleState> shuffles) {
         IntArrayList ranks = new IntArrayList();
         for (ShuffleState shuffle : shuffles) {
             int shuffleRank = rank(shuffle);
@@ -40,15 +43,25 @@ record Ranks(int[] classLimits) {
         return new Ranks(limits);
     }
 
-    void apply(ShuffleState shuffle) {
+    /** Call it in the order of the shuffles' keys. */
+    public void write(ShuffleState shuffle, StandingPlan.Builder plan) {
         shuffle.rank = rank(shuffle);
         shuffle.priority = classOf(shuffle.rank);
+        // Several tasks may read one partition, and the most urgent speaks for them all.
+        Int2IntSortedMap places = new Int2IntAVLTreeMap();
         for (ReducerState reducer : shuffle.reducers.values()) {
             if (reducer.lifted) {
-                reducer.ownRank = rank(reducer);
-                reducer.ownPriority = classOf(reducer.ownRank);
+                int rank = rank(reducer);
+                int place = StandingPlans.liftedPlace(rank, classOf(rank), reducer.braked);
+                places.mergeInt(reducer.partition, place, Math::min);
             }
         }
+        plan.addAllLiftedPartition(places.keySet()).addAllLiftedPlace(places.values());
+        plan.addLiftedEnd(plan.getLiftedPlaceCount())
+                .addKey(shuffle.key)
+                .addRank(shuffle.rank)
+                .addPriority(shuffle.priority)
+                .addBraked(shuffle.braked);
     }
 
     private int classOf(int rank) {

@@ -29,11 +29,11 @@ public final class FastFlows {
         this.paths = paths;
     }
 
-    public void follow(Links next) {
+    void follow(Links next) {
         links = next;
     }
 
-    public long moves() {
+    long moves() {
         return moves;
     }
 
@@ -47,7 +47,7 @@ public final class FastFlows {
     }
 
     /** For a transfer that has started, once the links' rates have changed. */
-    public void reconsider(int host, long sequence) {
+    void reconsider(int host, long sequence) {
         long row = ledger.row(host, sequence);
         int own = TransferLoad.labelOf(row);
         int best = leastBusy(host, row);
@@ -86,7 +86,7 @@ public final class FastFlows {
         double leastCost = Double.MAX_VALUE;
         for (int i = 0; i < layout.spines; i++) {
             int spine = (own - 1 + i) % layout.spines;
-            if (paths.share(layout.pair(source, destination), spine + 1) > 0) {
+            if (paths.share(layout.pair(source, destination), spine) > 0) {
                 int added = i == 0 && TransferLoad.hasStarted(row) ? 0 : 1;
                 double cost = cost(layout.port(source, spine), layout.port(destination, spine), added);
                 if (cost < leastCost) {

@@ -9,35 +9,31 @@ import java.util.Arrays;
  */
 final class LargestTransfers {
     private static final int FEW = 4;
+    private static final int BUCKETS = Long.SIZE + 1;
 
     /** By rack, and by the number of leading zeros in a transfer's size. */
-    private int[][] counts = new int[0][];
+    private int[] counts = new int[0];
 
-    private long[][] bytes = new long[0][];
+    private long[] bytes = new long[0];
 
     void growTo(int racks) {
-        int known = counts.length;
-        counts = Arrays.copyOf(counts, racks);
-        bytes = Arrays.copyOf(bytes, racks);
-        for (int rack = known; rack < racks; rack++) {
-            counts[rack] = new int[Long.SIZE + 1];
-            bytes[rack] = new long[Long.SIZE + 1];
-        }
+        counts = Arrays.copyOf(counts, racks * BUCKETS);
+        bytes = Arrays.copyOf(bytes, racks * BUCKETS);
     }
 
     /** @param sign 1 for a transfer that comes, and -1 for one that goes */
     void count(int rack, long sizeBytes, int sign) {
-        int bucket = Long.numberOfLeadingZeros(sizeBytes);
-        counts[rack][bucket] += sign;
-        bytes[rack][bucket] += sign * sizeBytes;
+        int bucket = rack * BUCKETS + Long.numberOfLeadingZeros(sizeBytes);
+        counts[bucket] += sign;
+        bytes[bucket] += sign * sizeBytes;
     }
 
     double[] bytesByRack() {
-        double[] sums = new double[counts.length];
-        for (int rack = 0; rack < counts.length; rack++) {
-            for (int bucket = 0, left = FEW; bucket <= Long.SIZE && left > 0; bucket++) {
-                int taken = Math.min(left, counts[rack][bucket]);
-                sums[rack] += taken == 0 ? 0 : (double) bytes[rack][bucket] * taken / counts[rack][bucket];
+        double[] sums = new double[counts.length / BUCKETS];
+        for (int rack = 0; rack < sums.length; rack++) {
+            for (int bucket = rack * BUCKETS, left = FEW; bucket < (rack + 1) * BUCKETS && left > 0; bucket++) {
+                int taken = Math.min(left, counts[bucket]);
+                sums[rack] += taken == 0 ? 0 : (double) bytes[bucket] * taken / counts[bucket];
                 left -= taken;
             }
         }

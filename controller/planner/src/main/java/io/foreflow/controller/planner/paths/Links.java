@@ -5,6 +5,7 @@ import io.foreflow.wire.Counters;
 import io.foreflow.wire.PortCounters;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 
 /** Every uplink's estimate, and the steadier figures that plans are made from. */
 public final class Links {
@@ -108,12 +109,8 @@ public final class Links {
     }
 
     boolean areEven() {
-        for (int port = 0; port < layout.ports(); port++) {
-            if (upRate[port] != layout.uplinkBytesPerSecond || downRate[port] != layout.uplinkBytesPerSecond) {
-                return false;
-            }
-        }
-        return true;
+        return DoubleStream.concat(Arrays.stream(upRate), Arrays.stream(downRate))
+                .allMatch(rate -> rate == layout.uplinkBytesPerSecond);
     }
 
     public double rackRate(double[] rates, int rack) {

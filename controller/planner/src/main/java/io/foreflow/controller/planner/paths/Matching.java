@@ -7,21 +7,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 
 /** Matches the blocks that holders announce with the reducers that start, whichever comes first, and places the transfers. */
-public final class Matching {
+public record Matching(FlatTopology layout, TransferLoad ledger, Paths paths) {
     /** A waiting block's name is its sequence number above its host. */
     private static final int HOST_BITS = Character.SIZE;
 
     private static final int READERS_MAX = 1 << 20;
-
-    private final FlatTopology layout;
-    private final TransferLoad ledger;
-    private final Paths paths;
-
-    Matching(FlatTopology layout, TransferLoad ledger, Paths paths) {
-        this.layout = layout;
-        this.ledger = ledger;
-        this.paths = paths;
-    }
 
     /** For a transfer that is not live. Its destination may be {@link Reports#UNBOUND}. */
     public void add(

@@ -5,8 +5,10 @@ import java.util.Arrays;
 /**
  * At how many looks each port has had at least one transfer, at least two, and so on. Counters show only a link's mean rate, and this
  * tells how uneven the load behind it was. Immutable.
+ *
+ * @param atLeast by port, and by number of transfers
  */
-final class Occupancy {
+record Occupancy(int looks, int[] atLeast) {
     /** More transfers count as this many, since their load is even enough. */
     static final int FEW = 4;
 
@@ -23,17 +25,8 @@ final class Occupancy {
         }
     }
 
-    private final int looks;
-    /** By port, and by number of transfers. */
-    private final int[] atLeast;
-
     Occupancy(int ports) {
         this(0, new int[ports * FEW]);
-    }
-
-    private Occupancy(int looks, int[] atLeast) {
-        this.looks = looks;
-        this.atLeast = atLeast;
     }
 
     Occupancy afterLookAt(int[] transfersByPort) {

@@ -36,7 +36,7 @@ public final class Paths {
     }
 
     /** Until the first call, everything is hashed. */
-    public void follow(SpineWeights weights, boolean areEven) {
+    void follow(SpineWeights weights, boolean areEven) {
         StandingPlan.Builder next = StandingPlan.newBuilder().setSpines(layout.spines);
         for (int port = 0; !areEven && port < layout.ports(); port++) {
             next.addUpWeight((float) weights.up[port]).addDownWeight((float) weights.down[port]);
@@ -67,27 +67,21 @@ public final class Paths {
     }
 
     /** The label by which the plan and the leaf's rules route a transfer. */
-    public int labelOf(int host, long sequence, int destinationHost) {
+    int labelOf(int host, long sequence, int destinationHost) {
         if (destinationHost == Reports.UNBOUND) {
             return Steering.HASHED;
         }
         int source = layout.rackOf(host);
         int destination = layout.rackOf(destinationHost);
         int label = Labels.of(plan, source, destination, host, sequence);
-        return allPairsFit() || share(layout.pair(source, destination), label) > 0 ? label : Steering.HASHED;
+        boolean hasRule =
+                label != Steering.HASHED && (allPairsFit() || share(layout.pair(source, destination), label - 1) > 0);
+        return hasRule ? label : Steering.HASHED;
     }
 
-    /** The part of a pair's bytes that should carry this label. */
-    double share(int pair, int label) {
-        if (label != Steering.HASHED) {
-            return shares[pair * layout.spines + label - 1];
-        }
-        for (int spine = 0; spine < layout.spines; spine++) {
-            if (shares[pair * layout.spines + spine] > 0) {
-                return 0;
-            }
-        }
-        return 1;
+    /** The part of a pair's bytes that should cross this spine. */
+    double share(int pair, int spine) {
+        return shares[pair * layout.spines + spine];
     }
 
     /** A label whose spine is down has no rule, so whatever still carries it is hashed over the live ones. */
@@ -95,7 +89,7 @@ public final class Paths {
         Rules.Builder rules = Rules.newBuilder();
         for (int destination : layout.usedRacks) {
             for (int spine = 0; spine < layout.spines; spine++) {
-                if (share(layout.pair(source, destination), spine + 1) > 0) {
+                if (share(layout.pair(source, destination), spine) > 0) {
                     rules.addRules(Rule.newBuilder()
                             .setDestinationRack(destination)
                             .setLabel(spine + 1)
@@ -121,8 +115,8 @@ public final class Paths {
 
     private double harmOfHashing(int pair) {
         double misplaced = 0;
-        for (int label = 1; label <= layout.spines; label++) {
-            misplaced += Math.max(0, 1.0 / layout.spines - share(pair, label));
+        for (int spine = 0; spine < layout.spines; spine++) {
+            misplaced += Math.max(0, 1.0 / layout.spines - share(pair, spine));
         }
         return misplaced * (double) (ledger.bytes(pair) + 1);
     }

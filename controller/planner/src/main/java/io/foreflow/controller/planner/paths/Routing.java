@@ -16,6 +16,8 @@ public final class Routing {
     /** Uneven weights also depend on the traffic, so they are worked out again now and then. */
     private static final long REFRESH_NANOS = 10_000_000_000L;
 
+    private static final int VISITS_PER_CALL = 100_000;
+
     public final TransferLoad ledger;
     public final Paths paths;
     public final Matching matching;
@@ -23,13 +25,17 @@ public final class Routing {
 
     private final FlatTopology layout;
     private final boolean steers;
-    private final Relabelling relabelling;
+
     private final Int2ObjectMap<Rules> rulesByRack = new Int2ObjectOpenHashMap<>();
     private final BitSet leaves = new BitSet();
     private final BitSet leavesWithoutRules = new BitSet();
     private Links links;
     private SpineWeights weights;
     private OptionalLong changedNanos = OptionalLong.empty();
+    /** The first host whose transfers may still have the labels of earlier weights. */
+    private int nextHost;
+
+    private long relabelled;
 
     /** @param steers if not, links are still watched, and all transfers are hashed */
     public Routing(FlatTopology layout, boolean steers) {
@@ -40,7 +46,6 @@ public final class Routing {
         paths = new Paths(layout, ledger);
         matching = new Matching(layout, ledger, paths);
         fastFlows = new FastFlows(layout, ledger, links, paths);
-        relabelling = new Relabelling(layout, ledger, paths, fastFlows);
         weights = new SpineWeights(layout, links, ledger, () -> {});
         applyWeights(() -> {});
     }
@@ -75,9 +80,9 @@ public final class Routing {
         return rulesByRack.getOrDefault(rack, Rules.getDefaultInstance());
     }
 
-    /** Live transfers given a new path. */
+    /** Live transfers given a new path, most of which had not started. */
     public long moves() {
-        return relabelling.moves() + fastFlows.moves();
+        return relabelled + fastFlows.moves();
     }
 
     public void leafJoined(int rack) {
@@ -93,7 +98,7 @@ public final class Routing {
     public void reconsider(long nowNanos, Runnable pulse) {
         changedNanos = OptionalLong.of(changedNanos.orElse(nowNanos));
         long heldNanos = nowNanos - changedNanos.getAsLong();
-        if (relabelling.isBusy() || heldNanos < HOLD_NANOS) {
+        if (nextHost < layout.hosts || heldNanos < HOLD_NANOS) {
             return;
         }
         boolean changed = links.settle(nowNanos);
@@ -113,7 +118,7 @@ public final class Routing {
             leavesWithoutRules.stream().filter(leaves::get).forEach(rack -> installer.accept(rack, rulesOf(rack)));
             leavesWithoutRules.clear();
         }
-        relabelling.advance(pulse);
+        relabelSome(pulse);
         fastFlows.send(assigner);
     }
 
@@ -130,6 +135,28 @@ public final class Routing {
                 leavesWithoutRules.set(rack);
             }
         }
-        relabelling.begin();
+        nextHost = 0;
+    }
+
+    /** Brings the ledger in line with the paths that agents now work out from the plan, a bounded number in each call. */
+    private void relabelSome(Runnable pulse) {
+        for (int visits = 0; nextHost < layout.hosts && visits < VISITS_PER_CALL; nextHost++) {
+            int host = nextHost;
+            visits += ledger.transfers(host);
+            ledger.forEach(host, pulse, sequence -> relabel(host, sequence));
+        }
+    }
+
+    private void relabel(int host, long sequence) {
+        long row = ledger.row(host, sequence);
+        if (TransferLoad.hasStarted(row)) {
+            fastFlows.reconsider(host, sequence);
+            return;
+        }
+        int label = paths.labelOf(host, sequence, ledger.reducerOf(row).host);
+        if (label != TransferLoad.labelOf(row)) {
+            ledger.relabel(host, sequence, label);
+            relabelled++;
+        }
     }
 }

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,15 +30,15 @@ public final class TransferLoad {
     private static final int REDUCER_SHIFT = 40;
 
     private final FlatTopology layout;
-    private SequenceTable[] byHost = new SequenceTable[0];
+    private final List<SequenceTable> byHost = new ArrayList<>();
     private final List<@Nullable ReducerState> reducers = new ArrayList<>();
     private final IntArrayList freeIndexes = new IntArrayList();
     /** Live cross-rack bytes. */
     private long[] pairBytes = new long[0];
     /** By the rack that transfers leave, and by the rack that they enter. */
-    public final LinkLoad up;
+    final LinkLoad up;
 
-    public final LinkLoad down;
+    final LinkLoad down;
     private long transfers;
 
     TransferLoad(FlatTopology layout) {
@@ -50,10 +49,8 @@ public final class TransferLoad {
     }
 
     void fitTopology() {
-        int known = byHost.length;
-        byHost = Arrays.copyOf(byHost, layout.hosts);
-        for (int host = known; host < layout.hosts; host++) {
-            byHost[host] = new SequenceTable(1);
+        while (byHost.size() < layout.hosts) {
+            byHost.add(new SequenceTable(1));
         }
         pairBytes = Arrays.copyOf(pairBytes, layout.pairs());
         up.fitTopology();
@@ -84,12 +81,14 @@ public final class TransferLoad {
         long row = (long) reducer.index << REDUCER_SHIFT
                 | (long) label << LABEL_SHIFT
                 | Float.floatToRawIntBits((float) sizeBytes);
-        byHost[host].add(sequence, row);
+        byHost.get(host).add(sequence, row);
         charge(host, reducer, row, 1);
     }
 
     public void end(int host, Endings endings, long nowNanos) {
-        long[] rows = readAhead(endings.getSequenceCount(), i -> row(host, endings.getSequence(i)));
+        // Nearly every row misses the processor's caches. In a loop that does nothing else, the misses overlap.
+        long[] rows = new long[endings.getSequenceCount()];
+        Arrays.setAll(rows, i -> row(host, endings.getSequence(i)));
         boolean completed = endings.getCause() == Cause.COMPLETED;
         for (int i = 0; i < rows.length; i++) {
             if (rows[i] != 0) {
@@ -98,17 +97,8 @@ public final class TransferLoad {
         }
     }
 
-    /** Nearly every row misses the processor's caches. In a loop that does nothing else, the misses overlap. */
-    static long[] readAhead(int count, IntToLongFunction rowAt) {
-        long[] rows = new long[count];
-        for (int i = 0; i < count; i++) {
-            rows[i] = rowAt.applyAsLong(i);
-        }
-        return rows;
-    }
-
     void end(int host, long sequence, boolean completed, long nowNanos) {
-        long row = byHost[host].remove(sequence);
+        long row = byHost.get(host).remove(sequence);
         if (row == 0) {
             return;
         }
@@ -142,7 +132,7 @@ public final class TransferLoad {
         long moved = (row & ~(0xffL << LABEL_SHIFT)) | labelAndFlags;
         charge(host, reducerOf(row), row, -1);
         charge(host, reducerOf(row), moved, 1);
-        byHost[host].set(sequence, 0, moved);
+        byHost.get(host).set(sequence, 0, moved);
     }
 
     public void forget(int host, long nowNanos, Runnable pulse) {
@@ -150,9 +140,9 @@ public final class TransferLoad {
     }
 
     /** A host's live sequence numbers, ascending. */
-    public void forEach(int host, Runnable pulse, LongConsumer visitor) {
+    void forEach(int host, Runnable pulse, LongConsumer visitor) {
         int[] visits = {0};
-        byHost[host].forEach(sequence -> {
+        byHost.get(host).forEach(sequence -> {
             if (++visits[0] % VISITS_PER_PULSE == 0) {
                 pulse.run();
             }
@@ -162,15 +152,15 @@ public final class TransferLoad {
 
     /** 0 unless it is live. */
     public long row(int host, long sequence) {
-        return byHost[host].get(sequence, 0);
+        return byHost.get(host).get(sequence, 0);
     }
 
     public long transfers() {
         return transfers;
     }
 
-    public int transfers(int host) {
-        return byHost[host].size();
+    int transfers(int host) {
+        return byHost.get(host).size();
     }
 
     long bytes(int pair) {
@@ -181,7 +171,7 @@ public final class TransferLoad {
         return Objects.requireNonNull(reducers.get((int) (row >>> REDUCER_SHIFT)));
     }
 
-    public static int labelOf(long row) {
+    static int labelOf(long row) {
         return (int) (row >>> LABEL_SHIFT) & 0xff;
     }
 
